@@ -1,0 +1,47 @@
+"""Headrace streams a running simulation into data-parallel training. docs/api.md is the reference.
+
+Names load on first use, so that a simulation node never imports PyTorch.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from headrace.cli.launch import LocalRun
+    from headrace.core.errors import HeadraceError
+    from headrace.core.ragged import Ragged
+    from headrace.core.tickets import SampleId
+    from headrace.ledger.client import status, stop
+    from headrace.ledger.ledger import Ledger
+    from headrace.producer.producer import Producer
+    from headrace.trainer.trainer import Trainer
+
+__all__ = [
+    "HeadraceError",
+    "Ledger",
+    "LocalRun",
+    "Producer",
+    "Ragged",
+    "SampleId",
+    "Trainer",
+    "status",
+    "stop",
+]
+
+_HOMES = {
+    "HeadraceError": "core.errors",
+    "Ledger": "ledger.ledger",
+    "LocalRun": "cli.launch",
+    "Producer": "producer.producer",
+    "Ragged": "core.ragged",
+    "SampleId": "core.tickets",
+    "Trainer": "trainer.trainer",
+    "status": "ledger.client",
+    "stop": "ledger.client",
+}
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _HOMES:
+        raise AttributeError(f"module 'headrace' has no attribute {name!r}")
+    return getattr(import_module(f"headrace.{_HOMES[name]}"), name)

@@ -1,0 +1,110 @@
+"""How the samples of a span lie in memory, in a ring, on the wire and in a replay buffer alike.
+
+A *schema* is JSON that lists a kind's fields. The bytes are columns, back to back with no padding:
+first, for each ragged field, every sample's number of rows as little-endian uint32; then, for each
+field in the schema's order, every sample's values in C order. Samples are in ticket order, so any
+smaller span is one slice of each column.
+"""
+
+import math
+from collections.abc import Iterable
+from functools import lru_cache
+from typing import Any
+
+import msgspec
+import numpy as np
+import xxhash
+from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import NDArray
+
+Bytes = NDArray[np.uint8]
+LENGTH = np.dtype("<u4")
+
+
+class Field(msgspec.Struct, frozen=True):
+    name: str
+    dtype: np.dtype[Any]
+    shape: tuple[int, ...]  # of one sample, or of one row if ragged
+    ragged: bool
+    item_bytes: int
+
+
+def encode_schema(fields: Iterable[tuple[str, np.dtype[Any], tuple[int, ...], bool]]) -> bytes:
+    """Fields are (name, dtype, shape, ragged). Give them sorted by name, so that ranks agree."""
+    return msgspec.json.encode([(n, dtype_to_descr(d), shape, ragged) for n, d, shape, ragged in fields])
+
+
+@lru_cache(maxsize=1024)
+def parse_schema(schema: bytes) -> tuple[Field, ...]:
+    """Raises ValueError if it is not a schema."""
+    try:
+        listed = msgspec.json.decode(schema, type=list[tuple[str, Any, tuple[int, ...], bool]])
+        typed = [
+            (name, descr_to_dtype(_tuples(descr)), shape, ragged) for name, descr, shape, ragged in listed
+        ]
+    except (msgspec.MsgspecError, TypeError, IndexError, SyntaxError, OverflowError, RecursionError) as error:
+        raise ValueError(f"not a schema: {error}") from None
+    if any(dtype.hasobject or min(shape, default=0) < 0 for _, dtype, shape, _ in typed):
+        raise ValueError("not a schema: a field holds objects or has a negative size")
+    return tuple(Field(n, d, shape, ragged, d.itemsize * math.prod(shape)) for n, d, shape, ragged in typed)
+
+
+def _tuples(descr: Any) -> Any:
+    """Undo what JSON did to the description of a structured dtype."""
+    if isinstance(descr, str):
+        return descr
+    return [
+        (name if isinstance(name, str) else tuple(name), _tuples(inner), *map(tuple, shape))
+        for name, inner, *shape in descr
+    ]
+
+
+class Columns:
+    """The bytes of `count` samples. Raises ValueError if they do not fit the schema."""
+
+    __slots__ = ("_columns", "count", "data", "schema")
+
+    def __init__(self, schema: bytes, count: int, data: Bytes) -> None:
+        self.schema, self.count, self.data = schema, count, data
+        fields = parse_schema(schema)
+        # Each column is (where it starts, bytes an item, where each sample's items start if ragged).
+        self._columns: list[tuple[int, int, NDArray[np.int64] | None]] = []
+        row_starts = {}
+        at = 0
+        for field in fields:
+            if field.ragged:
+                if at + count * LENGTH.itemsize > len(data):
+                    raise ValueError("the block is too short for its lengths")
+                row_starts[field.name] = starts = np.zeros(count + 1, np.int64)
+                np.add.accumulate(np.frombuffer(data, LENGTH, count, at), dtype=np.int64, out=starts[1:])
+                self._columns.append((at, LENGTH.itemsize, None))
+                at += count * LENGTH.itemsize
+        for field in fields:
+            rows = row_starts.get(field.name)
+            self._columns.append((at, field.item_bytes, rows))
+            at += field.item_bytes * (count if rows is None else int(rows[-1]))
+        if at != len(data):
+            raise ValueError(f"the schema needs {at} bytes but the block has {len(data)}")
+
+    def extents(self, lo: int, hi: int) -> list[tuple[int, int]]:
+        """Where samples lo..hi-1 of these lie in `data`: a (start, stop) for each column."""
+        return [
+            (at + size * lo, at + size * hi)
+            if rows is None
+            else (at + size * int(rows[lo]), at + size * int(rows[hi]))
+            for at, size, rows in self._columns
+        ]
+
+    def cut(self, lo: int, hi: int) -> list[Bytes]:
+        """Views that, joined, are the columns of samples lo..hi-1 alone."""
+        return [self.data[start:stop] for start, stop in self.extents(lo, hi)]
+
+
+def checksum(*parts: Any) -> int:
+    """Of buffers joined together."""
+    if len(parts) == 1:
+        return xxhash.xxh3_64_intdigest(parts[0])
+    running = xxhash.xxh3_64()
+    for part in parts:
+        running.update(part)
+    return running.intdigest()

@@ -1,0 +1,96 @@
+"""The settings in run.toml. docs/configuration.md describes each for users."""
+
+import tomllib
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from headrace.core.errors import HeadraceError
+
+MB = 1 << 20
+Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class RunSettings(Section, frozen=True):
+    keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
+    seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
+    shared_filesystem: bool = False
+    lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
+
+    def __post_init__(self) -> None:
+        if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):
+            raise ValueError("list 1, 3 or 5 different keepers")
+        for address in self.keepers:
+            host, _, port = address.rpartition(":")
+            if not host or not port.isdecimal() or not 0 < int(port) < 65534:
+                raise ValueError(f"write the keeper {address!r} as host:port")
+
+
+class SimulationSettings(Section, frozen=True):
+    ranks: Count = 0  # the stream ends once this many have finished; with 0, at `headrace stop`
+    deadline_ms: Annotated[float, Meta(gt=0, le=450)] = 400.0
+    ring_mb: Positive = 4096.0  # the most that one rank's ring may grow to
+
+
+class DropSettings(Section, frozen=True):
+    policy: Literal["uniform", "weighted"] = "uniform"
+    kind_weights: dict[str, Positive] = field(default_factory=dict)
+    rank_weights: dict[str, Positive] = field(default_factory=dict)  # keys such as "7" or "0-63"
+    max_age_s: Annotated[float, Meta(ge=0)] = 0.0  # 0 means no limit
+
+    def __post_init__(self) -> None:
+        if self.policy == "uniform" and (self.kind_weights or self.rank_weights):
+            raise ValueError('set policy = "weighted" to use weights')
+        for ranks in self.rank_weights:
+            _rank_range(ranks)
+
+    def weight(self, rank: int, kind: str) -> float:
+        """How much likelier these samples are to be kept than the least favoured ones: 1 or more."""
+        by_rank = next((w for ranks, w in self.rank_weights.items() if rank in _rank_range(ranks)), 1.0)
+        least = min([1.0, *self.kind_weights.values()]) * min([1.0, *self.rank_weights.values()])
+        return by_rank * self.kind_weights.get(kind, 1.0) / least
+
+
+class StagingSettings(Section, frozen=True):
+    unseen_mb: Positive = 256.0
+    reservoir_mb: Positive = 256.0
+    group_size: Count = 0  # 0 picks it from the number of stagers
+    feeder_links: Annotated[int, Meta(ge=1, le=64)] = 4
+
+
+class TrainingSettings(Section, frozen=True):
+    replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
+    checkpoint_every_s: Positive = 30.0
+    update_log_mb: Positive = 256.0
+
+
+class Config(Section, frozen=True):
+    run: RunSettings = field(default_factory=RunSettings)
+    simulation: SimulationSettings = field(default_factory=SimulationSettings)
+    drops: DropSettings = field(default_factory=DropSettings)
+    staging: StagingSettings = field(default_factory=StagingSettings)
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+
+
+def parse_config(text: bytes, source: str = "run.toml") -> Config:
+    try:
+        return msgspec.convert(tomllib.loads(text.decode()), Config)
+    except (ValueError, RecursionError, msgspec.ValidationError) as error:
+        problem = str(error).replace("`$.", "`")
+        raise HeadraceError(
+            f"Correct {source} (docs/configuration.md lists the settings): {problem}."
+        ) from None
+
+
+def _rank_range(text: str) -> range:
+    first, dash, last = text.partition("-")
+    last = last if dash else first
+    if not (first.isdecimal() and last.isdecimal()):
+        raise ValueError(f'write the ranks {text!r} as "7" or "0-63"')
+    return range(int(first), int(last) + 1)

@@ -1,0 +1,92 @@
+"""A feeder's or stager's rows on their way to the ledger: each page is kept until it is durable."""
+
+from collections import Counter, deque
+
+from headrace.core.records import Dropped, Page, RankClosed, RankOpened, Reason, Row, SignedOff, pack_rows
+from headrace.core.tickets import Span
+
+MAX_BYTES = 8 << 20
+PAGE_OVERHEAD_BYTES = 512
+FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
+
+
+class Diary:
+    def __init__(self, writer: int) -> None:
+        self.writer = writer
+        self.counts: Counter[str] = Counter()  # for the open page; see Page.counts
+        self.open_page = 1  # the number that rows written now will have
+        self.durable = 0  # every page up to this one is in the ledger
+        self.signed_off = False
+        self._rows: list[Row] = []
+        self._waiting: deque[Page] = deque()
+        self._waiting_bytes = 0
+        self._sent = 0
+        self._resend_after_s = FIRST_RESEND_S
+        self._progress_at = 0.0
+
+    @property
+    def full(self) -> bool:
+        """The keepers have been away for long: the writer must take on nothing new."""
+        return self._waiting_bytes > MAX_BYTES
+
+    @property
+    def settled(self) -> bool:
+        return not self._rows and not self._waiting
+
+    def write(self, row: Row) -> None:
+        self._rows.append(row)
+
+    def drop(self, span: Span, nbytes: int, reason: Reason) -> None:
+        self._rows.append(Dropped(span, reason))
+        self.counts[f"dropped/{reason}"] += len(span)
+        self.counts[f"dropped_bytes/{reason}"] += nbytes
+
+    def sign_off(self) -> None:
+        if not self.signed_off:
+            self.signed_off = True
+            self._rows.append(SignedOff())
+
+    def pages_to_send(self, now: float) -> list[Page]:
+        """Close the open page. Returns the new pages, or all if none was confirmed for a while."""
+        if not self._waiting:
+            self._progress_at = now
+        if self._rows:
+            self._close_page()
+        if now - self._progress_at > self._resend_after_s:
+            self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
+            self.resend(now)
+        pages = [page for page in self._waiting if page.number > self._sent]
+        self._sent = self.open_page - 1
+        return pages
+
+    def resend(self, now: float) -> None:
+        """The way to the keeper has changed, so what was sent may be gone."""
+        self._sent, self._progress_at = self.durable, now
+
+    def confirm(self, durable: int, now: float) -> None:
+        while self._waiting and self._waiting[0].number <= durable:
+            page = self._waiting.popleft()
+            self._waiting_bytes -= len(page.rows) + PAGE_OVERHEAD_BYTES
+            self.durable, self._progress_at, self._resend_after_s = page.number, now, FIRST_RESEND_S
+
+    def _close_page(self) -> None:
+        # A rank that finished and opened again on one page is open.
+        finished: dict[int, bool] = {}
+        for row in self._rows:
+            if isinstance(row, RankOpened):
+                finished[row.rank] = False
+            elif isinstance(row, RankClosed) and row.how == "finished":
+                finished[row.rank] = True
+        page = Page(
+            self.writer,
+            self.open_page,
+            pack_rows(self._rows),
+            dict(self.counts),
+            opened_ranks=[rank for rank, done in finished.items() if not done],
+            finished_ranks=[rank for rank, done in finished.items() if done],
+            last=self.signed_off,
+        )
+        self._waiting.append(page)
+        self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES
+        self._rows, self.counts = [], Counter()
+        self.open_page += 1

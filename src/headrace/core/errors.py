@@ -1,0 +1,2 @@
+class HeadraceError(Exception):
+    """Something that the user must put right. The message is one sentence that names the fix."""

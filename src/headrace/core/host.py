@@ -1,0 +1,101 @@
+"""All that a role's state machines may ask of the world.
+
+Each role is handed a Host and never touches a socket, clock or random source itself. `wire` has the
+real Host; the simulator in tests/ has another, and runs the same machines on it. No method here
+blocks, and none calls back before it has returned.
+"""
+
+from collections.abc import Callable
+from random import Random
+from typing import Any, Protocol
+
+import numpy as np
+
+from headrace.core.columns import Bytes
+from headrace.core.messages import Message
+
+NOTHING: Bytes = np.empty(0, np.uint8)
+
+
+class Link(Protocol):
+    """An authenticated connection: messages arrive intact and in order until it goes down."""
+
+    receiver: "Receiver"  # may be replaced at any time; the next message goes to the new one
+
+    @property
+    def backlog(self) -> int:
+        """Bytes given to `send` that the operating system has not taken yet."""
+
+    def send(self, message: Message, *payload: Any) -> None:
+        """Queue a message, also before the link is up. On a link that is down it does nothing.
+
+        Only a `Cargo` message has a payload: contiguous buffers, which arrive joined. They are not
+        copied: the link holds a reference until they are sent, and they must not change till then.
+        """
+
+    def close(self) -> None:
+        """Drop the link and whatever is queued. The receiver hears nothing more, not even `on_down`."""
+
+    def finish(self) -> None:
+        """As `close`, but first deliver what is queued, if the peer takes it in reasonable time."""
+
+
+class Receiver:
+    """Whoever is at our end of a link. An accepted link is first heard of by its first message."""
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        """`payload` is what `place` returned, filled and verified, or else NOTHING."""
+
+    def on_down(self, link: Link) -> None:
+        """The link broke, the peer closed it, or it never came up. Called once."""
+
+    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        """Where the payload that is about to arrive should go."""
+        return np.empty(nbytes, np.uint8)
+
+
+class Host(Protocol):
+    random: Random
+
+    def now(self) -> float:
+        """Monotonic seconds, the same for all processes of a node."""
+
+    def wall(self) -> float:
+        """The time of day, for people to read. Nothing is decided by it."""
+
+    def after(self, delay_s: float, action: Callable[[], None]) -> None:
+        """With a delay of 0, runs once the messages that have already arrived are handled."""
+
+    def dial(self, address: str, receiver: Receiver) -> Link: ...
+
+
+class Memory(Protocol):
+    """Memory that a stager shares with its trainers."""
+
+    def take(self, nbytes: int) -> Bytes:
+        """Uninitialised and 64-byte aligned. It is free again once no array or view refers to it."""
+
+    def locate(self, array: np.ndarray[Any, Any]) -> int:
+        """The offset at which a trainer finds the start of this array."""
+
+
+class AwakeClock:
+    """Seconds in which this process was running, so that one that wakes from a pause accuses nobody.
+
+    Its owner must read it more often than every `longest_gap_s`: longer gaps count only that much.
+    """
+
+    def __init__(self, host: Host, longest_gap_s: float) -> None:
+        self._host, self._longest_gap_s = host, longest_gap_s
+        self._last, self._awake = host.now(), 0.0
+
+    def __call__(self) -> float:
+        now = self._host.now()
+        self._awake += min(now - self._last, self._longest_gap_s)
+        self._last = now
+        return self._awake
+
+
+def new_id(random: Random) -> int:
+    """Names a process or an incarnation for all time. Never 0, which stands for nobody."""
+    return random.getrandbits(62) + 1

@@ -1,0 +1,111 @@
+"""The grid of stagers, and every route through it, as pure functions of who is there.
+
+A group (a row) shuffles samples, sums gradients and reports to the keeper together. The gradient is
+cut into slices. Each has an *owner* in every group, which sums it for that group, and one of those
+owners is its *root*, which sums it for all. One slice makes a tree; many make a grid in which every
+node sends about twice the model's size.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
+MAX_SLICE_BYTES = 2 << 20  # above this, the stages of the sum no longer overlap
+
+
+class Member(Struct, frozen=True, array_like=True, gc=False):
+    id: int
+    name: str
+    address: str  # for keepers and other stagers
+    intake: str  # for feeders; apart, so that their number can be capped
+
+
+class ModelSpec(Struct, frozen=True, array_like=True):
+    """The flat vector that trainers exchange."""
+
+    elements: int
+    dtype: Literal["float32", "float64"]
+    fingerprint: int  # the digest after a known step: equal only if model and optimizer behave alike
+
+    @property
+    def nbytes(self) -> int:
+        return self.elements * np.dtype(self.dtype).itemsize
+
+
+class Layout(Struct, frozen=True, array_like=True):
+    epoch: int = 0
+    groups: tuple[tuple[Member, ...], ...] = ()
+    model: ModelSpec | None = None
+
+    def members(self) -> list[Member]:
+        return [member for group in self.groups for member in group]
+
+
+def arrange(
+    before: tuple[tuple[Member, ...], ...], members: Iterable[Member], group_size: int = 0
+) -> tuple[tuple[Member, ...], ...]:
+    """Groups of nearly equal size, in which as many members as possible keep their place."""
+    present = {member.id: member for member in members}
+    if not present:
+        return ()
+    size = group_size or max(4, round(math.sqrt(len(present) / 2)))
+    count = -(-len(present) // size)
+    rows = [list(row) for row in before]
+    while len(rows) > count:
+        rows.remove(min(reversed(rows), key=lambda row: sum(member.id in present for member in row)))
+    rows += [[] for _ in range(count - len(rows))]
+
+    least, larger = divmod(len(present), count)
+    fullest = sorted(range(count), key=lambda g: -sum(member.id in present for member in rows[g]))
+    places: list[list[Member | None]] = [[] for _ in rows]
+    for position, g in enumerate(fullest):
+        length = least + (position < larger)
+        row = [present.pop(member.id, None) for member in rows[g][:length]]
+        row += [None] * (length - len(row))
+        overhang = [member for member in rows[g][length:] if member.id in present]
+        places[g] = [kept or (present.pop(overhang.pop().id) if overhang else None) for kept in row]
+    movers = iter(present.values())
+    return tuple(tuple(kept or next(movers) for kept in row) for row in places)
+
+
+def count_slices(model_bytes: int, width: int, groups: int) -> int:
+    affordable = max(1, model_bytes // MIN_SLICE_BYTES)
+    if affordable < width:
+        return affordable
+    grid = width * groups
+    if affordable < grid:
+        return affordable // width * width
+    return grid * -(-model_bytes // (grid * MAX_SLICE_BYTES))
+
+
+class Routes:
+    """Who sums what, leaving out the quiet members. Only their slices move."""
+
+    def __init__(self, layout: Layout, quiet: Iterable[int]) -> None:
+        assert layout.model is not None
+        absent = set(quiet)
+        self.model = layout.model
+        self._rows = [[0 if m.id in absent else m.id for m in group] for group in layout.groups]
+        self.present = [[member for member in row if member] for row in self._rows]
+        self.groups = [g for g, row in enumerate(self.present) if row]
+        self._width = max(map(len, self._rows))
+        self.slices = count_slices(self.model.nbytes, self._width, len(self._rows))
+
+    def bounds(self, piece: int) -> tuple[int, int]:
+        """The elements of a slice."""
+        elements = self.model.elements
+        return elements * piece // self.slices, elements * (piece + 1) // self.slices
+
+    def owner(self, group: int, piece: int) -> int:
+        turn, column = divmod(piece, self._width)
+        row, present = self._rows[group], self.present[group]
+        return (column < len(row) and row[column]) or present[(turn + column) % len(present)]
+
+    def root_group(self, piece: int) -> int:
+        turn, column = divmod(piece, self._width)
+        group = (turn + column) % len(self._rows)
+        return group if self.present[group] else self.groups[piece % len(self.groups)]

@@ -1,0 +1,364 @@
+"""Everything that is said on a link, in the order in which the data flows.
+
+Control messages carry state, not events: each repeats all that its receiver needs, so a lost one is
+made good by the next.
+"""
+
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from headrace.core.layout import Layout, Member, ModelSpec
+from headrace.core.records import Bundle, Decision, FileRef, Head, Page, Phase
+from headrace.core.tickets import Span
+
+
+class Message(Struct, array_like=True, tag=True):
+    pass
+
+
+class Cargo(Message):
+    """A message with a payload, which the receiving link holds against `check`."""
+
+    check: int  # columns.checksum of the payload
+
+
+def all_messages() -> list[type[Message]]:
+    return [kind for kind in (*Message.__subclasses__(), *Cargo.__subclasses__()) if kind is not Cargo]
+
+
+# Samples: feeder to stager, and stager to stager.
+
+
+class Hello(Message):
+    """Opens a link to a stager, which hangs up unless it is `to`. A keeper is sender 0."""
+
+    sender: int
+    to: int
+    lane: Literal["samples", "gradients", "catch_up", "orders", "reports"]
+
+
+class Block(Cargo):
+    span: Span
+    schema: bytes
+    hop: int  # the receiver's: 1 when it comes from a feeder
+    age_s: float
+
+
+class Taken(Message):
+    """How many blocks of this link the stager has custody of. The first, with 0, answers Hello."""
+
+    blocks: int
+
+
+# The relay tree: feeders under feeders under the active keeper.
+
+
+class Adopt(Message):
+    """Answered by a first Bulletin, or by Redirect."""
+
+    feeder: int
+    address: str  # where the feeder would take children of its own
+
+
+class Redirect(Message):
+    """Ask over there instead. An empty address means: try the next keeper."""
+
+    address: str
+
+
+class Bulletin(Message):
+    term: int
+    path: list[int]  # the feeders that it came through; one that finds itself there is in a loop
+    every_s: float  # how often to report, and to expect a bulletin
+    phase: Phase
+    keep_rate: float
+    layout: bytes | None  # a Layout in msgpack; None if it is the same as last time on this link
+    appetites: list[float]  # each group's share of the samples, in any unit
+    trainers: int
+    quiet: list[int]  # stagers not to send to
+    durable: dict[int, int]  # the last durable page of feeders under the receiver, itself included
+
+
+class FeederReport(Struct, array_like=True):
+    feeder: int
+    name: str
+    durable: int  # its last page known to be durable
+    pages: list[Page]
+    # Bytes a second that its ranks would keep for each unit of keep rate, averaged over whole steps.
+    demand: float
+    step_s: float  # the usual time between its ranks' steps, or 0
+    open_ranks: int
+    drained: bool  # it has seen that the run is no longer RUNNING, and has nothing left to send
+    blocked_ms: float  # the longest that a step has ever blocked one of its ranks
+
+
+class FeederReports(Message):
+    reports: list[FeederReport]
+
+
+# Rounds: the active keeper, two heads in each group, and the group's members.
+
+
+class Knock(Message):
+    """From a stager that hears no orders. If it is welcome, orders follow by way of a head."""
+
+    member: Member
+    admitted: bool  # it has been in a layout under this id
+
+
+class Expelled(Message):
+    """That id was declared lost: discard the unseen samples and knock under a new one."""
+
+    stager: int
+
+
+class NewLayout(Message):
+    layout: Layout
+
+
+class Plan(Struct, array_like=True):
+    """One attempt at summing a round, as far as one group needs to know."""
+
+    attempt: int
+    groups: list[int]  # those that contribute
+    samples: int  # what to divide the sum by
+    bundles: list[tuple[int, int]]  # this group's: (stager, bundle)
+
+
+class Order(Message):
+    """The state of the run, for one group. A Plan always goes with this epoch and these quiet members."""
+
+    term: int
+    serial: int
+    beat_s: float
+    patience_s: float  # how long a healthy process may take to answer
+    epoch: int
+    phase: Phase
+    last_samples: bool  # no more are coming, so do not wait for a full batch
+    decision: Decision | None
+    state: int
+    committed: int
+    quiet: list[int]
+    plan: Plan | None
+    used: list[int]  # each member's bundles in the last version that had any of them
+    verdicts: dict[int, tuple[int, int]]  # for each orphan asked about: its last applied (offer, version)
+    durable: dict[int, int]
+    appetites: dict[int, float]  # where to deal samples: the members, or an outsider if none has a trainer
+    update_donors: dict[int, int]  # 0 if nobody has the update that the member lacks
+    snapshot_donors: dict[int, int]  # 0 means the checkpoint
+    checkpoint: FileRef | None
+
+
+class Status(Message):
+    """A stager's state. The counts of trainers are for the round that builds on `version`."""
+
+    stager: int
+    term: int
+    serial: int  # of the last order seen
+    number: int  # counts its statuses
+    version: int
+    # Its trainers.
+    model: ModelSpec | None
+    trainers: int
+    active: int  # not stalled
+    blank: int  # in need of a snapshot
+    replicas: int  # active, sound and at most one version behind
+    votes: dict[int, int]  # digests of this version, and how many trainers hold each
+    working: int  # expected to offer, and not in a bundle yet
+    compute_s: float
+    plea_s: float  # how long a trainer that keeps missing rounds needs for this one
+    bundles: list[Bundle]
+    orphans: list[int]  # trainers whose last offer went to a stager that died
+    # Its part in the sum.
+    attempt: int
+    update: int  # the digest of that attempt's result, once it has all of it
+    pieces: int  # slices received, ever
+    waiting: tuple[int, list[int]]  # the earliest stage that lacks input, and from whom
+    # Its log of updates.
+    log: tuple[int, int]  # the newest unbroken run of versions, first and last
+    lacks: int  # a version that it must fetch, or 0
+    # Its samples.
+    unseen: int  # in its custody and not yet used
+    fill: float  # of the unseen buffer, at its fullest since the last beat; over 1 if it overflowed
+    appetite: float
+
+
+class Pages(Message):
+    writer: int
+    durable: int
+    pages: list[Page]
+
+
+class GroupReport(Message):
+    statuses: list[Status]
+
+
+class Slice(Cargo):
+    """Stage 0 is a bundle's, for its owner; 1 a group's sum, for the root; 2 the mean, on its way back."""
+
+    stage: int
+    base: int
+    attempt: int  # 0 in stage 0, whose slices serve every attempt
+    source: int  # the bundle, or the group
+    lo: int
+    hi: int
+
+
+class Bye(Message):
+    """The sender will send nothing more on this link."""
+
+
+# Catching up.
+
+
+class WantUpdates(Message):
+    first: int
+    last: int
+
+
+class LoggedUpdate(Cargo):
+    decision: Decision
+
+
+class WantSnapshot(Message):
+    """A snapshot of at least this version. With -1, any trainer's untrained state, to be version 0."""
+
+    version: int
+
+
+class Snapshot(Cargo):
+    """A replica's whole state, as safetensors. Also from stager to trainer, to load, and back."""
+
+    version: int
+    state: int
+
+
+class Unavailable(Message):
+    pass
+
+
+# A stager and its trainers. Offsets are into the stager's shared memory.
+
+
+class Attach(Message):
+    trainer: int
+    name: str
+    model: ModelSpec
+    version: int  # -1 if it holds none
+    state: int
+    orphaned_offer: int  # an offer whose verdict it never heard, or 0
+
+
+class WantBatch(Message):
+    size: int
+
+
+class Part(Struct, array_like=True, gc=False):
+    span: Span
+    fresh: bool
+    extents: list[tuple[int, int]]  # (start, stop) of each column
+
+
+class Deal(Message):
+    batch: int
+    parts: list[Part]
+    schemas: dict[str, bytes]  # of every kind seen so far
+    gradient: int  # where to write this batch's gradient
+
+
+class Begin(Message):
+    batch: int
+    base: int
+
+
+class Offer(Message):
+    batch: int
+    number: int
+    base: int
+    state: int
+    loss: float
+    compute_s: float
+
+
+class Abandon(Message):
+    batch: int
+    why: Literal["non_finite", "skipped", "unused"]
+
+
+class Verdict(Message):
+    number: int
+    version: int  # the version that the offer is in, or 0 for none
+
+
+class Update(Message):
+    decision: Decision
+    offset: int
+    newest: int  # the latest version decided
+    decided_at: float  # when the stager had that one
+
+
+class Reached(Message):
+    """Answers an Update or a Snapshot. Version -1, at any time, says that the replica has gone wrong."""
+
+    version: int
+    state: int
+
+
+class Keep(Message):
+    """Answered as a Snapshot is: the state that the trainer holds already is this version's."""
+
+    version: int
+    state: int
+
+
+class Committed(Message):
+    version: int
+
+
+class Dismiss(Message):
+    """The stream has drained or, if there is an error, this trainer may not take part."""
+
+    error: str = ""
+
+
+# Keepers among themselves, and their clients.
+
+
+class Pulse(Message):
+    keeper: int
+    active: bool
+    head: Head
+    noted: int  # the serial of the head that it has on its disk
+
+
+class FileChunk(Cargo):
+    """Part of a file: an answer to WantFile, or a copy to store, answered by Stored when it is whole."""
+
+    file: FileRef
+    offset: int
+
+
+class Stored(Message):
+    file: FileRef
+
+
+class WantFile(Message):
+    """Any keeper answers, with the file's chunks in order or with Unavailable."""
+
+    file: FileRef
+
+
+class Ask(Message):
+    """The active keeper sends an Answer; the others, Unavailable."""
+
+
+class Stop(Message):
+    """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
+
+    patience_s: float
+
+
+class Answer(Message):
+    head: Head
+    status: dict[str, Any]  # docs/api.md lists the keys

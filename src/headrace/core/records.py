@@ -1,0 +1,265 @@
+"""What the ledger is made of. docs/ledger.md explains how a sample's fate follows from it.
+
+Feeders and stagers write *rows* in a diary, whose numbered *pages* travel to the active keeper. The
+keeper never opens a page. It files pages, with its own entries, in *segments*: immutable files, each
+naming the one before. The *head*, one key in etcd, names the last segment.
+"""
+
+import zlib
+from enum import StrEnum
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+
+from headrace.core.tickets import Lot, Span
+
+
+class Reason(StrEnum):
+    """Why a sample was dropped."""
+
+    KEEP_RATE = "keep_rate"  # shed by the rank, because training cannot take it all
+    DEADLINE = "deadline"  # the rank had no time left to copy it
+    RING_FULL = "ring_full"  # the rank had no room for it
+    CORRUPT = "corrupt"  # its bytes in the ring made no sense
+    BUFFER_FULL = "buffer_full"  # evicted, unseen, by better tickets
+    TOO_OLD = "too_old"  # older than drops.max_age_s
+    NON_FINITE = "non_finite"  # in a batch whose gradient was refused
+    SKIPPED = "skipped"  # in a batch for which the training loop did not call step
+    RUN_ENDED = "run_ended"  # the run was stopped first
+    # Nobody writes the last three in a row: a reader concludes them.
+    LINK_LOST = "link_lost"  # sent, and the link broke before it arrived
+    LOST = "lost"  # held by a process that was declared lost
+    ROLLED_BACK = "rolled_back"  # used only in versions that a restore undid
+
+
+class Phase(StrEnum):
+    RUNNING = "running"
+    DRAINING = "draining"  # ranks keep nothing new; what they have kept is still trained on
+    CLOSING = "closing"  # training is over; everybody drops what is left and signs off
+    CLOSED = "closed"
+
+
+class Record(Struct, array_like=True, tag=True):
+    pass
+
+
+# Rows, written by feeders and stagers. Writing one twice changes nothing.
+
+
+class Offered(Record):
+    """Written on one page with the Held and Dropped rows that cover the whole lot."""
+
+    lot: Lot
+    nbytes: int
+    keep_share: float  # each sample's chance under the keep rate and the policy
+    blocked_ms: float  # the rank's time in our calls for this step, up to and including this lot
+
+
+class Held(Record):
+    """`process` has, or had, the bytes. The feeder is hop 0; the highest hop has custody."""
+
+    span: Span
+    hop: int
+    process: int
+
+
+class Doubted(Record):
+    """Sent to `process`, but the link broke before it answered. A Held of the same hop overrules this."""
+
+    span: Span
+    hop: int
+    process: int
+
+
+class Dropped(Record):
+    span: Span
+    reason: Reason
+
+
+class RankOpened(Record):
+    rank: int
+    incarnation: int
+
+
+class RankClosed(Record):
+    """Every record of this incarnation is in the ledger before this one."""
+
+    rank: int
+    incarnation: int
+    how: Literal["finished", "aborted", "died", "rewound"]
+
+
+class Unrecorded(Record):
+    """Steps dropped whole while even the ring's table of records was full: a closed range, with a count."""
+
+    rank: int
+    incarnation: int
+    first_step: int
+    last_step: int
+    samples: int
+
+
+class Superseded(Record):
+    """The writer took over a ring from this feeder, which is therefore dead."""
+
+    process: int
+
+
+class TrainerEvent(Record):
+    trainer: int
+    name: str
+    what: Literal["attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused"]
+    version: int
+    state: int = 0  # for "loaded", the digest of the snapshot
+
+
+class SignedOff(Record):
+    """The writer's last row: it holds nothing any more."""
+
+
+Row = (
+    Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
+    | TrainerEvent | SignedOff
+)  # fmt: skip
+
+
+class Page(Record):
+    writer: int
+    number: int  # from 1
+    rows: bytes  # see pack_rows
+    # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
+    # "offered_bytes", "staged", "dropped/REASON", "dropped_bytes/REASON", and "holding", the change
+    # in how many unused samples the writer has.
+    counts: dict[str, int]
+    opened_ranks: list[int]
+    finished_ranks: list[int]
+    last: bool  # ends with SignedOff
+
+
+# Entries, written by the active keeper.
+
+
+class Joined(Record):
+    process: int
+    role: Literal["feeder", "stager"]
+    name: str
+
+
+class Lost(Record):
+    """Final for a stager. A feeder was only silent, if a later Joined names it again."""
+
+    process: int
+
+
+class Contribution(Struct, array_like=True):
+    trainer: int
+    number: int  # counts that trainer's offers, from 1
+    samples: int  # its weight: fresh and replayed
+    loss: float
+
+
+class Bundle(Struct, array_like=True):
+    """Gradients of one node's trainers, summed there, with the receipt for their fresh samples."""
+
+    id: int
+    stager: int
+    state: int  # the digest of the replicas that computed it
+    contributions: list[Contribution]
+    fresh: int
+    fresh_bytes: int
+    receipt: bytes  # see pack_spans
+
+
+class Decision(Struct, frozen=True, array_like=True):
+    """What a version is: an update to the version before, or else a checkpoint's state.
+
+    Version 0 is the state of the first checkpoint, so it restores itself.
+    """
+
+    version: int
+    base_state: int = 0  # an update's: the digest of the version before, optimizer included
+    attempt: int = 0
+    update: int = 0  # the digest of the mean gradient
+    samples: int = 0
+    loss: float = 0.0
+    restores: int | None = None  # the checkpoint's version; every version since then is undone
+
+
+class Version(Record):
+    decision: Decision
+    bundles: list[Bundle]
+    time: float
+
+
+class FileRef(Struct, frozen=True, array_like=True):
+    """An immutable file, which lies at keeper-N/KIND/NAME in the run directory."""
+
+    kind: Literal["segment", "checkpoint"]
+    number: int  # segments count from 1; a checkpoint has its version's number
+    digest: int  # columns.checksum of the whole file
+    nbytes: int
+
+    @property
+    def name(self) -> str:
+        return f"{self.number:010d}-{self.digest:016x}"
+
+
+class Commit(Record):
+    """A checkpoint. It follows its version in the ledger, and counts once its segment does."""
+
+    file: FileRef
+    state: int
+    time: float
+
+
+class PhaseChange(Record):
+    phase: Phase
+    time: float
+
+
+Entry = Page | Joined | Lost | Version | Commit | PhaseChange
+
+
+class Segment(Struct, array_like=True):
+    number: int
+    previous: FileRef | None
+    time: float
+    entries: list[Entry]
+
+
+class Head(Struct, frozen=True):
+    """The run's one point of agreement. Every change to anything durable swaps this key in etcd.
+
+    Each keeper also keeps a recent copy, as JSON, in keeper-N/head.json, to read a run that is down.
+    """
+
+    serial: int = 0  # counts the swaps
+    term: int = 0  # counts the times that a keeper took charge
+    keeper: int = -1
+    phase: Phase = Phase.RUNNING
+    decision: Decision | None = None  # the latest version
+    state: int = 0  # that version's digest, or 0 while it is not on record
+    commit: Commit | None = None
+    segment: FileRef | None = None
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_rows = msgspec.msgpack.Decoder(list[Row])
+_spans = msgspec.msgpack.Decoder(list[Span])
+
+
+def pack_rows(rows: list[Row]) -> bytes:
+    return zlib.compress(_encode(rows), 1)
+
+
+def unpack_rows(packed: bytes) -> list[Row]:
+    return _rows.decode(zlib.decompress(packed))
+
+
+def pack_spans(spans: list[Span]) -> bytes:
+    return _encode(spans)
+
+
+def unpack_spans(packed: bytes) -> list[Span]:
+    return _spans.decode(packed)

@@ -1,0 +1,77 @@
+"""Who is who among samples, and which go first when some must.
+
+A *lot* is what one rank puts for one step and kind. Its samples draw *tickets* 0..count-1 through a
+keyed permutation of their indices, and low tickets are kept first. Everything downstream handles
+*spans*, ranges of tickets, so no code runs per sample.
+
+The permutation is `index = (stride * ticket + start) % count`. A uniform `start` gives every sample
+the same chance. A stride near an irrational fraction of `count` spreads any span evenly over the
+indices, which is to say over the rank's piece of space.
+"""
+
+import math
+import struct
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from msgspec import Struct
+from numpy.typing import NDArray
+
+MAX_COUNT = (1 << 31) - 1  # keeps stride * ticket within 64 bits
+
+# Fractions that no small ratio approximates well, in units of 2**-32.
+_STRIDES = (0x9E3779B9, 0x61C88647, 0x6A09E667, 0x95F61999, 0xB504F333, 0x4AFB0CCD, 0xBB67AE85, 0x4498517B)
+
+
+class SampleId(NamedTuple):
+    rank: int
+    incarnation: int
+    step: int
+    kind: str
+    index: int  # type: ignore[assignment]
+
+
+class Lot(Struct, frozen=True, array_like=True, gc=False):
+    rank: int
+    incarnation: int
+    step: int
+    kind: str
+    count: int
+
+
+class Span(Struct, frozen=True, array_like=True, gc=False):
+    """The samples of a lot that hold tickets lo..hi-1."""
+
+    lot: Lot
+    lo: int
+    hi: int
+
+    def __len__(self) -> int:
+        return self.hi - self.lo
+
+
+class Lottery:
+    """One lot's draw. It uses only integers and xxh3, so that a client in C can repeat it."""
+
+    def __init__(self, seed: int, lot: Lot) -> None:
+        name = struct.pack("<qqq", lot.rank, lot.incarnation, lot.step) + lot.kind.encode()
+        key = xxhash.xxh3_128_intdigest(name, seed)
+        self.count = count = max(lot.count, 1)
+        self.start = (key >> 64) % count
+        self.stride = max(1, count * _STRIDES[key & 7] >> 32)
+        while math.gcd(self.stride, count) != 1:
+            self.stride += 1
+        # Rounds a fractional number of samples up or down at the right odds.
+        self.dither = (key >> 32 & 0xFFFFFFFF) / (1 << 32)
+
+    def kept(self, share: float) -> int:
+        """How many tickets win when each sample's chance is `share`."""
+        return self.count if share >= 1 else min(self.count, int(share * self.count + self.dither))
+
+    def indices(self, lo: int, hi: int) -> NDArray[np.int64]:
+        """The indices of the samples that hold tickets lo..hi-1, in ticket order."""
+        return (np.arange(lo, hi, dtype=np.int64) * self.stride + self.start) % self.count
+
+    def ticket(self, index: int) -> int:
+        return (index - self.start) * pow(self.stride, -1, self.count) % self.count

@@ -1,0 +1,1 @@
+"""Membership, closing rounds, and everything durable."""

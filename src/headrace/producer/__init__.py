@@ -1,0 +1,1 @@
+"""The simulation side: the rank's library, its ring, and the feeder that drains it."""

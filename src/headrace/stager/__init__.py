@@ -1,0 +1,1 @@
+"""The process on a trainer node that deals samples, keeps the replay buffer and sums gradients."""

@@ -1,0 +1,1 @@
+"""The library in the user's training loop."""

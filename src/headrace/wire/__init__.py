@@ -1,0 +1,1 @@
+"""Frames, links, authentication and shared memory: the real world under the state machines."""

@@ -1,0 +1,82 @@
+"""A run as one machine sees it: a directory with run.toml and the secret."""
+
+import hmac
+import os
+import secrets
+import socket
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from headrace.core.config import Config, parse_config
+from headrace.core.errors import HeadraceError
+
+MIN_SECRET_BYTES = 16
+
+
+@dataclass(frozen=True)
+class Run:
+    directory: Path
+    config: Config
+    secret: bytes = field(repr=False)
+
+    @staticmethod
+    def open(directory: str | os.PathLike[str] | None = None) -> "Run":
+        """With no directory, the one that HEADRACE_RUN names."""
+        directory = directory or os.environ.get("HEADRACE_RUN")
+        if not directory:
+            raise HeadraceError(
+                "Start this program with `headrace run`, or set HEADRACE_RUN to the run directory."
+            )
+        path = Path(directory).absolute()
+        try:
+            text = (path / "run.toml").read_bytes()
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot read {path / 'run.toml'} ({error.strerror}): check the path, or run `headrace init {path}`."
+            ) from None
+        return Run(path, parse_config(text, str(path / "run.toml")), _read_secret(path / "secret"))
+
+    def key(self, purpose: str) -> bytes:
+        """A key of its own for each use of the secret."""
+        return hmac.digest(self.secret, purpose.encode(), "sha256")
+
+    def local_address(self, role: str, node: str | None = None) -> str:
+        """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""
+        return "@headrace-" + self.key(f"address/{role}/{node_name(node)}").hex()[:32]
+
+    def keeper_directory(self, index: int) -> Path:
+        return self.directory / f"keeper-{index}"
+
+
+def node_name(node: str | None = None) -> str:
+    return node or os.environ.get("HEADRACE_NODE") or socket.gethostname()
+
+
+def create_secret(directory: Path) -> None:
+    """Leaves an existing secret alone."""
+    try:
+        descriptor = os.open(directory / "secret", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    except FileExistsError:
+        return
+    with os.fdopen(descriptor, "w") as file:
+        file.write(secrets.token_hex(32) + "\n")
+        file.flush()
+        os.fsync(descriptor)
+
+
+def _read_secret(path: Path) -> bytes:
+    secret = os.environb.get(b"HEADRACE_SECRET")
+    if not secret:
+        try:
+            if path.stat().st_mode & 0o077:
+                raise HeadraceError(f"Other users can read the run's secret: run `chmod 600 {path}`.")
+            secret = path.read_bytes()
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot read {path} ({error.strerror}): copy it from where the run was made, or set HEADRACE_SECRET."
+            ) from None
+    if len(secret.strip()) < MIN_SECRET_BYTES:
+        raise HeadraceError(
+            f"The run's secret is too short: use at least {MIN_SECRET_BYTES} random characters."
+        )
+    return secret.strip()
