@@ -1,0 +1,64 @@
+"""Which of the user's processes to wait for, once the run has closed.
+
+A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for.
+But a trainer that was still starting would wait for a stager for ever, and a simulation that was
+stopped from outside might never end. The ledger tells them apart.
+"""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+import headrace
+from headrace.cli.supervisor import Child, Supervisor
+
+GRACE_S = 3.0
+IDLE_S = 20.0  # one that took part but missed the news, say while frozen, shows only by doing nothing
+BUSY_SHARE = 0.05
+
+
+def see_out(supervisor: Supervisor, directory: Path) -> None:
+    """Returns when no process is left."""
+
+    def left_after(seconds: float) -> list[Child]:
+        deadline = time.monotonic() + seconds
+        while (
+            left := [c for c in supervisor.children.values() if c.process]
+        ) and time.monotonic() < deadline:
+            time.sleep(0.02)
+        return left
+
+    supervisor.stop_restarting()
+    if not (left := left_after(GRACE_S)):
+        return
+    ledger = headrace.Ledger.open(directory)
+    for child in left:
+        if not _did_its_part(child, ledger):
+            supervisor.end(child)
+    while left:
+        before = {child.name: _cpu_s(supervisor.pid(child)) for child in left}
+        for child in (left := left_after(IDLE_S)):
+            if abs(_cpu_s(supervisor.pid(child)) - before[child.name]) < BUSY_SHARE * IDLE_S:
+                supervisor.end(child)
+        left = left_after(0.1)
+
+
+def _did_its_part(child: Child, ledger: "headrace.Ledger") -> bool:
+    if child.is_role:
+        return False
+    if "HEADRACE_RANK" in child.env:
+        return all(str(rank) != child.env["HEADRACE_RANK"] for rank, _, _ in ledger.open_ranges())
+    ids = {event.trainer for event in ledger.trainer_events() if event.name == child.env["HEADRACE_NAME"]}
+    started = time.time() - (time.monotonic() - child.started_at)
+    return any(c.trainer in ids for v in ledger.versions() if v.time > started for c in v.contributions)
+
+
+def _cpu_s(group: int | None) -> float:
+    ticks = 0
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            fields = stat.read_text(errors="replace").rpartition(")")[2].split()
+            if fields and int(fields[2]) == group:
+                ticks += sum(map(int, fields[11:15]))
+    return ticks / os.sysconf("SC_CLK_TCK")

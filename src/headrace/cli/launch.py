@@ -1,0 +1,238 @@
+"""A whole run on this machine: the same processes as on a cluster, each with a node name of its own.
+
+The run has closed when a keeper exits with 0. Unlike the phase on disk, that cannot be left over from
+an earlier run in the directory, and it needs no route to the keepers, which may be in a namespace.
+"""
+
+import contextlib
+import fcntl
+import os
+import shlex
+import shutil
+import sys
+import threading
+import time
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, Self
+
+import headrace
+from headrace.cli.aftermath import see_out
+from headrace.cli.ports import free_keepers
+from headrace.cli.rundir import Settings, create_run
+from headrace.cli.supervisor import Child, Supervisor
+from headrace.core.errors import HeadraceError
+from headrace.wire.run import Run
+
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
+
+
+class LocalRun:
+    """Starts everything on entry and ends everything on exit. docs/api.md describes the arguments."""
+
+    def __init__(
+        self,
+        run_dir: str | os.PathLike[str],
+        *,
+        simulation: Sequence[str] | None = None,
+        ranks: int = 1,
+        feeders: int = 1,
+        training: Sequence[str] | None = None,
+        trainers: int = 1,
+        stagers: int = 1,
+        keepers: int = 1,
+        settings: Settings | None = None,
+        env: Mapping[str, str] | None = None,
+        restart_ranks: bool = False,
+        wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv,
+    ) -> None:
+        if min(ranks, feeders, trainers, stagers) < 0 or keepers not in (1, 3, 5):
+            raise ValueError("Give 1, 3 or 5 keepers, and no negative number of anything.")
+        self.directory = Path(run_dir).absolute()
+        self._simulation, self._training = _command(simulation), _command(training)
+        self._ranks = ranks if self._simulation else 0
+        self._trainers = trainers if self._training else 0
+        if (self._ranks and not feeders) or (self._trainers and not stagers):
+            raise ValueError("Give the ranks at least one feeder, and the trainers at least one stager.")
+        self._feeders, self._stagers, self._keepers = feeders, stagers, keepers
+        self._settings, self._env = dict(settings or {}), dict(env or {})
+        self._restart_ranks, self._wrap = restart_ranks, wrap
+        self._exits = contextlib.ExitStack()
+        self._leaving = threading.Event()
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as exits:
+            self._prepare(exits)
+            self._supervisor = Supervisor()
+            exits.callback(self._supervisor.close)
+            exits.callback(self._leaving.set)
+            self._supervisor.add(
+                *(self._keeper(index) for index in range(self._keepers)),
+                *(self._node("stager", index) for index in range(self._stagers)),
+                *(self._node("feeder", index) for index in range(self._feeders)),
+                *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
+                *(self._rank(rank) for rank in range(self._ranks)),
+            )
+            threading.Thread(target=self._follow, name="headrace-follower", daemon=True).start()
+            self._exits = exits.pop_all()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._exits.close()
+
+    def pid(self, name: str) -> int | None:
+        return self._supervisor.pid(self._child(name))
+
+    def pids(self) -> dict[str, int]:
+        """The processes that are up."""
+        return {name: pid for name in self._supervisor.children if (pid := self.pid(name))}
+
+    def exit_codes(self) -> dict[str, int]:
+        """The latest exit of each process that has had one; negative for a signal."""
+        return {name: c.code for name, c in self._supervisor.children.items() if c.code is not None}
+
+    def log_tail(self, name: str) -> str:
+        return self._child(name).tail()
+
+    def hold(self, name: str) -> None:
+        self._child(name).held = True
+
+    def release(self, name: str) -> None:
+        self._child(name).held = False
+
+    def add_trainer(self, stager: int = 0, name: str | None = None) -> str:
+        """`name` is its HEADRACE_NAME, which may be taken already; the process is always trainer-N."""
+        if not self._training or not 0 <= stager < self._stagers:
+            raise ValueError(f"Give LocalRun a training command, and a stager below {self._stagers}.")
+        child = self._trainer(len(self._all("trainer")), stager, name)
+        self._supervisor.add(child)
+        return child.name
+
+    @property
+    def closed(self) -> bool:
+        """Raises HeadraceError if a process keeps failing."""
+        if self._keeper_finished():
+            return True
+        if self._supervisor.failure:
+            raise HeadraceError(self._supervisor.failure)
+        return False
+
+    def wait(self, timeout_s: float | None = None) -> None:
+        """Until the run has closed, and the ranks and trainers that took part have exited."""
+        began = asked = time.monotonic()
+        while not self.closed:
+            if timeout_s is not None and time.monotonic() > began + timeout_s:
+                raise HeadraceError(
+                    f"The run has not closed in {timeout_s} s: see {self.directory / 'logs'}."
+                )
+            if time.monotonic() > asked + 2:
+                status, asked = self.status(), time.monotonic()
+                if status.get("live") and status.get("error"):
+                    raise HeadraceError(status["error"])
+            time.sleep(0.05)
+        see_out(self._supervisor, self.directory)
+
+    def status(self) -> dict[str, Any]:
+        """As `headrace.status`, but empty while there is nothing to tell."""
+        try:
+            return headrace.status(self.directory)
+        except (HeadraceError, OSError):
+            return {}
+
+    def _prepare(self, exits: contextlib.ExitStack) -> None:
+        try:
+            (self.directory / "logs").mkdir(parents=True, exist_ok=True)
+            lock = exits.enter_context((self.directory / "launcher.lock").open("w"))
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HeadraceError(
+                f"{self.directory} is in use: stop that run, or choose another path."
+            ) from None
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot write in {self.directory} ({error.strerror}): choose another path."
+            ) from None
+        if not (self.directory / "run.toml").exists():
+            run = dict(self._settings.get("run", {}))
+            if "keepers" not in run:
+                run["keepers"] = exits.enter_context(free_keepers(self._keepers))
+            simulation = {"ranks": self._ranks, **self._settings.get("simulation", {})}
+            create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
+        config = Run.open(self.directory).config
+        if 0 < config.simulation.ranks < self._ranks:
+            raise HeadraceError(
+                f"The stream would end early: set simulation.ranks to {self._ranks} in {self.directory}/run.toml."
+            )
+        self._keepers = len(config.run.keepers)
+
+    def _keeper(self, index: int) -> Child:
+        name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
+        # Only at first: a keeper that is restarted just as the run closes must not open it again.
+        child = self._make(name, [*argv, "--resume"], node=name, is_role=True)
+        child.later_argv = list(self._wrap(name, argv))
+        return child
+
+    def _node(self, role: str, index: int) -> Child:
+        name = f"{role}-{index}"
+        return self._make(name, self._verb(role, "--node", name), node=name, is_role=True)
+
+    def _trainer(self, index: int, stager: int, name: str | None = None) -> Child:
+        child = self._make(f"trainer-{index}", self._training, node=f"stager-{stager}")
+        child.env["HEADRACE_NAME"] = name or child.name
+        return child
+
+    def _rank(self, rank: int) -> Child:
+        node = f"feeder-{rank * self._feeders // self._ranks}"
+        child = self._make(f"rank-{rank}", self._simulation, node=node)
+        child.env |= {"HEADRACE_RANK": str(rank), "HEADRACE_RANKS": str(self._ranks)}
+        child.restart = self._restart_ranks
+        return child
+
+    def _verb(self, verb: str, *options: str) -> list[str]:
+        return [sys.executable, "-m", "headrace", verb, str(self.directory), *options]
+
+    def _make(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
+        # Left alone, every process would start a thread for every core.
+        threads = 1 if is_role else len(os.sched_getaffinity(0)) // max(1, self._ranks + self._trainers)
+        env = dict.fromkeys(THREAD_VARIABLES, str(max(1, threads))) | {"PYTHONUNBUFFERED": "1"} | os.environ
+        for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME"):
+            env.pop(inherited, None)
+        env |= self._env | {"HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
+        log = self.directory / "logs" / f"{name}.log"
+        return Child(name, list(self._wrap(name, list(argv))), env, log, is_role)
+
+    def _child(self, name: str) -> Child:
+        if name not in self._supervisor.children:
+            raise ValueError(f"There is no process {name!r}: use a name such as 'keeper-0', from pids().")
+        return self._supervisor.children[name]
+
+    def _all(self, role: str) -> list[Child]:
+        return [child for name, child in self._supervisor.children.items() if name.startswith(role)]
+
+    def _keeper_finished(self) -> bool:
+        return any(keeper.code == 0 for keeper in self._all("keeper"))
+
+    def _follow(self) -> None:
+        """Stops a run whose ranks are gone, if it does not end by itself."""
+        stuck_since = None
+        while not self._leaving.wait(0.25) and not self._keeper_finished():
+            if not self._ranks or not all(rank.done for rank in self._all("rank")):
+                continue
+            status = self.status()
+            unattended = all(trainer.done for trainer in self._all("trainer"))
+            if not status.get("live") or not (status["phase"] == "running" or unattended):
+                stuck_since = None
+            elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:
+                with contextlib.suppress(HeadraceError, OSError):
+                    headrace.stop(self.directory, wait=False)
+                stuck_since = None
+        if self._keeper_finished():
+            self._supervisor.stop_restarting()
+
+
+def _command(command: Sequence[str] | None) -> list[str]:
+    argv = shlex.split(command) if isinstance(command, str) else [os.fspath(word) for word in command or ()]
+    if argv and not shutil.which(argv[0]):
+        raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
+    return argv

@@ -1,0 +1,70 @@
+"""Makes a run directory: the secret, and a run.toml that explains itself."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from headrace.core.config import Config, parse_config
+from headrace.core.errors import HeadraceError
+from headrace.wire.run import create_secret
+
+Settings = Mapping[str, Mapping[str, Any]]
+
+NOTES = {
+    "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
+    "seed": "Keys the lottery that decides which samples go first.",
+    "shared_filesystem": "True if all keepers see this same directory, on storage that outlives any node.",
+    "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
+    "ranks": "The stream ends once this many ranks have finished; with 0, at `headrace stop`.",
+    "deadline_ms": "A step's time for copying, at most 450. What is not copied by then is dropped.",
+    "ring_mb": "The most that one rank's ring may grow to.",
+    "policy": '"uniform" gives every sample the same chance; "weighted" uses the weights below.',
+    "kind_weights": "Such as { particles = 2.0 }. A kind that is not named weighs 1.",
+    "rank_weights": 'Such as { "0-63" = 2.0 }. A rank that is not named weighs 1.',
+    "max_age_s": "Unseen samples older than this are dropped; 0 means no limit.",
+    "unseen_mb": "Each stager's room for samples that have not been trained on yet.",
+    "reservoir_mb": "Each stager's room for seen samples from the whole run, which are replayed.",
+    "group_size": "Stagers in a group; 0 picks it from their number.",
+    "feeder_links": "How many stagers a feeder sends to at a time.",
+    "replay_share": "The share of each batch that is replayed.",
+    "checkpoint_every_s": "The interval between committed checkpoints.",
+    "update_log_mb": "Recent updates kept for trainers that fell behind; beyond it they load a snapshot.",
+}
+
+
+def create_run(directory: Path, settings: Settings) -> None:
+    text = render(settings)
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        create_secret(directory)
+        draft = directory / "run.toml.new"
+        draft.write_text(text)
+        draft.replace(directory / "run.toml")
+    except OSError as error:
+        raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+
+
+def render(settings: Settings) -> str:
+    """Settings that were not given appear as comments, with their defaults."""
+    defaults = msgspec.to_builtins(Config())
+    lines = ["# A Headrace run. Every machine needs the same copy of this file, and of the secret."]
+    for section in defaults | dict(settings):
+        given = settings.get(section, {})
+        if not isinstance(given, Mapping):
+            raise HeadraceError(f"Put {section!r} in its section, as in {{'staging': {{'group_size': 4}}}}.")
+        lines += ["", f"[{section}]"]
+        for key, value in (defaults.get(section, {}) | dict(given)).items():
+            lines += [f"# {NOTES[key]}"] if key in NOTES else []
+            lines.append(f"{'' if key in given else '# '}{key} = {_toml(value)}")
+    text = "\n".join(lines) + "\n"
+    parse_config(text.encode(), "the settings")
+    return text
+
+
+def _toml(value: object) -> str:
+    if isinstance(value, Mapping):
+        return "{" + ", ".join(f"{_toml(str(key))} = {_toml(item)}" for key, item in value.items()) + "}"
+    return json.dumps(value, ensure_ascii=False)

@@ -1,0 +1,206 @@
+"""Keeps a set of processes running, and leaves none behind.
+
+One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
+Each leads a process group, which is killed with it. They write straight to their log files, so a
+slow launcher never blocks one; the logs are cut back from here.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from headrace.cli import tether
+
+TICK_S = 0.05
+LOG_LIMIT_BYTES = 4 << 20  # NAME.log, and as much again in NAME.log.1
+TERM_GRACE_S = 3.0
+STRIKES = 4  # this many failures in a row, each soon after its start, are a crash loop
+SETTLED_S = 60.0
+ROLE_SETTLED_S = 3.0
+
+
+@dataclass
+class Child:
+    name: str
+    argv: list[str]
+    env: dict[str, str]
+    log: Path
+    is_role: bool = False  # one of Headrace's own processes, and not the user's code
+    restart: bool = True
+    later_argv: list[str] | None = None  # for restarts, if they differ
+
+    process: subprocess.Popen[bytes] | None = field(default=None, init=False)
+    code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
+    held: bool = field(default=False, init=False)
+    done: bool = field(default=False, init=False)  # down, and never to be started again
+    starts: int = field(default=0, init=False)
+    started_at: float = field(default=0.0, init=False)
+    due_at: float = field(default=0.0, init=False)
+    strikes: int = field(default=0, init=False)
+
+    def tail(self, lines: int = 15) -> str:
+        return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
+
+
+class Supervisor:
+    def __init__(self) -> None:
+        self.children: dict[str, Child] = {}
+        self.failure: str | None = None  # why it gave up on a process
+        self._restarting = True
+        self._closing = False
+        self._changed = threading.Condition()
+        self._tether = [sys.executable, "-I", "-S", tether.__file__, str(os.getpid())]
+        self._warden = subprocess.Popen(
+            self._tether, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, bufsize=0, start_new_session=True
+        )
+        self._thread = threading.Thread(target=self._supervise, name="headrace-supervisor", daemon=True)
+        self._thread.start()
+
+    def add(self, *children: Child) -> None:
+        """Returns once each has been started."""
+        with self._changed:
+            self.children = self.children | {child.name: child for child in children}
+            self._changed.notify_all()
+            self._changed.wait_for(lambda: self.failure or all(c.starts or c.done for c in children))
+
+    def pid(self, child: Child) -> int | None:
+        with self._changed:
+            return child.process.pid if child.process and not _has_exited(child.process) else None
+
+    def stop_restarting(self) -> None:
+        self._restarting = False
+
+    def end(self, child: Child) -> None:
+        with self._changed:
+            child.restart = False
+            _signal(child, signal.SIGKILL)
+
+    def close(self) -> None:
+        with self._changed:
+            self._closing = True
+            self._changed.notify_all()
+        self._thread.join()
+
+    def _supervise(self) -> None:
+        trimmed_at = 0.0
+        with self._changed:
+            try:
+                while not self._closing:
+                    for child in self.children.values():
+                        self._tend(child)
+                    if time.monotonic() > trimmed_at + 0.5:
+                        trimmed_at = time.monotonic()
+                        for child in self.children.values():
+                            _trim(child.log)
+                    self._changed.notify_all()
+                    self._changed.wait(TICK_S)
+            except OSError as error:
+                self.failure = f"Cannot start or watch the run's processes ({error}): check `ulimit -a`."
+            finally:
+                self._end_all()
+                self.failure = self.failure or "This run is over: make a new LocalRun."
+                self._changed.notify_all()
+
+    def _tend(self, child: Child) -> None:
+        if child.process and _has_exited(child.process):
+            self._reap(child)
+            self._judge(child)
+        if child.process or child.done:
+            return
+        if not self._restarting or (child.starts and not child.restart):
+            child.done = True
+        elif not child.held and time.monotonic() >= child.due_at:
+            self._start(child)
+
+    def _start(self, child: Child) -> None:
+        argv = (child.starts and child.later_argv) or child.argv
+        with child.log.open("ab") as log:
+            child.process = subprocess.Popen(
+                [*self._tether, *argv],
+                env=child.env,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+            )
+        self._tell_warden(child.process.pid)
+        child.starts += 1
+        child.started_at = time.monotonic()
+
+    def _reap(self, child: Child) -> None:
+        assert child.process is not None
+        _signal(child, signal.SIGKILL)  # until the leader is reaped, no stranger can have the group's number
+        self._tell_warden(-child.process.pid)
+        child.code = child.process.wait()
+        child.process = None
+
+    def _judge(self, child: Child) -> None:
+        """Decides whether, and when, a process that has just exited runs again."""
+        assert child.code is not None
+        lived_s = time.monotonic() - child.started_at
+        by_signal = child.code < 0 or child.code > 128
+        # A role may choose to crash and start afresh; only a refusal, or failing at once, is hopeless.
+        settled_s = ROLE_SETTLED_S if child.is_role and child.code != 2 else SETTLED_S
+        child.strikes = 0 if by_signal or lived_s > settled_s else child.strikes + 1
+        child.due_at = time.monotonic() + 0.1 * 2**child.strikes
+        child.done = child.code == 0
+        if not child.done and child.strikes >= STRIKES:
+            child.done = True
+            self.failure = self.failure or (
+                f"{child.name} keeps exiting with {child.code}: fix what {child.log} says.\n{child.tail()}"
+            )
+
+    def _end_all(self) -> None:
+        alive = [child for child in self.children.values() if child.process]
+        for child in alive:
+            _signal(child, signal.SIGTERM)
+            _signal(child, signal.SIGCONT)
+        deadline = time.monotonic() + TERM_GRACE_S
+        while time.monotonic() < deadline and any(self.pid(child) for child in alive):
+            time.sleep(0.01)
+        for child in alive:
+            self._reap(child)
+        self._warden.kill()
+        self._warden.communicate()
+
+    def _tell_warden(self, group: int) -> None:
+        assert self._warden.stdin is not None
+        with contextlib.suppress(BrokenPipeError):
+            self._warden.stdin.write(b"%d\n" % group)
+
+
+def _has_exited(process: subprocess.Popen[bytes]) -> bool:
+    """Leaves it unreaped."""
+    return os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+
+
+def _signal(child: Child, number: int) -> None:
+    if child.process:
+        for send in (os.killpg, os.kill):  # a wrapper may have moved the leader out of its group
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                send(child.process.pid, number)
+                if number != signal.SIGKILL:
+                    break
+
+
+def _last_bytes(path: Path, count: int) -> bytes:
+    try:
+        with path.open("rb") as file:
+            file.seek(max(0, path.stat().st_size - count))
+            return file.read(count)
+    except OSError:
+        return b""
+
+
+def _trim(log: Path) -> None:
+    with contextlib.suppress(OSError):
+        if log.stat().st_size > LOG_LIMIT_BYTES:
+            kept = _last_bytes(log, LOG_LIMIT_BYTES)
+            os.truncate(log, 0)
+            log.with_name(log.name + ".1").write_bytes(kept)

@@ -1,0 +1,55 @@
+"""Ties processes to the launcher's life, so that even its SIGKILL leaves nothing behind.
+
+This file is run as a script, with no site packages, in two ways:
+
+    tether.py LAUNCHER COMMAND...   asks the kernel for SIGKILL when the launcher dies, then becomes COMMAND
+    tether.py LAUNCHER              the warden: kills the process groups named on its input at that time
+
+The first has no gap, but covers neither a command's own children nor one that changes its credentials.
+The second covers both. A script does this because code between fork and exec can deadlock among threads.
+"""
+
+import contextlib
+import ctypes
+import os
+import select
+import signal
+import sys
+
+PR_SET_PDEATHSIG = 1
+
+
+def become(launcher: int, command: list[str]) -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
+    if os.getppid() != launcher:
+        sys.exit(1)
+    for ignored_by_python in (signal.SIGPIPE, signal.SIGXFSZ):
+        signal.signal(ignored_by_python, signal.SIG_DFL)
+    try:
+        os.execvp(command[0], command)
+    except OSError as error:
+        print(f"Cannot run {command[0]} ({error.strerror}): check the command.", file=sys.stderr)
+        sys.exit(127)
+
+
+def ward(launcher: int) -> None:
+    """Each line of input is a group to watch or, if negative, one to forget."""
+    groups: set[int] = set()
+    partial = b""
+    while True:
+        # A fork of the launcher may hold the pipe open, so its end alone is not enough to go by.
+        if select.select([0], [], [], 0.2)[0]:
+            if not (data := os.read(0, 65536)):
+                break
+            *lines, partial = (partial + data).split(b"\n")
+            for group in map(int, lines):
+                groups.add(group) if group > 0 else groups.discard(-group)
+        elif os.getppid() != launcher:
+            break
+    for group in groups:
+        with contextlib.suppress(OSError):
+            os.killpg(group, signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    become(int(sys.argv[1]), sys.argv[2:]) if sys.argv[2:] else ward(int(sys.argv[1]))
