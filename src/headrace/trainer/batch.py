@@ -1,0 +1,124 @@
+"""What the training loop sees of a deal: its samples, copied out of the stager's memory column by column."""
+
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from headrace.core.columns import LENGTH, Bytes, parse_schema
+from headrace.core.messages import Deal, Part
+from headrace.core.ragged import Ragged
+from headrace.core.tickets import Lottery, SampleId
+
+
+class Samples:
+    """A batch's samples of one kind."""
+
+    def __init__(self, kind: str, schema: bytes, parts: list[Part], memory: Bytes, seed: int) -> None:
+        self.kind, self._parts, self._seed = kind, parts, seed
+        self._counts = [len(part.span) for part in parts]
+        self._count = sum(self._counts)
+        fields = parse_schema(schema)
+        ragged = [field.name for field in fields if field.ragged]
+        columns = (_gather(memory, parts, column) for column in range(len(ragged) + len(fields)))
+        offsets = {}
+        for name in ragged:
+            offsets[name] = np.zeros(self._count + 1, np.int64)
+            np.cumsum(next(columns).view(LENGTH), dtype=np.int64, out=offsets[name][1:])
+        self._fields: dict[str, Any] = {}
+        for field, column in zip(fields, columns, strict=True):
+            rows = int(offsets[field.name][-1]) if field.ragged else self._count
+            values = _tensor(np.ndarray((rows, *field.shape), field.dtype, column))
+            self._fields[field.name] = (
+                Ragged(values, _tensor(offsets[field.name])) if field.ragged else values
+            )
+
+    def __len__(self) -> int:
+        return self._count
+
+    def __contains__(self, name: object) -> bool:
+        return name in self._fields
+
+    def __getitem__(self, name: str) -> Any:
+        if name not in self._fields:
+            raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {list(self._fields)}.")
+        return self._fields[name]
+
+    def __repr__(self) -> str:
+        return f"Samples({self._count} of {self.kind!r}: {', '.join(self._fields)})"
+
+    @cached_property
+    def rank(self) -> NDArray[np.int64]:
+        return self._each([part.span.lot.rank for part in self._parts], np.int64)
+
+    @cached_property
+    def incarnation(self) -> NDArray[np.int64]:
+        return self._each([part.span.lot.incarnation for part in self._parts], np.int64)
+
+    @cached_property
+    def step(self) -> NDArray[np.int64]:
+        return self._each([part.span.lot.step for part in self._parts], np.int64)
+
+    @cached_property
+    def fresh(self) -> NDArray[np.bool_]:
+        return self._each([part.fresh for part in self._parts], np.bool_)
+
+    @cached_property
+    def index(self) -> NDArray[np.int64]:
+        spans = [part.span for part in self._parts]
+        indices = [Lottery(self._seed, span.lot).indices(span.lo, span.hi) for span in spans]
+        return np.concatenate(indices) if indices else np.empty(0, np.int64)
+
+    @cached_property
+    def ids(self) -> list[SampleId]:
+        columns = (self.rank, self.incarnation, self.step, self.index)
+        return [
+            SampleId(rank, incarnation, step, self.kind, index)
+            for rank, incarnation, step, index in zip(*(column.tolist() for column in columns), strict=True)
+        ]
+
+    def _each(self, by_part: list[Any], dtype: type) -> NDArray[Any]:
+        return np.repeat(np.array(by_part, dtype), np.array(self._counts, np.int64))
+
+
+class Batch:
+    """Owns its data: the stager may reuse its memory as soon as the constructor returns."""
+
+    def __init__(self, deal: Deal, memory: Bytes, seed: int) -> None:
+        parts: dict[str, list[Part]] = {kind: [] for kind in sorted(deal.schemas)}
+        for part in deal.parts:
+            parts[part.span.lot.kind].append(part)
+        self.kinds = {kind: Samples(kind, deal.schemas[kind], parts[kind], memory, seed) for kind in parts}
+
+    def __len__(self) -> int:
+        return sum(map(len, self.kinds.values()))
+
+    def __contains__(self, name: object) -> bool:
+        return any(name in samples for samples in self.kinds.values())
+
+    def __getitem__(self, name: str) -> Any:
+        owners = [kind for kind, samples in self.kinds.items() if name in samples]
+        if not owners:
+            raise KeyError(f"No field {name!r} has been seen yet: test `{name!r} in batch`. This is {self}.")
+        if len(owners) > 1:
+            raise ValueError(
+                f"The kinds {owners} all have a field {name!r}: use batch.kinds[kind][{name!r}]."
+            )
+        return self.kinds[owners[0]][name]
+
+    def __repr__(self) -> str:
+        return f"Batch({', '.join(map(repr, self.kinds.values()))})"
+
+
+def _gather(memory: Bytes, parts: list[Part], column: int) -> Bytes:
+    pieces = [memory[start:stop] for start, stop in (part.extents[column] for part in parts)]
+    return np.concatenate(pieces) if pieces else np.empty(0, np.uint8)
+
+
+def _tensor(array: NDArray[Any]) -> Any:
+    try:
+        return torch.from_numpy(array)
+    except (TypeError, ValueError):  # PyTorch lacks the dtype, or its byte order
+        return array

@@ -1,0 +1,92 @@
+"""What forward passes change in a model, kept apart from what the version says.
+
+Each persistent buffer has a *settled* copy: its value at the version. The vector carries the change
+from that, so an element that nobody touched stays exact, whatever it holds. No change can be measured
+from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries the
+new value, and each buffer has one more element for the weight of those who sent one.
+"""
+
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+
+from headrace.core.errors import HeadraceError
+from headrace.trainer.gradients import as_real
+
+SENTINEL_FROM = 1e12
+ALMOST_ZERO = 1e-30  # stands for a new value of 0, since 0 means no change
+
+
+class Buffer:
+    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor) -> None:
+        self.name, self._module, self._key, self._home = name, module, key, tensor
+        self.settled = tensor.detach().clone(memory_format=torch.contiguous_format)
+        self.elements = as_real(self.settled).numel() + 1
+        self._whole = not as_real(self.settled).is_floating_point()
+        if 0 in tensor.stride():  # an expanded tensor cannot be written to
+            tensor.data = self.settled.clone()
+
+    @property
+    def current(self) -> Tensor:
+        """A forward pass may have put another tensor in the first one's place."""
+        tensor = self._module._buffers.get(self._key)
+        if tensor is None or tensor.shape != self.settled.shape:
+            raise HeadraceError(
+                f"The buffer {self.name} changed its shape: give it its final shape before making the "
+                "Trainer, or register it with persistent=False."
+            )
+        return tensor
+
+    def write(self, out: NDArray[Any], samples: int) -> None:
+        now, before = self._wide(self.current), self._wide(self.settled)
+        out[:] = 0
+        if now.tobytes() == before.tobytes():
+            return
+        change = now - before
+        if not self._whole and (sentinel := ~(np.abs(before) < SENTINEL_FROM)).any():
+            replaced = sentinel & (now != before) & ~(np.isnan(now) & np.isnan(before))
+            change[sentinel] = 0
+            change[replaced] = np.where(now[replaced] == 0, ALMOST_ZERO, now[replaced])
+            out[-1] = samples * replaced.any()
+        out[:-1] = change * float(samples)
+
+    def advance(self, mean: NDArray[Any]) -> None:
+        """Move the settled value on by the mean change."""
+        change, senders = mean[:-1].astype(np.float64), float(mean[-1])
+        moved = np.flatnonzero(change)
+        if not len(moved):
+            return
+        before, change = self._wide(self.settled)[moved], change[moved]
+        after = before + (np.rint(change).astype(np.int64) if self._whole else change)
+        if senders:
+            after = np.where(np.abs(before) < SENTINEL_FROM, after, change / senders)
+            after[np.abs(after) <= 2 * ALMOST_ZERO] = 0
+        flat = as_real(self.settled).view(-1)
+        flat[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat)
+
+    def revert(self) -> None:
+        self._home.data.copy_(self.settled)
+        self._module._buffers[self._key] = self._home
+
+    def settle(self) -> None:
+        self.settled.copy_(self.current.detach())
+
+    def _wide(self, tensor: Tensor) -> NDArray[Any]:
+        return (
+            as_real(tensor.detach()).to("cpu", torch.int64 if self._whole else torch.float64).numpy().ravel()
+        )
+
+
+def persistent_buffers(model: nn.Module) -> list[Buffer]:
+    """Sparse ones are left out: they are saved with the weights, and must not change."""
+    return [
+        Buffer(f"{prefix}.{key}".lstrip("."), module, key, tensor)
+        for prefix, module in model.named_modules()
+        for key, tensor in module._buffers.items()
+        if tensor is not None
+        and key not in module._non_persistent_buffers_set
+        and tensor.layout is torch.strided
+    ]

@@ -1,0 +1,79 @@
+"""The trained parameters' part of the vector: every gradient in C order, then a flag for each.
+
+A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
+the parameter, and the optimizer sees None, as it would on one machine.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+NORM_CHUNK = 1 << 15
+
+
+def as_real(tensor: Tensor) -> Tensor:
+    return torch.view_as_real(tensor.resolve_conj()) if tensor.is_complex() else tensor
+
+
+class Gradients:
+    def __init__(self, parameters: list[Tensor], sparse: bool) -> None:
+        """With `sparse`, the optimizer is handed only the rows that are not zero."""
+        self.parameters, self._sparse = parameters, sparse
+        reals = [as_real(parameter.detach()) for parameter in parameters]
+        self._dtype = torch.float64 if any(real.dtype == torch.float64 for real in reals) else torch.float32
+        self._slots: list[tuple[int, int, tuple[int, ...]]] = []
+        self._flags_at = 0
+        for real in reals:
+            self._slots.append((self._flags_at, self._flags_at + real.numel(), tuple(real.shape)))
+            self._flags_at += real.numel()
+        self.elements = self._flags_at + len(parameters)
+
+        flat = torch.empty(self._flags_at, dtype=self._dtype, device="cpu")
+        self._mean: NDArray[Any] = flat.numpy()
+        self.dtype = self._mean.dtype
+        self._views = [flat[lo:hi].view(shape) for lo, hi, shape in self._slots]
+        # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
+        self._grads = [
+            view
+            if p.dtype == self._dtype and p.is_cpu and p.stride() == view.stride()
+            else torch.empty_like(p)
+            for p, view in zip(parameters, self._views, strict=True)
+        ]
+
+    def write(self, out: NDArray[Any], samples: int) -> None:
+        flags = out[self._flags_at : self.elements]
+        flags[:] = samples
+        for number, (parameter, (lo, hi, shape)) in enumerate(zip(self.parameters, self._slots, strict=True)):
+            grad = parameter.grad
+            if grad is None:
+                out[lo:hi] = flags[number] = 0
+                continue
+            if grad.dtype != self._dtype or grad.layout is not torch.strided:
+                # Widen first: half precision would overflow in the product.
+                grad = as_real(grad.detach().to_dense()).to(self._dtype)
+            np.multiply(grad.numpy(force=True), samples, out=out[lo:hi].reshape(shape))
+
+    def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
+        """Make a copy of the mean the parameters' gradients."""
+        values = mean[: self._flags_at]
+        scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
+        if scale < 1:
+            np.multiply(values, scale, out=self._mean)
+        else:
+            np.copyto(self._mean, values)
+        flags = mean[self._flags_at : self.elements].tolist()
+        for parameter, grad, view, flag in zip(self.parameters, self._grads, self._views, flags, strict=True):
+            if flag:
+                if grad is not view:
+                    as_real(grad).copy_(view)
+                parameter.grad = grad.to_sparse(1) if self._sparse else grad
+
+
+def _norm(values: NDArray[Any]) -> float:
+    """Summed in a fixed order, which PyTorch's and BLAS's reductions do not promise."""
+    chunks = (values[at : at + NORM_CHUNK] for at in range(0, len(values), NORM_CHUNK))
+    return math.sqrt(sum(float(np.square(chunk, dtype=np.float64).sum()) for chunk in chunks))

@@ -1,0 +1,102 @@
+"""The user's optimizer and scheduler, stepped and restored so that every replica gets the same bits."""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib import import_module
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.optim import SGD, Adam, AdamW, Optimizer
+from torch.optim.lr_scheduler import ReduceLROnPlateau
+
+
+def parameters_of(optimizer: Optimizer) -> list[Tensor]:
+    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def is_thread_proof(optimizer: Optimizer) -> bool:
+    """Whether the step is known to give the same bits however its elements are split among threads."""
+    plain = all(
+        p.dtype in (torch.float32, torch.float64) and p.is_contiguous() for p in parameters_of(optimizer)
+    )
+    fused = any(group.get("fused") for group in optimizer.param_groups)
+    return type(optimizer) in (SGD, Adam, AdamW) and plain and not fused
+
+
+def step_on_one_thread(optimizer: Optimizer) -> None:
+    threads = torch.get_num_threads()
+    if threads == 1:  # setting the count is not free: it empties PyTorch's cache of kernels
+        optimizer.step()
+        return
+    torch.set_num_threads(1)
+    try:
+        optimizer.step()
+    finally:
+        torch.set_num_threads(threads)
+
+
+def step_scheduler(scheduler: Any, loss: float) -> None:
+    if isinstance(scheduler, ReduceLROnPlateau):
+        scheduler.step(loss)
+    elif scheduler is not None:
+        scheduler.step()
+
+
+def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
+    """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
+    groups = list(optimizer.param_groups)
+    optimizer.load_state_dict(saved)
+    # The user may hold a group, to read its learning rate.
+    for old, new in zip(groups, optimizer.param_groups, strict=True):
+        if old is not new:
+            old.clear()
+            old.update(new)
+    optimizer.param_groups[:] = groups
+    for number, parameter in enumerate(parameters_of(optimizer)):
+        loaded = optimizer.state.get(parameter, {})
+        for key, value in saved.get("state", {}).get(number, {}).items():
+            if key in loaded:
+                loaded[key] = _exact(value, loaded[key], parameter)
+
+
+def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:
+    """The saved value, on the device that the optimizer chose for it."""
+    if isinstance(saved, dict):
+        return {key: _exact(value, loaded[key], parameter) for key, value in saved.items()}
+    if isinstance(saved, list | tuple):
+        return type(saved)(_exact(*pair, parameter) for pair in zip(saved, loaded, strict=True))
+    if not isinstance(saved, Tensor):
+        return saved
+    if saved.shape == parameter.shape and saved.layout is torch.strided and not parameter.is_contiguous():
+        # Other strides would select other kernels, which round differently.
+        return torch.empty_like(parameter, dtype=saved.dtype, device=loaded.device).copy_(saved)
+    return saved.to(loaded.device)
+
+
+def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:
+    # Loading only adds attributes, so one that a later step created would stay.
+    for key in scheduler.state_dict().keys() - saved.keys():
+        vars(scheduler).pop(key, None)
+    scheduler.load_state_dict(saved)
+
+
+@contextmanager
+def hooks_suspended(optimizer: Optimizer) -> Iterator[None]:
+    """Step hooks, the optimizer's own and the global ones, see nothing of what happens in here."""
+    module = import_module("torch.optim.optimizer")
+    tables = [
+        getattr(optimizer, "_optimizer_step_pre_hooks", {}),
+        getattr(optimizer, "_optimizer_step_post_hooks", {}),
+        module._global_optimizer_pre_hooks,
+        module._global_optimizer_post_hooks,
+    ]
+    kept = [OrderedDict(table) for table in tables]
+    for table in tables:
+        table.clear()
+    try:
+        yield
+    finally:
+        for table, hooks in zip(tables, kept, strict=True):
+            table.update(hooks)

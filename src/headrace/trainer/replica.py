@@ -1,0 +1,251 @@
+"""A PyTorch model, optimizer and scheduler as one replica of a version (see `ports.Replica`).
+
+The vector is the gradients (`gradients.py`), then each buffer's change (`buffers.py`). Replicas run
+the optimizer themselves, so the constructor first proves that it is a function of the saved state and
+the gradient alone: a few known steps must give the same bits twice, once through a save and a load.
+"""
+
+import copy
+import math
+import warnings
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+from torch import Tensor, nn
+from torch.optim import Optimizer, SparseAdam
+
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.core.layout import ModelSpec
+from headrace.trainer import optimizing
+from headrace.trainer.buffers import Buffer, persistent_buffers
+from headrace.trainer.gradients import Gradients, as_real
+from headrace.wire import snapshot
+
+TRIAL_STEPS = 3
+# Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
+_PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
+
+
+class TorchReplica:
+    def __init__(
+        self, model: nn.Module, optimizer: Optimizer, scheduler: Any = None, clip_norm: float | None = None
+    ) -> None:
+        _check_arguments(model, optimizer, scheduler, clip_norm)
+        self._model, self._optimizer, self._scheduler, self._clip_norm = (
+            model,
+            optimizer,
+            scheduler,
+            clip_norm,
+        )
+        optimized = optimizing.parameters_of(optimizer)
+        self._optimized = len(optimized)
+        self._frozen = [p for p in optimized if not p.requires_grad]
+        self._thread_proof = optimizing.is_thread_proof(optimizer)
+        trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
+        self._gradients = Gradients(trained, sparse=isinstance(optimizer, SparseAdam))
+        inside: dict[Tensor, None] = dict.fromkeys(model.parameters())
+        self._outside = [p for p in optimized if p not in inside]
+        self._parameters = [*inside, *self._outside]
+        self._constants = [buffer for buffer in model.buffers() if buffer.layout is not torch.strided]
+
+        self._buffers: list[tuple[Buffer, slice]] = []
+        elements = self._gradients.elements
+        for buffer in persistent_buffers(model):
+            self._buffers.append((buffer, slice(elements, elements + buffer.elements)))
+            elements += buffer.elements
+        # Extra state cannot be averaged, so what a forward pass does to it is undone.
+        self._extras = {
+            module: copy.deepcopy(module.get_extra_state())
+            for module in model.modules()
+            if type(module).set_extra_state is not nn.Module.set_extra_state
+        }
+
+        place = {parameter: number for number, parameter in enumerate(self._parameters)}
+        self._structure = snapshot.digest(
+            [
+                [(name, _form(value)) for name, value in model.state_dict().items()],
+                [_form(parameter) for parameter in self._outside],
+                [[(place[p], p.requires_grad) for p in group["params"]] for group in optimizer.param_groups],
+                [type(optimizer).__name__, type(scheduler).__name__],
+            ]
+        )
+        double = self._gradients.dtype == np.float64
+        self.spec = ModelSpec(elements, "float64" if double else "float32", self._fingerprint())
+
+    def digest(self) -> int:
+        settled = [buffer.settled for buffer, _ in self._buffers]
+        model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
+        return snapshot.digest([self._structure, model, self._optimizing_state()]) or 1
+
+    def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
+        optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)
+        if optimized != self._optimized or any(p.grad is not None for p in self._frozen):
+            raise HeadraceError(
+                "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
+            )
+        with np.errstate(all="ignore"):
+            self._gradients.write(vector, samples)
+            for buffer, place in self._buffers:
+                buffer.write(vector[place], samples)
+            # If even the squares have a finite sum, no sum of such vectors can overflow.
+            return math.isfinite(np.einsum("i,i->", vector, vector))
+
+    def discard(self) -> None:
+        self._clear_gradients()
+        for buffer, _ in self._buffers:
+            buffer.revert()
+        for module, extra in self._extras.items():
+            module.set_extra_state(copy.deepcopy(extra))
+
+    def apply(self, vector: NDArray[Any], loss: float) -> None:
+        for buffer, place in self._buffers:
+            buffer.advance(vector[place])
+        self.discard()
+        self._step_optimizer(vector)
+        optimizing.step_scheduler(self._scheduler, loss)
+        self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
+
+    def save(self) -> bytes:
+        return snapshot.dumps(self._state())
+
+    def load(self, data: Bytes | bytes) -> None:
+        own = self._state()
+        state = snapshot.loads(data, like=own)
+        if not isinstance(state, dict) or state.keys() != own.keys() or state["structure"] != self._structure:
+            raise ValueError("the saved state is of another model, optimizer or scheduler")
+        self.discard()
+        entries = self._model.state_dict()  # carries the modules' versions, which loading looks at
+        entries.update(state["model"])
+        self._model.load_state_dict(entries)
+        for parameter, value in zip(self._outside, state["outside"], strict=True):
+            parameter.detach().copy_(value)
+        optimizing.load_optimizer(self._optimizer, state["optimizer"])
+        if self._scheduler is not None:
+            optimizing.load_scheduler(self._scheduler, state["scheduler"])
+        self._settle()
+
+    def _state(self) -> dict[str, Any]:
+        """Of the version, even between a forward pass and its step, which it leaves undisturbed."""
+        passing = {module: module.get_extra_state() for module in self._extras}
+        passing = {module: copy.deepcopy(extra) for module, extra in passing.items()}
+        for module, extra in self._extras.items():
+            module.set_extra_state(copy.deepcopy(extra))
+        entries = self._model.state_dict(keep_vars=True)
+        settled = {id(buffer.current): buffer.settled for buffer, _ in self._buffers}
+        model = {
+            name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
+            for name, value in entries.items()
+        }
+        for module, extra in passing.items():
+            module.set_extra_state(extra)
+        return {
+            "structure": self._structure,
+            "model": model,
+            "outside": self._outside,
+            **self._optimizing_state(),
+        }
+
+    def _optimizing_state(self) -> dict[str, Any]:
+        scheduler = None if self._scheduler is None else self._scheduler.state_dict()
+        return {"optimizer": self._optimizer.state_dict(), "scheduler": scheduler}
+
+    def _settle(self) -> None:
+        for buffer, _ in self._buffers:
+            buffer.settle()
+        self._extras = {module: copy.deepcopy(module.get_extra_state()) for module in self._extras}
+
+    def _clear_gradients(self) -> None:
+        for parameter in self._parameters:
+            parameter.grad = None
+
+    def _step_optimizer(self, vector: NDArray[Any]) -> None:
+        self._gradients.install(vector, self._clip_norm)
+        if self._thread_proof:
+            self._optimizer.step()
+        else:
+            optimizing.step_on_one_thread(self._optimizer)
+        self._clear_gradients()
+
+    def _fingerprint(self) -> int:
+        """Run the trial, and leave everything as it was found."""
+        grads = [parameter.grad for parameter in self._parameters]
+        original = self.save()
+        name = type(self._optimizer).__name__
+        gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
+        with (
+            optimizing.hooks_suspended(self._optimizer),
+            torch.random.fork_rng(gpus),
+            warnings.catch_warnings(),
+        ):
+            warnings.simplefilter("ignore")
+            try:
+                direct = self._trial(reload=False)
+                self.load(original)
+                reloaded = self._trial(reload=True)
+            except HeadraceError:
+                raise
+            except Exception as error:
+                raise HeadraceError(
+                    f"A trial step of {name} failed ({error}): use an optimizer and a scheduler whose step() "
+                    "needs nothing but the gradients, so no closure."
+                ) from error
+            finally:
+                self.load(original)
+                for parameter, grad in zip(self._parameters, grads, strict=True):
+                    parameter.grad = grad
+        if direct != reloaded:
+            raise HeadraceError(
+                f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
+                "no random numbers and keep all of its state in its state_dict."
+            )
+        return direct
+
+    def _trial(self, reload: bool) -> int:
+        """The digest after known steps from known weights."""
+        trained = self._gradients.parameters
+        known = np.resize(_PATTERN, self._gradients.elements + TRIAL_STEPS).astype(self._gradients.dtype)
+        for parameter in trained:
+            _fill(parameter, known)
+            # An optimizer may have started its state from the weights.
+            for key, value in self._optimizer.state.get(parameter, {}).items():
+                if key != "step" and _form(value) == _form(parameter):
+                    _fill(value, np.abs(known[: as_real(value).numel()]))
+        self._clear_gradients()
+        for step in range(1, TRIAL_STEPS + 1):
+            if reload and step == TRIAL_STEPS:
+                self.load(self.save())
+            self._step_optimizer(known[step:])
+            with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
+                optimizing.step_scheduler(self._scheduler, 1.0)
+        clip_norm = self._clip_norm and float(self._clip_norm)
+        return snapshot.digest([self._structure, clip_norm, trained, self._optimizing_state()])
+
+
+def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
+    real = as_real(tensor.detach())
+    real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
+
+
+def _form(value: Any) -> tuple[str, str, list[int]] | None:
+    return (str(value.dtype), str(value.layout), [*value.shape]) if isinstance(value, Tensor) else None
+
+
+def _check_arguments(model: nn.Module, optimizer: Optimizer, scheduler: Any, clip_norm: float | None) -> None:
+    if not isinstance(model, nn.Module) or not hasattr(optimizer, "param_groups"):
+        raise TypeError("Pass a torch.nn.Module and then its optimizer.")
+    if scheduler is not None and not all(
+        hasattr(scheduler, m) for m in ("step", "state_dict", "load_state_dict")
+    ):
+        raise TypeError("Pass a scheduler that has step, state_dict and load_state_dict, or None.")
+    if clip_norm is not None and not clip_norm > 0:
+        raise ValueError("Pass a positive clip_norm, or None.")
+    if any(nn.parameter.is_lazy(t) or t.is_meta for t in (*model.parameters(), *model.buffers())):
+        raise HeadraceError("The model has lazy or meta tensors: materialise it before making the Trainer.")
+    if not any(parameter.requires_grad for parameter in optimizing.parameters_of(optimizer)):
+        raise HeadraceError("The optimizer has nothing to train: give it parameters that require gradients.")
+    if any(isinstance(m, nn.Embedding | nn.EmbeddingBag) and m.max_norm is not None for m in model.modules()):
+        raise HeadraceError("An embedding's max_norm changes weights in the forward pass: set it to None.")

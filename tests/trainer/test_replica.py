@@ -1,0 +1,303 @@
+import copy
+import math
+import random
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+
+from headrace import HeadraceError
+from headrace.trainer.replica import TorchReplica
+from headrace.wire import snapshot
+
+
+class Zoo(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.first, self.tied, self.unused, self.frozen = (nn.Linear(4, 4) for _ in range(4))
+        self.tied.weight = self.first.weight
+        self.frozen.requires_grad_(False)
+        self.norm = nn.BatchNorm1d(4)
+        self.table = nn.Embedding(9, 4, sparse=True)
+        self.wave = nn.Parameter(torch.randn(4, dtype=torch.complex64))
+        self.brain = nn.Parameter(torch.randn(4).bfloat16())
+        self.turned = nn.Parameter(torch.randn(4, 4).t())
+        self.register_buffer("odd", torch.tensor([math.inf, math.nan, -0.0, random.random()]))
+        self.register_buffer("least", torch.tensor([math.inf, -math.inf]))
+        self.register_buffer("calls", torch.tensor(2**60 + 1))
+        self.register_buffer("seen", torch.tensor([False, False]))
+        self.register_buffer("wide", torch.randn(1).expand(3))
+        self.register_buffer("graph", torch.randn(3, 3).relu().to_sparse())
+        self.notes = {"passes": 0, 3: (math.inf, b"x"), "activation": torch.tanh}
+
+    def get_extra_state(self):
+        return self.notes
+
+    def set_extra_state(self, state):
+        self.notes = state
+
+    def forward(self, x):
+        self.notes["passes"] += 1
+        self.calls = self.calls + 1
+        self.seen[0] = True
+        self.least[0] = min(self.least[0], x.min())
+        y = self.notes["activation"](self.norm(self.frozen(self.tied(self.first(x))))) @ self.turned
+        return ((y + self.table(torch.tensor([2]))) * self.wave * self.brain.float()).abs()
+
+
+def mlp():
+    return nn.Sequential(nn.Linear(4, 8), nn.Tanh(), nn.Linear(8, 2))
+
+
+def make(build=mlp, optimizer=optim.Adam, scheduler=lambda o: None, seed=0, clip_norm=None):
+    torch.manual_seed(seed)
+    model = build()
+    made = optimizer(model.parameters(), lr=0.01)
+    return model, TorchReplica(model, made, scheduler(made), clip_norm)
+
+
+def offer(model, replica, x):
+    model(x).square().mean().backward()
+    vector = np.full(replica.spec.elements, np.nan, replica.spec.dtype)
+    assert replica.write_gradient(vector, len(x))
+    return vector
+
+
+def train_together(pairs, rounds):
+    for _ in range(rounds):
+        batches = [torch.randn(3 + i, 4) for i in range(len(pairs))]
+        mean = sum(offer(*pair, x) for pair, x in zip(pairs, batches, strict=True)) / sum(map(len, batches))
+        mean.flags.writeable = False
+        for _, replica in pairs:
+            replica.apply(mean, 0.5)
+
+
+@pytest.mark.parametrize("clip_norm", [None, 0.05])
+def test_two_unequal_batches_train_like_one_large_one(clip_norm):
+    pairs = [make(optimizer=optim.SGD, clip_norm=clip_norm) for _ in range(2)]
+    plain = copy.deepcopy(pairs[0][0])
+    x = torch.randn(10, 4)
+    mean = (offer(*pairs[0], x[:3]) + offer(*pairs[1], x[3:])) / 10
+    pairs[0][1].apply(mean, 0.0)
+    plain(x).square().mean().backward()
+    assert nn.utils.clip_grad_norm_(plain.parameters(), clip_norm or math.inf) > 0.1
+    optim.SGD(plain.parameters(), lr=0.01).step()
+    torch.testing.assert_close(pairs[0][0].state_dict(), plain.state_dict(), rtol=0, atol=1e-7)
+
+
+def test_every_kind_of_tensor_moves_as_it_should():
+    model, replica = make(Zoo, optim.AdamW)
+    before, state, saved = copy.deepcopy(model.state_dict()), replica.digest(), replica.save()
+    x = torch.randn(5, 4)
+    vector = offer(model, replica, x)
+    mean_after_pass = model.norm.running_mean.clone()
+    assert (replica.digest(), replica.save()) == (state, saved)
+    replica.apply(vector / 5, 0.0)
+    after = model.state_dict()
+    for name in ("first.weight", "wave", "brain", "turned", "table.weight"):
+        assert not torch.equal(before[name], after[name]), name
+    for name in ("unused.weight", "frozen.weight", "odd", "wide"):
+        assert before[name].numpy().tobytes() == after[name].numpy().tobytes(), name
+    torch.testing.assert_close(model.norm.running_mean, mean_after_pass)
+    torch.testing.assert_close(model.least, torch.tensor([x.min(), -math.inf]))
+    assert (model.calls, model.seen.tolist(), model.notes["passes"]) == (2**60 + 2, [True, False], 0)
+    assert all(p.grad is None for p in model.parameters())
+
+
+OPTIMIZERS = [optim.AdamW, optim.NAdam, optim.ASGD, optim.Adagrad, optim.RMSprop, optim.RAdam, optim.Adamax]
+SCHEDULERS = [
+    lambda o: schedules.MultiStepLR(o, [1, 4]),
+    lambda o: schedules.LambdaLR(o, lambda step: np.cos(step / 9)),
+    lambda o: schedules.ReduceLROnPlateau(o, patience=0),
+    lambda o: schedules.CyclicLR(o, 0.001, 0.01, cycle_momentum=False),
+    lambda o: schedules.SequentialLR(o, [schedules.LinearLR(o), schedules.CosineAnnealingLR(o, 9)], [3]),
+    lambda o: schedules.OneCycleLR(o, 0.01, total_steps=9, cycle_momentum=False),
+    lambda o: schedules.CosineAnnealingWarmRestarts(o, 2),
+]
+
+
+@pytest.mark.parametrize(("optimizer", "scheduler"), list(zip(OPTIMIZERS, SCHEDULERS, strict=True)))
+def test_a_joiner_with_other_weights_becomes_the_same_replica(optimizer, scheduler):
+    first, joiner = (make(Zoo, optimizer, scheduler, seed) for seed in (1, 2))
+    assert first[1].spec == joiner[1].spec and first[1].digest() != joiner[1].digest()
+    train_together([first], 2)
+    data = np.frombuffer(bytearray(first[1].save()), np.uint8)
+    joiner[1].load(data)
+    data[:] = 0
+    assert first[1].digest() == joiner[1].digest()
+    train_together([first, joiner], 4)
+    assert first[1].digest() == joiner[1].digest()
+
+
+def test_another_process_reaches_the_same_digest(tmp_path):
+    pair = make(scheduler=SCHEDULERS[0])
+    train_together([pair], 2)
+    (tmp_path / "state").write_bytes(pair[1].save())
+    script = f"""
+import runpy
+here = runpy.run_path({__file__!r})
+_, replica = here["make"](scheduler=here["SCHEDULERS"][0], seed=9)
+replica.load(open({str(tmp_path / "state")!r}, "rb").read())
+print(replica.digest(), replica.spec.fingerprint)
+"""
+    printed = subprocess.run(
+        [sys.executable, "-c", script], capture_output=True, check=True, text=True
+    ).stdout
+    assert printed.split() == [str(pair[1].digest()), str(pair[1].spec.fingerprint)]
+
+
+@pytest.mark.parametrize(
+    "optimizer", [optim.Adam, optim.Adafactor, lambda p, lr: optim.SGD(p, lr, momentum=0.9, weight_decay=0.1)]
+)
+def test_the_number_of_threads_changes_no_bit(optimizer):
+    results, before = set(), torch.get_num_threads()
+    try:
+        for threads in (1, 3):
+            _, replica = make(lambda: nn.Linear(401, 333), optimizer, clip_norm=1.0)
+            torch.set_num_threads(threads)
+            for step in range(3):
+                replica.apply(
+                    np.random.default_rng(step).normal(size=replica.spec.elements).astype("f4"), 0.0
+                )
+            results.add(replica.digest())
+            assert torch.get_num_threads() == threads
+    finally:
+        torch.set_num_threads(before)
+    assert len(results) == 1
+
+
+def test_sparse_adam_touches_only_the_rows_used_and_outside_parameters_are_state():
+    def build():
+        table, scale = nn.Embedding(5, 2, sparse=True), nn.Parameter(torch.randn(1, 2, dtype=torch.float64))
+        return table, scale, TorchReplica(table, optim.SparseAdam([table.weight, scale]))
+
+    table, scale, replica = build()
+    before = table.weight.detach().clone()
+    replica.apply(offer(lambda rows: table(rows) * scale, replica, torch.tensor([1, 3])) / 2, 0.0)
+    assert (table.weight != before).any(1).tolist() == [False, True, False, True, False]
+    _, other_scale, other = build()
+    other.load(replica.save())
+    assert replica.spec.dtype == "float64" and torch.equal(scale, other_scale)
+
+
+@pytest.mark.parametrize(
+    ("value", "finite"), [(math.nan, False), (-math.inf, False), (1e30, False), (1e9, True)]
+)
+def test_a_gradient_that_could_spoil_the_sum_is_refused(value, finite):
+    model, replica = make()
+    vector = offer(model, replica, torch.randn(2, 4))
+    model[2].bias.grad[1] = value
+    assert replica.write_gradient(vector, 2) == finite
+
+
+def test_half_gradients_are_widened_before_they_are_weighted():
+    model, replica = make(lambda: nn.Linear(1, 1, bias=False).half(), optim.SGD)
+    model.weight.grad = torch.full_like(model.weight, 60000)
+    vector = np.empty(2, "f4")
+    assert replica.write_gradient(vector, 100) and vector.tolist() == [6e6, 100]
+
+
+def test_the_digest_sees_weights_moments_and_schedule():
+    model = mlp()
+    optimizer = optim.Adam(model.parameters())
+    scheduler = schedules.StepLR(optimizer, 5)
+    replica = TorchReplica(model, optimizer, scheduler)
+    train_together([(model, replica)], 1)
+    digests = {replica.digest()}
+    for spoil in (
+        lambda: model[0].weight.data[0, 0].add_(1e-6),
+        lambda: optimizer.state[model[2].bias]["exp_avg"].zero_(),
+        lambda: optimizer.param_groups[0].update(lr=1.0),
+        lambda: setattr(scheduler, "last_epoch", 3),
+    ):
+        spoil()
+        digests.add(replica.digest())
+    assert len(digests) == 5
+
+
+def test_the_trial_leaves_no_trace_even_on_a_schedule_shorter_than_itself():
+    model, steps = Zoo(), []
+    optimizer = optim.Adam(model.parameters())
+    scheduler = schedules.OneCycleLR(optimizer, 0.1, total_steps=2)
+    optimizer.register_step_post_hook(lambda *_: steps.append(1))
+    group = optimizer.param_groups[0]
+
+    def everything():
+        return snapshot.digest(
+            [part.state_dict() for part in (model, optimizer, scheduler)] + [torch.get_rng_state()]
+        )
+
+    before = everything()
+    replica = TorchReplica(model, optimizer, scheduler)
+    assert everything() == before and not steps and optimizer.param_groups[0] is group
+    train_together([(model, replica)], 1)
+    assert steps == [1]
+
+
+def test_the_fingerprint_tells_different_training_apart():
+    variants = [{}, {"optimizer": optim.AdamW}, {"clip_norm": 1e9}, {"scheduler": SCHEDULERS[0]}]
+    variants.append({"optimizer": lambda p, lr: optim.Adam(p, 2 * lr)})
+    assert len({make(**variant)[1].spec.fingerprint for variant in variants}) == len(variants)
+
+
+class Noisy(optim.SGD):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data += torch.randn_like(parameter)
+
+
+class Secretive(optim.SGD):
+    steps = 0
+
+    def step(self):
+        self.steps += 1
+        self.param_groups[0]["params"][0].data /= self.steps
+
+
+class Unsaveable(optim.SGD):
+    def step(self):
+        self.param_groups[0]["helper"] = object()
+
+
+@pytest.mark.parametrize(
+    ("optimizer", "advice"),
+    [
+        (Noisy, "not reproducible"),
+        (Secretive, "not reproducible"),
+        (optim.LBFGS, "closure"),
+        (Unsaveable, "pickl"),
+    ],
+)
+def test_an_optimizer_that_replicas_cannot_share_is_refused(optimizer, advice):
+    with pytest.raises(HeadraceError, match=advice):
+        make(optimizer=optimizer)
+
+
+def test_lazy_modules_and_late_unfreezing_are_refused():
+    with pytest.raises(HeadraceError, match="lazy"):
+        make(lambda: nn.LazyLinear(2))
+    model, replica = make(Zoo)
+    model.frozen.requires_grad_(True)
+    with pytest.raises(HeadraceError, match="unfreeze"):
+        offer(model, replica, torch.randn(3, 4))
+
+
+def test_damaged_or_foreign_data_changes_nothing():
+    donor, (_, replica) = make(seed=1), make(seed=2)
+    train_together([donor], 1)
+    good, before, draw = donor[1].save(), replica.digest(), random.Random(0)
+    bad = [b"", safetensors.torch.save({"0": torch.ones(1)}), snapshot.dumps([1]), make(Zoo)[1].save()]
+    bad += [make(optimizer=optim.SGD)[1].save()] + [good[: draw.randrange(len(good))] for _ in range(50)]
+    for _ in range(1000):
+        damaged = bytearray(good)
+        damaged[draw.randrange(len(good))] ^= 1 << draw.randrange(8)
+        bad.append(bytes(damaged))
+    for data in bad:
+        with pytest.raises(ValueError):
+            replica.load(data)
+    assert replica.digest() == before
