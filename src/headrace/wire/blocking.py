@@ -1,0 +1,109 @@
+"""A link for trainers and clients, who have no event loop: the same frames, with calls that wait."""
+
+import os
+import select
+import time
+from typing import Any, Self
+
+import numpy as np
+
+from headrace.core.columns import Bytes
+from headrace.core.messages import Message
+from headrace.wire import sockets
+from headrace.wire.frames import BadFrame, Inbox, Outbox
+from headrace.wire.handshake import Handshake, Refused
+from headrace.wire.logs import Complaints
+from headrace.wire.run import Run
+
+SLICE_S = 0.25
+
+_complain = Complaints()
+
+
+class Connection:
+    """Opens within `timeout_s`. Every call raises OSError once the link is down or refused.
+
+    `shared_fd` is the descriptor that a Unix listener shares, or None. It is closed with the connection.
+    """
+
+    def __init__(self, run: Run, address: str, timeout_s: float) -> None:
+        self.shared_fd: int | None = None
+        self._address = address
+        self._inbox, self._outbox = Inbox(), Outbox()
+        self._sock = sockets.connect(sockets.resolve(address), run.config.run.lost_after_s)
+        self._poll = select.poll()
+        try:
+            self._open(run.key("link"), timeout_s)
+        except BaseException as error:
+            self._give_up(error)
+            raise
+
+    def send(self, message: Message, *payload: Any) -> None:
+        """Returns once the kernel has all of it. If it fails, the peer's last words can be received."""
+        self._outbox.add(message, payload)
+        try:
+            self._outbox.write(self._sock)
+            while self._outbox.nbytes:
+                self._wait(select.POLLOUT, None)
+                self._outbox.write(self._sock)
+        except OSError:
+            self._outbox.clear()
+            raise
+
+    def receive(self, timeout_s: float | None) -> tuple[Message, Bytes] | None:
+        """The next message and its payload. After a timeout, None; a frame that has begun is not lost."""
+        deadline = None if timeout_s is None else time.monotonic() + timeout_s
+        try:
+            while (arrived := self._inbox.pop(_place)) is None:
+                if self._sock.fileno() < 0:
+                    raise ConnectionError(f"the link with {self._address} is closed")
+                if not self._wait(select.POLLIN, None if deadline is None else deadline - time.monotonic()):
+                    return None
+                if not self._inbox.read(self._sock):
+                    raise ConnectionResetError(f"{self._address} hung up")
+        except BadFrame as error:
+            self._give_up(error)
+            raise
+        return arrived
+
+    def close(self) -> None:
+        self._sock.close()
+        self._inbox = Inbox()
+        if self.shared_fd is not None:
+            os.close(self.shared_fd)
+            self.shared_fd = None
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _open(self, key: bytes, timeout_s: float) -> None:
+        timeout_s = self._wait_awake(select.POLLOUT, timeout_s)
+        sockets.check_connected(self._sock)
+        handshake = Handshake(self._sock, key)
+        for _ in handshake.dial(want_fd=True):
+            timeout_s = self._wait_awake(select.POLLIN, timeout_s)
+        self.shared_fd = handshake.shared_fd
+
+    def _wait_awake(self, event: int, left_s: float) -> float:
+        """Returns the time left. It is spent in slices, so that a pause of ours costs only one."""
+        while not self._wait(event, min(left_s, SLICE_S)):
+            left_s -= SLICE_S
+            if left_s <= 0:
+                raise TimeoutError(f"{self._address} did not answer in time")
+        return left_s
+
+    def _wait(self, event: int, timeout_s: float | None) -> bool:
+        self._poll.register(self._sock, event)
+        return bool(self._poll.poll(None if timeout_s is None else min(max(0.0, timeout_s), 2e6) * 1000))
+
+    def _give_up(self, error: BaseException) -> None:
+        if isinstance(error, Refused | BadFrame):
+            _complain(self._address, str(error))
+        self.close()
+
+
+def _place(_message: Message, nbytes: int) -> Bytes:
+    return np.empty(nbytes, np.uint8)

@@ -1,0 +1,284 @@
+"""One connection on the event loop: it connects, proves itself, and then carries frames.
+
+Only the reading side ever declares an open link down. A failed write just shuts the socket, so
+`send` never calls back, and whatever the peer said before it went is still delivered.
+
+Waiting is counted in ticks, not on the clock: if this process is paused, that is one long tick, and
+no peer is blamed for it.
+"""
+
+import socket
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Any
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Receiver
+from headrace.core.messages import Message
+from headrace.wire import sockets
+from headrace.wire.frames import READ_BYTES, BadFrame, Inbox, Outbox
+from headrace.wire.handshake import Handshake, Refused
+from headrace.wire.logs import Complaints, log
+from headrace.wire.loop import Loop
+
+TICK_S = 0.25
+OPEN_TICKS = 20  # to connect and be proved
+FINISH_TICKS = 40  # for a finished link's peer to take some more of it
+CROWDED_TICKS = 4  # to follow a good greeting with the proof, when others wait for the place
+READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
+
+
+@dataclass
+class Network:
+    """What all the links of a host have in common."""
+
+    loop: Loop
+    key: bytes = field(repr=False)
+    lost_after_s: float
+    complain: Complaints = field(default_factory=Complaints)
+    links: set["SocketLink"] = field(default_factory=set)
+
+
+class SocketLink:
+    """Implements core.host.Link. Start it with `connect` or `accept`."""
+
+    def __init__(self, network: Network, peer: str, receiver: Receiver) -> None:
+        self.receiver = receiver
+        self.peer = peer
+        self.proved = self.closed = False
+        self._network, self._loop = network, network.loop
+        self._sock: socket.socket | None = None
+        self._handshake: Handshake | None = None
+        self._steps: Iterator[None] | None = None
+        self._inbox: Inbox | None = None
+        self._outbox = Outbox()
+        self._tell_listener: Callable[[SocketLink], None] | None = None
+        self._known = True  # to the receiver, which is then owed an on_down
+        self._sending = True
+        self._finishing = self._awaits_room = self._will_read_on = self._ticking = False
+        self._ticks = 0
+        network.links.add(self)
+        self._keep_ticking()
+
+    def __repr__(self) -> str:
+        return f"<link with {self.peer}>"
+
+    @property
+    def backlog(self) -> int:
+        return self._outbox.nbytes
+
+    def send(self, message: Message, *payload: Any) -> None:
+        if self._sending:
+            self._outbox.add(message, payload)
+            if self.proved and not self._awaits_room:
+                self._write()
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        self.closed, self._sending = True, False
+        self._outbox.clear()
+        if self._sock is not None:
+            self._loop.unwatch(self._sock.fileno())
+            self._loop.unwatch_writable(self._sock.fileno())
+            self._sock.close()
+        self._sock = self._inbox = self._handshake = self._steps = None
+        self._network.links.discard(self)
+        if self._tell_listener:
+            self._tell_listener(self)
+
+    def finish(self) -> None:
+        if self.closed or self._finishing:
+            return
+        self._finishing, self._sending, self._known, self._inbox = True, False, False, None
+        if not self._outbox.nbytes and not self.proved:
+            self.close()
+        elif self.proved:
+            self._ticks = 0
+            self._keep_ticking()
+            if not self._outbox.nbytes:
+                self._shut(socket.SHUT_WR)
+
+    # Opening.
+
+    def connect(self, endpoint: sockets.Endpoint | OSError) -> None:
+        """Takes what came of looking the address up."""
+        if self.closed:
+            return
+        try:
+            if isinstance(endpoint, OSError):
+                raise OSError(*endpoint.args)
+            self._sock = sockets.connect(endpoint, self._network.lost_after_s)
+        except OSError as error:
+            log.debug("Cannot dial %s: %s", self.peer, error)
+            self._loop.after(0, self._go_down)
+        else:
+            self._loop.watch_writable(self._sock.fileno(), self._on_connected)
+
+    def accept(self, sock: socket.socket, share_fd: int | None, tell: Callable[["SocketLink"], None]) -> None:
+        """`tell` is called once the link is proved, and once it is closed."""
+        self._sock, self._tell_listener, self._known = sock, tell, False
+        self._handshake = Handshake(sock, self._network.key)
+        self._begin(sock, self._handshake.accept(share_fd))
+
+    def make_way(self) -> None:
+        """Others wait for this unproved link's place: close it if it has had its chance."""
+        self._shake_hands()
+        if self._sock is None or self._handshake is None:
+            return
+        if self._handshake.greeted or self._sock.family == socket.AF_UNIX:
+            overdue = self._ticks >= CROWDED_TICKS
+        else:
+            overdue = sockets.unanswered_s(self._sock) >= TICK_S
+        if overdue:
+            self._refuse("it stayed silent while others were waiting")
+
+    def _on_connected(self) -> None:
+        if (sock := self._sock) is None:
+            return
+        self._loop.unwatch_writable(sock.fileno())
+        try:
+            sockets.check_connected(sock)
+        except OSError as error:
+            self._go_down(error)
+        else:
+            self._handshake = Handshake(sock, self._network.key)
+            self._begin(sock, self._handshake.dial())
+
+    def _begin(self, sock: socket.socket, steps: Iterator[None]) -> None:
+        self._steps = steps
+        self._loop.watch(sock.fileno(), self._on_readable)
+        self._shake_hands()
+
+    def _shake_hands(self) -> None:
+        if self._steps is None or self._handshake is None:
+            return
+        try:
+            next(self._steps)
+        except StopIteration:
+            self._on_proved()
+        except Refused as refusal:
+            self._refuse(str(refusal))
+        except OSError as error:
+            if self._tell_listener and not self._handshake.greeted:
+                self._refuse("it hung up without a greeting")
+            else:
+                self._go_down(error)
+
+    def _on_proved(self) -> None:
+        self.proved, self._handshake, self._steps = True, None, None
+        if not self._finishing:
+            self._inbox = Inbox()
+        if self._tell_listener:
+            self._tell_listener(self)
+        if self._outbox.nbytes:
+            self._write()
+        self._read_on_soon()
+
+    def _keep_ticking(self) -> None:
+        if not self._ticking:
+            self._ticking = True
+            self._loop.after(TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticking = False
+        if self.closed or (self.proved and not self._finishing):
+            return
+        self._ticks += 1
+        if self._ticks < (FINISH_TICKS if self.proved else OPEN_TICKS):
+            self._keep_ticking()
+        elif self._tell_listener and not self.proved:
+            self._refuse("it did not finish the handshake in time")
+        else:
+            self._go_down("timed out")
+
+    # Carrying frames.
+
+    def _write(self) -> None:
+        if (sock := self._sock) is None:
+            return
+        try:
+            self._outbox.write(sock)
+        except OSError:
+            self._sending = False
+            self._outbox.clear()
+            self._shut(socket.SHUT_RDWR)
+        if self._awaits_room != bool(self._outbox.nbytes):
+            self._awaits_room = not self._awaits_room
+            if self._awaits_room:
+                self._loop.watch_writable(sock.fileno(), self._write)
+            else:
+                self._loop.unwatch_writable(sock.fileno())
+        if self._finishing:
+            self._ticks = 0
+            if not self._outbox.nbytes:
+                # Closing with input unread would reset the connection and lose the tail of our output.
+                self._shut(socket.SHUT_WR)
+
+    def _on_readable(self) -> None:
+        if not self.proved:
+            self._shake_hands()
+        elif not self._will_read_on:
+            self._read()
+
+    def _read(self) -> None:
+        # uvloop reports a failed socket only once. So never count on being called again: read until
+        # the socket says that it is empty, or else book another turn.
+        self._will_read_on = False
+        allowance = BYTES_A_TURN
+        for _ in range(READS_A_TURN):
+            if (sock := self._sock) is None:
+                return
+            try:
+                count = self._inbox.read(sock) if self._inbox else len(sock.recv(READ_BYTES))
+            except BlockingIOError:
+                return
+            except OSError as error:
+                return self._go_down(error)
+            if not count:
+                return self._go_down("the peer hung up")
+            self._deliver()
+            allowance -= count
+            if allowance <= 0:
+                break
+        self._read_on_soon()
+
+    def _read_on_soon(self) -> None:
+        if not self._will_read_on:
+            self._will_read_on = True
+            self._loop.soon(self._read)
+
+    def _deliver(self) -> None:
+        while self._inbox:
+            try:
+                arrived = self._inbox.pop(self._place)
+            except BadFrame as error:
+                return self._refuse(str(error))
+            if arrived is None or not self._inbox:  # `place` may have closed the link
+                return
+            self._known = True
+            self.receiver.on_message(self, *arrived)
+            del arrived  # so that its memory can take the next payload
+
+    def _place(self, message: Message, nbytes: int) -> Bytes:
+        self._known = True
+        return self.receiver.place(self, message, nbytes)
+
+    # Ending.
+
+    def _shut(self, how: int) -> None:
+        if self._sock is not None:
+            with suppress(OSError):
+                self._sock.shutdown(how)
+
+    def _refuse(self, reason: str) -> None:
+        self._network.complain(self.peer, reason)
+        self._go_down(reason)
+
+    def _go_down(self, why: object = "it never came up") -> None:
+        if not self.closed:
+            log.debug("The link with %s is down: %s", self.peer, why)
+            self.close()
+            if self._known:
+                self.receiver.on_down(self)

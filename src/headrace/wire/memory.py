@@ -1,0 +1,89 @@
+"""Memory that a stager shares with its trainers: one sparse file with no name, as large as RAM.
+
+It costs only the pages that were touched, never has to be grown or mapped again, and vanishes with
+the last process that holds it. Python's reference counts say when a piece is free, so a block that a
+buffer, a batch and a link all hold needs no bookkeeping by any of them.
+"""
+
+import fcntl
+import mmap
+import os
+import weakref
+from collections import deque
+from typing import Any
+
+import numpy as np
+
+from headrace.core.columns import Bytes
+from headrace.core.extents import Extents
+
+RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+
+
+class _Loan(weakref.ref[Bytes]):
+    __slots__ = ("nbytes", "offset")
+    nbytes: int
+    offset: int
+
+
+class Arena:
+    """Take from one thread only. Arrays may be dropped on any."""
+
+    def __init__(self) -> None:
+        self.fd = os.memfd_create("headrace-arena", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        weakref.finalize(self, os.close, self.fd)
+        os.fchmod(self.fd, 0o600)
+        os.ftruncate(self.fd, RAM_BYTES)
+        # A trainer that shrank the file would kill the stager with SIGBUS.
+        fcntl.fcntl(self.fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
+        self._map = _map(self.fd)
+        self._start = _address(np.frombuffer(self._map, np.uint8))
+        self._extents = Extents(RAM_BYTES)
+        self._loans: dict[int, _Loan] = {}
+        # An array can die anywhere, even inside the allocator, so its death only appends here.
+        self._returned: deque[_Loan] = deque()
+
+    @property
+    def in_use(self) -> int:
+        self._collect()
+        return self._extents.in_use
+
+    def take(self, nbytes: int) -> Bytes:
+        self._collect()
+        offset = self._extents.take(nbytes)
+        if offset is None:
+            raise MemoryError(f"shared memory has no room for {nbytes} more bytes")
+        # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
+        array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
+        self._loans[offset] = loan = _Loan(array, self._returned.append)
+        loan.offset, loan.nbytes = offset, nbytes
+        return array
+
+    def locate(self, array: np.ndarray[Any, Any]) -> int:
+        offset = _address(array) - self._start
+        if not 0 <= offset <= RAM_BYTES:
+            raise ValueError("this array is not in shared memory")
+        return offset
+
+    def _collect(self) -> None:
+        while self._returned:
+            loan = self._returned.popleft()
+            del self._loans[loan.offset]
+            self._extents.give_back(loan.offset, loan.nbytes)
+
+
+class ArenaView:
+    """Another process's arena. The descriptor stays the caller's, and may be closed at once."""
+
+    def __init__(self, fd: int) -> None:
+        self.data: Bytes = np.frombuffer(_map(fd), np.uint8)
+
+
+def _map(fd: int) -> mmap.mmap:
+    mapping = mmap.mmap(fd, 0)
+    mapping.madvise(mmap.MADV_DONTDUMP)  # a core dump would put samples on a disk
+    return mapping
+
+
+def _address(array: np.ndarray[Any, Any]) -> int:
+    return int(array.__array_interface__["data"][0])
