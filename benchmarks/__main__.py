@@ -1,4 +1,4 @@
-"""`python -m benchmarks NAME [ARGS]` runs `main(argv)` of benchmarks/NAME.py and prints its result as JSON."""
+"""`python -m benchmarks NAME [ARGS]` runs `main(argv)` of benchmarks/NAME.py and prints the result."""
 
 import importlib
 import json
@@ -9,9 +9,9 @@ import benchmarks
 
 
 def names() -> list[str]:
-    """Each plain module here is a benchmark. What they share lives in packages."""
+    """Each one-word module here is a benchmark. Packages and the other modules are their parts."""
     modules = pkgutil.iter_modules(benchmarks.__path__)
-    return sorted(m.name for m in modules if not m.ispkg and not m.name.startswith("_"))
+    return sorted(m.name for m in modules if not m.ispkg and "_" not in m.name)
 
 
 def main(argv: list[str]) -> None:

@@ -1,0 +1,74 @@
+"""Goodput: bytes of distinct samples, per second of the window, that lead to the final checkpoint.
+
+The default workload and this way of measuring it are frozen. journal/measuring-goodput.md says why they are
+as they are.
+"""
+
+import argparse
+import shutil
+import tempfile
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from benchmarks.harness import figures
+from benchmarks.harness.checks import failures
+from benchmarks.harness.drive import ROOT, run_workload
+from benchmarks.harness.evidence import Evidence
+from benchmarks.harness.workload import MB, WORKLOADS, load_workload
+
+
+def summarize(evidence: Evidence) -> dict[str, Any]:
+    workload, failed = evidence.workload, failures(evidence)
+    goodput, offered = figures.goodput_bytes_s(evidence), figures.offered_bytes_s(evidence)
+    ideal = min(offered, workload.capacity_bytes_s)
+    raw_ms, own_ms = figures.blocks_ms(evidence)
+    return {
+        "goodput_mb_s": round(goodput / MB, 2),
+        "goodput_share": round(goodput / ideal, 4) if ideal else 0.0,
+        "max_block_ms": round(float(own_ms.max()), 1),
+        "max_block_raw_ms": round(float(raw_ms.max()), 1),
+        "max_version_gap_ms": round(float(figures.version_gaps_ms(evidence).max()), 1),
+        "max_sockets": max(figures.peak_sockets(evidence).values()),
+        "peak_memory_mb": round(figures.peak_memory_bytes(evidence) / MB),
+        "promises_held": not failed,
+        "failures": failed,
+        "offered_mb_s": round(offered / MB, 2),
+        "ideal_mb_s": round(ideal / MB, 2),
+        "versions": len(figures.version_times(evidence)),
+        "participation": round(figures.participation(evidence), 3),
+        "selection_bias": figures.selection_bias(evidence),
+        "seconds": workload.seconds,
+        "faults": len(evidence.strikes),
+    }
+
+
+def main(argv: list[str]) -> dict[str, Any]:
+    parser = argparse.ArgumentParser("python -m benchmarks goodput", description=__doc__)
+    parser.add_argument("--workload", type=Path, default=WORKLOADS / "default.toml", metavar="FILE")
+    parser.add_argument("--seconds", type=float, help="another length of window, for a quick look")
+    parser.add_argument("--no-faults", action="store_true", help="leave out the workload's faults")
+    parser.add_argument("--keep", action="store_true", help="keep the run's directory even if all is well")
+    parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put it")
+    options = parser.parse_args(argv)
+
+    workload = load_workload(options.workload)
+    workload = replace(
+        workload,
+        seconds=options.seconds or workload.seconds,
+        faults=() if options.no_faults else workload.faults,
+    )
+    options.under.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix="goodput-", dir=options.under))
+    print(f"Running {options.workload.name} for {workload.seconds:g} s in {directory}", flush=True)
+
+    evidence = run_workload(workload, directory)
+    result = summarize(evidence) | {"workload": options.workload.name}
+    for label, value in figures.diagnostics(evidence).items():
+        print(f"{label:28}{value}")
+    for failure in result["failures"]:
+        print(f"FAILED {failure}")
+    if result["promises_held"] and not options.keep:
+        shutil.rmtree(directory)
+    return result

@@ -1,0 +1,90 @@
+"""Runs a workload from start to end.
+
+The *window* opens when every process has set itself up and every trainer has joined. The ranks put their
+first step at that moment, so nothing can be buffered ahead of it. When it closes, the ranks finish, and the
+run drains and commits in its own time.
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+import headrace
+from benchmarks.harness.evidence import Evidence, gather_claims, gather_ranks, gather_trainers
+from benchmarks.harness.faults import Saboteur
+from benchmarks.harness.records import Desk, Ready
+from benchmarks.harness.watcher import Watcher
+from benchmarks.harness.workload import Workload
+
+ROOT = Path(__file__).parents[2]
+START_PATIENCE_S = END_PATIENCE_S = 180.0
+NOTICE_S = 1.0  # for every rank to hear when the window opens
+
+
+def run_workload(workload: Workload, directory: Path) -> Evidence:
+    desk = Desk(directory.resolve())
+    desk.set_up(workload)
+    error = ""
+    with _local_run(workload, desk) as run, Watcher(run.pids) as watcher:
+        _await_start(workload, desk, run)
+        opens_at = time.monotonic() + NOTICE_S
+        desk.announce(opens_at)
+        saboteur = Saboteur(workload, run)
+        saboteur.play(opens_at)
+        pss_bytes = watcher.pss_bytes()
+        try:
+            run.wait(END_PATIENCE_S)
+        except headrace.HeadraceError as trouble:
+            error = str(trouble)
+    notebooks = desk.notebooks()
+    return Evidence(
+        workload=workload,
+        opens_at=opens_at,
+        error=error,
+        ranks=gather_ranks(notebooks),
+        trainers=gather_trainers(notebooks),
+        strikes=saboteur.strikes,
+        sweeps=watcher.sweeps,
+        pss_bytes=pss_bytes,
+        starts={name: len(pids) for name, pids in watcher.lives.items()},
+        claims=gather_claims(headrace.Ledger.open(desk.run), workload),
+    )
+
+
+def _local_run(workload: Workload, desk: Desk) -> "headrace.LocalRun":
+    def command(module: str) -> list[str]:
+        return [sys.executable, "-m", f"benchmarks.harness.{module}", str(desk.directory)]
+
+    return headrace.LocalRun(
+        desk.run,
+        simulation=command("rank"),
+        ranks=workload.simulation.ranks,
+        feeders=workload.simulation.feeders,
+        training=command("trainer"),
+        trainers=workload.training.trainers,
+        stagers=workload.training.stagers,
+        keepers=workload.keepers,
+        settings=workload.run_settings(),
+        env={
+            "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")])),
+            "OMP_NUM_THREADS": "1",
+            "OPENBLAS_NUM_THREADS": "1",
+        },
+        wrap=lambda name, argv: [*argv, name] if name.startswith(("rank-", "trainer-")) else argv,
+    )
+
+
+def _await_start(workload: Workload, desk: Desk, run: "headrace.LocalRun") -> None:
+    simulation, training = workload.simulation, workload.training
+    deadline = time.monotonic() + START_PATIENCE_S
+    while time.monotonic() < deadline and not run.closed:
+        time.sleep(0.25)
+        ready = {name for name, records in desk.notebooks() if any(isinstance(r, Ready) for r in records)}
+        if len(ready) == simulation.ranks + training.trainers:
+            # The run's own word is good enough here: no sample exists yet, so a delay gains it nothing.
+            status = run.status()
+            joined = (status.get("trainers"), status.get("feeders"))
+            if joined == (training.trainers, simulation.feeders) and status["version"] >= 0:
+                return
+    raise SystemExit(f"The run did not start: see {desk.run / 'logs'}.")

@@ -1,0 +1,50 @@
+"""A real model and optimizer, with a gradient that costs one pass over the weights.
+
+The loss is half the squared distance from the weights to a target that moves at every step. So the
+gradient is dense, differs between trainers and steps, and keeps the weights bounded.
+"""
+
+import math
+import random
+from collections.abc import Mapping
+
+import torch
+import xxhash
+from torch import nn
+
+LAYERS = 4
+TARGETS = 1 << 16
+
+
+class Learner:
+    def __init__(self, parameters: int, seed: int, name: str) -> None:
+        torch.manual_seed(seed)
+        width = max(1, round(math.sqrt(parameters / LAYERS)))
+        self.model = nn.Sequential(*(nn.Linear(width, width) for _ in range(LAYERS)))
+        self.optimizer = torch.optim.Adam(self.model.parameters(), lr=1e-3)
+        self._parameters = list(self.model.parameters())
+        self._targets = torch.randn(width * width + TARGETS)
+        self._random = random.Random(f"{seed} {name}")
+
+    @torch.no_grad()
+    def backward(self) -> torch.Tensor:
+        """Set each parameter's gradient, and return the loss."""
+        loss = torch.zeros(())
+        for parameter in self._parameters:
+            target = self._targets[self._random.randrange(TARGETS) :][: parameter.numel()]
+            gradient = parameter.view(-1) - target
+            parameter.grad = gradient.view_as(parameter)
+            loss += gradient @ gradient / 2
+        return loss
+
+    @property
+    def updates(self) -> int:
+        """How many steps of the optimizer lie behind these weights."""
+        return int(self.optimizer.state.get(self._parameters[0], {}).get("step", 0))
+
+
+def digest(state: Mapping[str, torch.Tensor]) -> int:
+    running = xxhash.xxh3_64()
+    for name in sorted(state):
+        running.update(state[name].contiguous().numpy())
+    return running.intdigest()

@@ -1,0 +1,90 @@
+"""A simulated trainer: its compute is a sleep, and the harness's own work is done inside that time.
+
+The clock starts only once every array of the batch is in hand, so that none of Headrace's work can
+hide in the sleep.
+"""
+
+import sys
+import time
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+
+from benchmarks.harness.model import Learner, digest
+from benchmarks.harness.records import Delivery, Desk, Moved, Problem, Ready, Stepped, Weights, sleep_until
+from benchmarks.harness.samples import Keys, Verifier, make_keys
+from benchmarks.harness.workload import Workload
+from headrace import Trainer
+
+
+class Part(NamedTuple):
+    """The samples of one kind in a batch."""
+
+    kind: int
+    keys: Keys
+    incarnations: Keys
+    fresh: np.ndarray
+    fields: dict[str, Any]
+
+
+def unpack(batch: Any, workload: Workload) -> list[Part]:
+    return [
+        Part(
+            number,
+            make_keys(samples.rank, samples.step, number, samples.index),
+            samples.incarnation.astype(np.uint64),
+            samples.fresh.astype(bool),
+            {field.name: samples[field.name] for field in kind.fields},
+        )
+        for number, kind in enumerate(workload.kinds)
+        if len(samples := batch.kinds.get(kind.name, ()))
+    ]
+
+
+def train(desk: Desk, name: str) -> None:
+    workload, notebook = desk.workload(), desk.notebook(name)
+    training, verifier = workload.training, Verifier(workload)
+    torch.set_num_threads(1)
+    learner = Learner(training.parameters, workload.seed, name)
+    trainer = Trainer(
+        learner.model,
+        learner.optimizer,
+        on_version=lambda version, how: notebook.write(Moved(version, how, time.monotonic())),
+    )
+
+    def note_weights() -> None:
+        notebook.write(Weights(trainer.version, digest(learner.model.state_dict()), learner.updates))
+
+    notebook.write(Ready(trainer.id))
+    asked = time.monotonic()
+    for number, batch in enumerate(trainer.batches(training.batch), start=1):
+        parts = unpack(batch, workload)
+        dealt = time.monotonic()
+        notebook.write(
+            Delivery(
+                number,
+                len(batch),
+                b"".join(part.keys.tobytes() for part in parts),
+                b"".join(part.incarnations.tobytes() for part in parts),
+                b"".join(part.fresh.tobytes() for part in parts),
+            )
+        )
+        for part in parts:
+            for text in verifier.problems(part.kind, part.keys, part.fields):
+                notebook.write(Problem(text))
+        note_weights()
+        loss = learner.backward()
+        worked = time.monotonic()
+        sleep_until(dealt + training.compute_ms / 1000 * len(batch) / training.batch)
+        offered = time.monotonic()
+        outcome = trainer.step(loss)
+        ended = time.monotonic()
+        notebook.write(Stepped(number, outcome.status, outcome.version, asked, dealt, worked, offered, ended))
+        asked = ended
+    note_weights()
+
+
+if __name__ == "__main__":
+    train(Desk(Path(sys.argv[1])), sys.argv[2])

@@ -1,0 +1,159 @@
+"""A workload file, and the load that follows from it. Everything random comes from its seed."""
+
+import math
+import tomllib
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+from numpy.typing import NDArray
+
+WORKLOADS = Path(__file__).parent.parent / "workloads"
+MB = 1e6
+WORD_BYTES = 8
+
+Count = Annotated[int, Meta(ge=1)]
+Positive = Annotated[float, Meta(gt=0)]
+NotNegative = Annotated[float, Meta(ge=0)]
+
+
+class Section(Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class Field(Section, frozen=True):
+    name: str
+    dtype: str
+    shape: tuple[Count, ...]  # of one row
+
+    def __post_init__(self) -> None:
+        if self.row_bytes % WORD_BYTES:
+            raise ValueError(f"make a row of {self.name!r} a multiple of {WORD_BYTES} bytes")
+
+    @property
+    def row_bytes(self) -> int:
+        return np.dtype(self.dtype).itemsize * math.prod(self.shape)
+
+
+class Kind(Section, frozen=True):
+    name: str
+    share: Positive  # of the samples
+    fields: Annotated[tuple[Field, ...], Meta(min_length=1)]
+    mean_rows: Count | None = None  # makes it ragged: from 0 to twice this. Otherwise a sample is one row.
+
+    @property
+    def row_bytes(self) -> int:
+        return sum(field.row_bytes for field in self.fields)
+
+
+class Simulation(Section, frozen=True):
+    ranks: Count
+    feeders: Count
+    step_s: Positive  # all ranks put at the same moments, this far apart
+    overload: Positive | None = None  # the load, over what the trainers could take
+    step_mb: Positive | None = None  # or else the load outright, over all ranks
+    spread: NotNegative = 0.0  # the sigma of the ranks' log-normal loads
+    heavy_ranks: Annotated[int, Meta(ge=0)] = 0
+    heavy_factor: Positive = 1.0
+    move_every_steps: Count | None = None  # each rank's load then passes to the next rank
+    reserve_steps: NotNegative = 1.0  # how many steps' worth of room a rank reserves
+    pool_kb: Count = 4096  # see samples.py
+
+    def __post_init__(self) -> None:
+        if (self.overload is None) == (self.step_mb is None):
+            raise ValueError("give either overload or step_mb")
+
+
+class Training(Section, frozen=True):
+    trainers: Count
+    stagers: Count
+    parameters: Count
+    batch: Count
+    compute_ms: NotNegative  # for a full batch; a smaller one takes less, in proportion
+    replay_share: Annotated[float, Meta(ge=0, lt=1)]
+    checkpoint_every_s: Positive
+
+
+class Fault(Section, frozen=True):
+    """Strikes a random process of the role. A node is a stager with its trainers; a keeper takes its etcd."""
+
+    action: Literal["pause", "kill"]
+    role: Literal["rank", "feeder", "stager", "trainer", "node", "keeper", "active_keeper"]
+    first_s: NotNegative  # after the window opens
+    every_s: Positive | None = None
+    for_s: NotNegative = 0.0  # how long it stays paused, or dead
+
+    def __post_init__(self) -> None:
+        if (self.action, self.role) == ("kill", "rank"):
+            raise ValueError("pause the rank instead, because a dead one would change the load")
+
+
+class Workload(Section, frozen=True):
+    seed: Annotated[int, Meta(ge=0)]
+    seconds: Positive
+    keepers: Count
+    simulation: Simulation
+    kinds: Annotated[tuple[Kind, ...], Meta(min_length=1)]
+    training: Training
+    faults: tuple[Fault, ...] = ()
+    settings: dict[str, dict[str, Any]] = {}  # for run.toml
+
+    def __post_init__(self) -> None:
+        if not math.isclose(sum(kind.share for kind in self.kinds), 1):
+            raise ValueError("make the kinds' shares add up to 1")
+        if self.simulation.overload and not self.training.compute_ms:
+            raise ValueError("give step_mb, because trainers that do not compute cannot be overloaded")
+
+    @property
+    def steps(self) -> int:
+        return math.ceil(self.seconds / self.simulation.step_s)
+
+    @property
+    def sample_bytes(self) -> float:
+        """The mean over all that is offered."""
+        return sum(kind.share * kind.row_bytes * (kind.mean_rows or 1) for kind in self.kinds)
+
+    @property
+    def capacity_bytes_s(self) -> float:
+        """The fresh bytes that the trainers could take if they did nothing but compute."""
+        training = self.training
+        if not training.compute_ms:
+            return math.inf
+        fresh = training.trainers * training.batch * (1 - training.replay_share)
+        return fresh * self.sample_bytes / (training.compute_ms / 1000)
+
+    @property
+    def step_bytes(self) -> float:
+        simulation = self.simulation
+        if simulation.step_mb:
+            return simulation.step_mb * MB
+        return simulation.overload * self.capacity_bytes_s * simulation.step_s
+
+    def counts(self, step: int) -> NDArray[np.int64]:
+        """How many samples are put at this step, by rank and kind."""
+        simulation = self.simulation
+        rng = np.random.default_rng(self.seed)
+        loads = rng.lognormal(0, simulation.spread, simulation.ranks)
+        loads[rng.choice(simulation.ranks, simulation.heavy_ranks, replace=False)] *= simulation.heavy_factor
+        if simulation.move_every_steps:
+            loads = np.roll(loads, step // simulation.move_every_steps)
+        samples = loads / loads.sum() * self.step_bytes / self.sample_bytes
+        return np.outer(samples, [kind.share for kind in self.kinds]).round().astype(np.int64)
+
+    def run_settings(self) -> dict[str, dict[str, Any]]:
+        """What run.toml says."""
+        settings = {section: dict(values) for section, values in self.settings.items()}
+        settings.setdefault("run", {})["seed"] = self.seed
+        settings.setdefault("training", {}).update(
+            replay_share=self.training.replay_share, checkpoint_every_s=self.training.checkpoint_every_s
+        )
+        return settings
+
+
+def load_workload(path: Path) -> Workload:
+    try:
+        return msgspec.convert(tomllib.loads(path.read_text()), Workload)
+    except (OSError, ValueError, msgspec.ValidationError) as error:
+        raise SystemExit(f"Correct the workload {path}: {error}.") from None
