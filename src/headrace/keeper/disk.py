@@ -1,0 +1,224 @@
+"""A keeper's directory: KIND/NAME for each immutable file, and head.json.
+
+A file is written under a temporary name, synced, renamed, and its directory synced, so it is there whole
+or not at all. The work is done on threads, in lanes: each lane keeps its order, and none waits for another,
+so a segment never queues behind a checkpoint, nor a write behind a read.
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import re
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.records import FileRef, Head
+from headrace.wire.host import RealHost
+
+logger = logging.getLogger(__name__)
+
+HEAD_FILE = "head.json"
+KINDS: tuple[Literal["segment", "checkpoint"], ...] = ("segment", "checkpoint")
+NAME = re.compile(r"([0-9]{10,20})-([0-9a-f]{16})")
+TEMPORARY = ".partial"
+CHUNK_BYTES = 4 << 20
+MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
+
+
+class Lane:
+    """Runs jobs off the loop, one at a time and in order."""
+
+    def __init__(self, host: RealHost) -> None:
+        self._host = host
+        self._jobs: deque[tuple[Callable[[], Any], Callable[[Any], None]]] = deque()
+
+    def add(self, work: Callable[[], Any], done: Callable[[Any], None]) -> None:
+        self._jobs.append((work, done))
+        if len(self._jobs) == 1:
+            self._host.in_thread(work, self._finished)
+
+    def _finished(self, result: Any) -> None:
+        _, done = self._jobs.popleft()
+        if self._jobs:
+            self._host.in_thread(self._jobs[0][0], self._finished)
+        done(result)
+
+
+class FileDisk:
+    def __init__(self, directory: Path, host: RealHost) -> None:
+        self._directory, self._host = directory, host
+        self._lanes: dict[str, Lane] = defaultdict(lambda: Lane(host))
+        self._queued_bytes = dict.fromkeys(KINDS, 0)
+        self._next_note: tuple[Head, list[Callable[[bool], None]]] | None = None
+        self._noting = False
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for kind in KINDS:
+            (directory / kind).mkdir(exist_ok=True)
+        for litter in [*directory.glob(f"*{TEMPORARY}"), *directory.glob(f"*/*{TEMPORARY}")]:
+            _unlink(litter)
+        # A keeper that was killed between a rename and its sync left a file that is not durable yet.
+        for made in (*(directory / kind for kind in KINDS), directory, directory.parent):
+            _sync_directory(made)
+        self._files = {self._path(file): file for file in list_files(directory)}
+        self._noted = read_head(directory)
+
+    def files(self) -> list[FileRef]:
+        return list(self._files.values())
+
+    def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
+        path, queued = self._path(file), self._queued_bytes[file.kind]
+
+        def written(succeeded: bool) -> None:
+            self._queued_bytes[file.kind] -= data.nbytes
+            if succeeded:
+                self._files[path] = file
+            done(succeeded)
+
+        if queued and queued + data.nbytes > MAX_QUEUED_BYTES:
+            self._host.after(0, lambda: done(False))
+            return
+        self._queued_bytes[file.kind] += data.nbytes
+        self._lanes[file.kind].add(lambda: _matches(file, data) and _replace(path, data.data), written)
+
+    def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
+        path = self._path(file)
+
+        def loaded(data: Bytes | None) -> None:
+            if data is not None:
+                done(data)
+            else:  # look again in the writers' lane, lest a good copy that has just arrived be discarded
+                self._lanes[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
+
+        def checked(gone: bool) -> None:
+            if gone:
+                self._files.pop(path, None)
+            done(None)
+
+        self._lanes[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
+
+    def remove(self, file: FileRef) -> None:
+        path = self._path(file)
+
+        def unlink() -> None:
+            with contextlib.suppress(OSError):
+                # A truncated copy is listed with its own size, and may have been repaired since.
+                if path.stat().st_size == file.nbytes:
+                    path.unlink()
+
+        def forget(_: None) -> None:
+            if self._files.get(path) == file:
+                del self._files[path]
+
+        forget(None)
+        self._lanes[file.kind].add(unlink, forget)  # again, in case a write of it was still queued
+
+    def note(self, head: Head, done: Callable[[bool], None]) -> None:
+        """Of the heads that arrive while one is being written, only the last is, and it answers for all."""
+        waiting = self._next_note[1] if self._next_note else []
+        self._next_note = head, [*waiting, done]
+        self._write_note()
+
+    def noted(self) -> Head | None:
+        return self._noted
+
+    def _write_note(self) -> None:
+        if self._noting or not self._next_note:
+            return
+        (head, waiting), self._next_note, self._noting = self._next_note, None, True
+        content = memoryview(msgspec.json.encode(head))
+
+        def written(succeeded: bool) -> None:
+            self._noting = False
+            self._write_note()
+            for done in waiting:
+                done(succeeded)
+
+        self._host.in_thread(lambda: _replace(self._directory / HEAD_FILE, content), written)
+
+    def _path(self, file: FileRef) -> Path:
+        return self._directory / file.kind / file.name
+
+
+def list_files(directory: Path) -> list[FileRef]:
+    files = []
+    for kind in KINDS:
+        for path in sorted((directory / kind).glob("*")):
+            if (match := NAME.fullmatch(path.name)) and path.is_file():
+                file = FileRef(kind, int(match[1]), int(match[2], 16), path.stat().st_size)
+                if file.name == path.name:
+                    files.append(file)
+    return files
+
+
+def read_head(directory: Path) -> Head | None:
+    try:
+        return msgspec.json.decode((directory / HEAD_FILE).read_bytes(), type=Head)
+    except (OSError, ValueError, msgspec.DecodeError, RecursionError):
+        return None
+
+
+def _matches(file: FileRef, data: Bytes) -> bool:
+    return data.nbytes == file.nbytes and checksum(data) == file.digest
+
+
+def _load(path: Path, file: FileRef) -> Bytes | None:
+    try:
+        data = np.fromfile(path, np.uint8)
+    except OSError:
+        return None
+    return data if _matches(file, data) else None
+
+
+def _discard_if_damaged(path: Path, file: FileRef) -> bool:
+    """Whether there is no usable copy now. One that merely could not be read stays on the disk."""
+    try:
+        if checksum(path.read_bytes()) == file.digest:
+            return False
+    except OSError as error:
+        return error.errno in (errno.ENOENT, errno.EIO)
+    logger.error("%s is damaged, and was discarded", path)
+    _unlink(path)
+    return True
+
+
+def _replace(path: Path, content: memoryview) -> bool:
+    temporary = path.with_name(path.name + TEMPORARY)
+    try:
+        with temporary.open("wb") as file:
+            for start in range(0, len(content), CHUNK_BYTES):
+                if start:
+                    # etcd's log shares this disk, and its sync would wait for all that we leave dirty.
+                    began = time.monotonic()
+                    os.fdatasync(file)
+                    time.sleep(min((time.monotonic() - began) / 4, 0.05))
+                file.write(content[start : start + CHUNK_BYTES])
+                file.flush()
+            os.fsync(file)
+        temporary.replace(path)
+        _sync_directory(path.parent)
+    except OSError as error:
+        logger.error("Cannot write %s: %s", path, error.strerror)
+        _unlink(temporary)
+        return False
+    return True
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _unlink(path: Path) -> None:
+    with contextlib.suppress(OSError):
+        path.unlink()

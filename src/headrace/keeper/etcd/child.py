@@ -1,0 +1,120 @@
+"""One life of an etcd process: its settings, its tie to the keeper's life, and its bounded log."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
+from headrace.keeper.etcd.tls import write_credentials
+from headrace.wire.run import Run
+
+MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
+NOT_THE_DATAS_FAULT = (b"address already in use", b"no space left", b"too many open files")
+
+SETTINGS = {
+    "heartbeat-interval": 30,
+    "election-timeout": 300,
+    "pre-vote": "true",
+    # Nobody reads an old revision. The "revision" mode would compact only every five minutes.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "1s",
+    "snapshot-count": 500,
+    "max-snapshots": 2,
+    "max-wals": 2,
+    "quota-backend-bytes": 8 << 30,
+    "max-request-bytes": 16 << 20,
+    "max-txn-ops": 16384,
+    # The check refuses any new member while another is down. A learner cannot cost the quorum.
+    "strict-reconfig-check": "false",
+    "client-cert-auth": "true",
+    "peer-client-cert-auth": "true",
+    # A machine with several addresses may call from one that run.toml does not list.
+    "experimental-peer-skip-client-san-verification": "true",
+    "logger": "zap",
+    "log-level": "warn",
+}
+
+# Runs between fork and exec. It is a program of its own because preexec_fn can deadlock beside threads.
+DIE_WITH_PARENT = """
+import ctypes, os, signal, sys
+PR_SET_PDEATHSIG = 1
+ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+if os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+
+def data_directory(run: Run, index: int) -> Path:
+    return run.keeper_directory(index) / "etcd"
+
+
+class Child:
+    """The kernel kills it when the *thread* that made it ends, so that thread must outlive it."""
+
+    def __init__(self, binary: Path, run: Run, index: int, joining: list[str] | None) -> None:
+        """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
+        self.log_path = run.keeper_directory(index) / "etcd.log"
+        flags = [f"--{name}={value}" for name, value in _settings(run, index, joining).items()]
+        with self.log_path.open("ab") as log:  # not a pipe, which would block etcd while its keeper is paused
+            self._log_start = log.tell()
+            self.process = subprocess.Popen(
+                [sys.executable, "-I", "-S", "-c", DIE_WITH_PARENT, str(os.getpid()), binary, *flags],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env={k: v for k, v in os.environ.items() if not _would_mislead(k.upper())},
+            )
+
+    def trim_log(self) -> None:
+        with contextlib.suppress(OSError):
+            if self.log_path.stat().st_size > MAX_LOG_BYTES:
+                try:
+                    shutil.copyfile(self.log_path, f"{self.log_path}.1")
+                finally:
+                    os.truncate(self.log_path, 0)
+                    self._log_start = 0
+
+    def rejected_its_data(self) -> bool:
+        """Whether it ended by itself, for a reason that a fresh copy of the data might cure."""
+        code = self.process.wait()
+        if code <= 0 and -code not in (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT):
+            return False
+        said = self.log_path.read_bytes()[self._log_start :][-16384:]
+        return not any(reason in said for reason in NOT_THE_DATAS_FAULT)
+
+    def kill(self) -> None:
+        """All that etcd has acknowledged is synced, and a polite stop waits seconds for absent peers."""
+        self.process.kill()
+        self.process.wait()
+
+
+def _would_mislead(variable: str) -> bool:
+    return variable.startswith(("ETCD_", "HEADRACE_")) or variable.endswith("_PROXY")
+
+
+def _settings(run: Run, index: int, joining: list[str] | None) -> dict[str, object]:
+    peers, client = peer_addresses(run), client_addresses(run)[index]
+    cluster = [f"keeper-{i}={peer.url}" for i, peer in enumerate(peers) if not joining or peer.url in joining]
+    credentials = write_credentials(run, index)
+    tls = {
+        "trusted-ca-file": credentials.authority,
+        "cert-file": credentials.certificate,
+        "key-file": credentials.key,
+    }
+    return {
+        **SETTINGS,
+        **tls,
+        **{f"peer-{name}": path for name, path in tls.items()},
+        "name": f"keeper-{index}",
+        "data-dir": data_directory(run, index),
+        "listen-client-urls": client.to_bind().url,
+        "advertise-client-urls": client.url,
+        "listen-peer-urls": peers[index].to_bind().url,
+        "initial-advertise-peer-urls": peers[index].url,
+        "initial-cluster": ",".join(cluster),
+        "initial-cluster-state": "existing" if joining else "new",
+    }
