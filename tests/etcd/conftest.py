@@ -32,7 +32,7 @@ def make_run(directory, members):
             except OSError:
                 continue
     keepers = tuple(f"{ip}:{first + 3 * i}" for i in range(members))
-    return Run(directory, Config(run=RunSettings(keepers=keepers)), os.urandom(32))
+    return Run(directory, Config(run=RunSettings(keepers=keepers)), os.urandom(16).hex().encode())
 
 
 class Loop:

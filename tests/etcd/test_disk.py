@@ -1,0 +1,92 @@
+import os
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import checksum
+from headrace.core.records import FileRef, Head
+from headrace.keeper.disk import CHUNK_BYTES, TEMPORARY, FileDisk
+
+
+def new_file(kind="segment", number=1, nbytes=1000):
+    data = np.frombuffer(os.urandom(nbytes), np.uint8)
+    return FileRef(kind, number, checksum(data), nbytes), data
+
+
+@pytest.fixture
+def disk(loop, tmp_path):
+    return FileDisk(tmp_path, loop.host)
+
+
+@pytest.mark.parametrize("nbytes", [0, 1000, 2 * CHUNK_BYTES + 1])
+def test_a_file_outlives_its_keeper_and_litter_does_not(loop, disk, tmp_path, nbytes):
+    file, data = new_file("checkpoint", 7, nbytes)
+    assert loop.call(disk.write, file, data)
+    assert disk.files() == [file]
+    (tmp_path / "segment" / f"{file.name}{TEMPORARY}").write_bytes(b"half")
+    (tmp_path / "segment" / "notes.txt").touch()
+    again = FileDisk(tmp_path, loop.host)
+    assert again.files() == [file]
+    assert np.array_equal(loop.call(again.read, file), data)
+    assert os.listdir(tmp_path / "segment") == ["notes.txt"]
+
+
+def test_wrong_data_is_refused(loop, disk):
+    file, _ = new_file()
+    assert loop.call(disk.write, file, new_file()[1]) is False
+    assert disk.files() == []
+    assert loop.call(disk.read, file) is None
+
+
+def test_a_damaged_copy_is_forgotten_and_can_be_repaired(loop, disk, tmp_path):
+    file, data = new_file()
+    loop.call(disk.write, file, data)
+    (tmp_path / "segment" / file.name).write_bytes(bytes(1000))
+    assert loop.call(disk.read, file) is None
+    assert disk.files() == []
+    assert loop.call(disk.write, file, data)
+    assert np.array_equal(loop.call(disk.read, file), data)
+
+
+def test_a_full_disk_fails_the_write_and_leaves_nothing(loop, disk, tmp_path):
+    file, data = new_file()
+    (tmp_path / "segment" / f"{file.name}{TEMPORARY}").symlink_to("/dev/full")
+    assert loop.call(disk.write, file, data) is False
+    assert disk.files() == os.listdir(tmp_path / "segment") == []
+
+
+def test_a_stuck_checkpoint_holds_up_neither_segments_nor_notes(loop, disk, tmp_path):
+    checkpoint, data = new_file("checkpoint")
+    pipe, results = tmp_path / "checkpoint" / f"{checkpoint.name}{TEMPORARY}", []
+    os.mkfifo(pipe)  # opening it blocks until somebody reads
+    disk.write(checkpoint, data, results.append)
+    assert loop.call(disk.write, *new_file())
+    assert loop.call(disk.note, Head())
+    assert results == []
+    pipe.read_bytes()
+    loop.until(lambda: results)
+
+
+def test_a_removal_follows_the_write_before_it(loop, disk, tmp_path):
+    (first, data), (second, more) = new_file(number=1), new_file(number=2)
+    disk.write(first, data, lambda _: None)
+    disk.remove(first)
+    loop.call(disk.write, second, more)
+    assert disk.files() == [second]
+    assert os.listdir(tmp_path / "segment") == [second.name]
+
+
+def test_the_last_note_stays(loop, disk, tmp_path):
+    results = []
+    for serial in range(100):
+        disk.note(Head(serial=serial), results.append)
+    loop.until(lambda: len(results) == 100)
+    assert all(results)
+    assert disk.noted() is None
+    assert FileDisk(tmp_path, loop.host).noted() == Head(serial=99)
+
+
+@pytest.mark.parametrize("content", [b"", b'{"serial": 3', b'{"serial": "x"}', b'{"phase": "\xff"}'])
+def test_a_damaged_note_is_no_note(loop, tmp_path, content):
+    (tmp_path / "head.json").write_bytes(content)
+    assert FileDisk(tmp_path, loop.host).noted() is None

@@ -1,0 +1,204 @@
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
+from headrace.keeper.etcd.child import MAX_LOG_BYTES, data_directory
+from headrace.keeper.etcd.member import WAIT_FOR_ALL_S
+from headrace.keeper.etcd.membership import NoAnswer, Peer
+from headrace.keeper.etcd.roll_call import Standing, starters
+from headrace.keeper.etcd.wal import Log, read_log
+
+
+def wipe(cluster, index):
+    shutil.rmtree(cluster.run.keeper_directory(index))
+
+
+def back_up(cluster, index):
+    """Returns a function that rolls the member's disk back to now."""
+    data, copy = data_directory(cluster.run, index), cluster.run.directory / "copy"
+    cluster.kill(index)
+    subprocess.run(["cp", "-a", "--sparse=always", data, copy], check=True)
+    cluster.start(index)
+    cluster.voters()
+    return lambda: (shutil.rmtree(data), copy.rename(data))
+
+
+def stays_down(cluster, *indices):
+    for _ in range(20):
+        cluster.idle(WAIT_FOR_ALL_S / 10)
+        assert [cluster.members[index].pid for index in indices] == [None] * len(indices)
+
+
+@pytest.mark.parametrize("size", [3, 5])
+def test_a_majority_starts_the_run_and_the_rest_come_late(new_cluster, size):
+    cluster = new_cluster(size)
+    cluster.start(*range(size // 2, size))
+    cluster.put(b"first")
+    cluster.start(*range(size // 2))
+    assert len(cluster.voters()) == size
+    cluster.kill(*range(size // 2 + 1, size))
+    assert cluster.head() == b"first"
+
+
+def test_killed_members_are_restarted_as_themselves(trio):
+    before = trio.voters()
+    for victims in ([0], [1, 2], [0, 1, 2]):
+        trio.put(bytes(victims))
+        for index in victims:
+            trio.signal(index, signal.SIGKILL)
+        assert trio.head() == bytes(victims)
+        assert trio.voters() == before
+
+
+def test_a_majority_restarts_without_the_rest(trio):
+    trio.kill(0, 1, 2)
+    trio.start(0, 2)
+    assert trio.head() == b"first"
+
+
+@pytest.mark.parametrize("all_restart", [False, True])
+def test_an_empty_disk_joins_as_a_new_member(trio, all_restart):
+    before, down = trio.voters(), (0, 1, 2) if all_restart else (0,)
+    trio.kill(*down)
+    wipe(trio, 0)
+    trio.start(*down)
+    after = trio.voters()
+    assert after[0] != before[0] and after[1:] == before[1:]
+    trio.kill(1)
+    assert trio.head() == b"first"
+
+
+@pytest.mark.parametrize("victim", ["wal/*.wal", "snap/db"])
+def test_a_damaged_disk_is_replaced(trio, victim):
+    before = trio.voters()
+    trio.kill(0)
+    with next(data_directory(trio.run, 0).glob(f"member/{victim}")).open("r+b") as file:
+        file.write(b"\xa5" * 10000)
+    trio.start(0)
+    assert trio.voters()[0] != before[0]
+    assert trio.head() == b"first"
+
+
+def test_an_old_disk_rejoins_a_live_quorum(trio):
+    roll_back = back_up(trio, 0)
+    trio.put(b"second")
+    trio.voters()
+    trio.kill(0)
+    roll_back()
+    trio.start(0)
+    trio.voters()
+    trio.kill(1)
+    assert trio.head() == b"second"
+
+
+def test_an_old_disk_and_a_laggard_do_not_outvote_the_only_full_log(trio):
+    roll_back = back_up(trio, 2)
+    trio.kill(1)
+    trio.put(b"known to 0 and 2 alone")
+    trio.kill(0, 2)
+    roll_back()
+    trio.start(1, 2)
+    trio.idle(WAIT_FOR_ALL_S / 2)  # time enough to elect one of the two, were they to try
+    trio.start(0)
+    trio.voters()
+    assert trio.head() == b"known to 0 and 2 alone"
+
+
+@pytest.mark.parametrize("steps_done", [1, 2])
+def test_a_replacement_that_a_crash_cut_short_is_finished(trio, steps_done):
+    before = trio.voters()
+    trio.kill(0)
+    peer, url = Peer(client_addresses(trio.run)[1], trio.context, 5), peer_addresses(trio.run)[0].url
+
+    def seat_count_reaches(count, change):
+        try:
+            if len(peer.seats()) != count:
+                change()
+            return len(peer.seats()) == count
+        except NoAnswer:
+            return False
+
+    seat = next(seat for seat in peer.seats() if seat.peer_url == url)
+    trio.until(lambda: seat_count_reaches(2, lambda: peer.remove(seat)))
+    if steps_done == 2:
+        trio.until(lambda: seat_count_reaches(3, lambda: peer.add_learner(url)))
+    trio.kill(1, 2)
+    trio.start(0, 1, 2)
+    assert trio.voters()[0] != before[0]
+    assert trio.head() == b"first"
+
+
+def test_empty_members_do_not_found_a_cluster_beside_a_survivor(trio, caplog):
+    trio.kill(0, 1)
+    wipe(trio, 0)
+    wipe(trio, 1)
+    trio.start(0, 1)
+    stays_down(trio, 0, 1)
+    assert "Most keepers have lost" in caplog.text
+
+
+def test_a_lone_keeper_that_lost_etcds_data_does_not_start_afresh(new_cluster):
+    cluster = new_cluster(1)
+    (cluster.run.keeper_directory(0) / "head.json").write_text("{}")
+    cluster.start(0)
+    stays_down(cluster, 0)
+
+
+def test_the_logs_end_is_read_from_its_files(new_cluster):
+    cluster = new_cluster(1)
+    cluster.start(0)
+    [member_id] = cluster.voters()
+    before = read_log(data_directory(cluster.run, 0))
+    for _ in range(200):
+        Peer(client_addresses(cluster.run)[0], cluster.context, 30).commit_nothing()
+    after = read_log(data_directory(cluster.run, 0))
+    assert (after.term, after.member_id) == (2, member_id)
+    assert 200 <= after.last_index - before.last_index < 205
+
+
+def test_those_running_and_then_the_longest_logs_start():
+    def waiting(term, last_index):
+        return Standing(False, Log(term, last_index, 1), True)
+
+    empty, running = Standing(False, None, False), Standing(True, Log(2, 1, 1), True)
+    assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: waiting(2, 8)}, 3) == {0, 1}
+    assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: running}, 3) == {0, 2}
+    assert starters({0: waiting(3, 5), 1: empty, 2: empty}, 3) == set()
+    assert starters({0: empty, 1: empty}, 3) == {0, 1}
+    assert starters({0: empty, 1: empty}, 5) == set()
+
+
+def test_etcds_own_log_is_bounded(trio):
+    log = trio.run.keeper_directory(0) / "etcd.log"
+    with log.open("ab") as file:
+        file.write(b"x" * (MAX_LOG_BYTES + 1))
+    trio.until(lambda: log.stat().st_size < MAX_LOG_BYTES)
+    assert b"xxx" in log.with_name("etcd.log.1").read_bytes()
+
+
+def test_etcd_dies_with_its_keeper(new_cluster):
+    cluster = new_cluster(1)
+    (cluster.run.directory / "run.toml").write_text(f"run.keepers = {list(cluster.run.config.run.keepers)}")
+    script = (
+        "import sys; from headrace.wire.run import Run; from headrace.keeper.etcd.member import Member;"
+        "Member(Run.open(), 0).start(); sys.stdin.read()"
+    )
+    settings = {"HEADRACE_RUN": str(cluster.run.directory), "HEADRACE_SECRET": cluster.run.secret.decode()}
+    with subprocess.Popen([sys.executable, "-c", script], env=os.environ | settings, stdin=-1) as keeper:
+        cluster.put(b"first")
+        [etcd] = psutil.Process(keeper.pid).children()
+        keeper.kill()
+
+    def gone():
+        try:
+            return etcd.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    cluster.until(gone)
