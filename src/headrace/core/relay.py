@@ -1,0 +1,115 @@
+"""A parent's half of the relay tree, the same for the active keeper and for a feeder.
+
+The tree assembles itself: a parent adopts until it is full, then sends newcomers on to its children
+in turn. Reports flow up and bulletins down. Nobody knows the whole tree: a parent only remembers which
+child each feeder's reports last came through, and sends that feeder's confirmations back the same way.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages import Adopt, Bulletin, FeederReport, FeederReports, Message, Redirect
+
+MAX_BACKLOG_BYTES = 1 << 20
+
+
+def patience_s(every_s: float) -> float:
+    """How long a neighbour in the tree may be silent before it is thought to be in trouble."""
+    return max(1.0, 4 * every_s)
+
+
+@dataclass(slots=True)
+class _Child:
+    feeder: int
+    address: str
+    heard_at: float
+    layout: bytes | None = None  # the last that it was sent
+
+
+class Children(Receiver):
+    def __init__(self, host: Host, fanout: int, on_reports: Callable[[list[FeederReport]], None]) -> None:
+        self._host, self._fanout, self._on_reports = host, fanout, on_reports
+        self._children: dict[Link, _Child] = {}
+        self._routes: dict[int, tuple[Link, float]] = {}  # for each feeder below: which way, and since when
+        self._last: Bulletin | None = None
+        self._turn = 0
+        # Time advances by at most two beats a broadcast, so a parent that was paused accuses nobody.
+        self._awake_s, self._broadcast_at = 0.0, host.now()
+
+    def __len__(self) -> int:
+        return len(self._children)
+
+    def adopt(self, link: Link, adopt: Adopt) -> None:
+        """Take the link over, or redirect it to a child."""
+        for stale in [old for old, child in self._children.items() if child.feeder == adopt.feeder]:
+            self._drop(stale)
+        if len(self._children) >= self._fanout:
+            link.send(Redirect(self._next_address()))
+            link.finish()
+            return
+        link.receiver = self
+        self._children[link] = _Child(adopt.feeder, adopt.address, self._awake_s)
+        if self._last is not None:
+            self._send(link, self._last, {})
+
+    def broadcast(self, bulletin: Bulletin) -> None:
+        """Call about every `bulletin.every_s`, with the whole layout and everybody's durable pages."""
+        now = self._host.now()
+        self._awake_s += min(now - self._broadcast_at, 2 * bulletin.every_s)
+        self._broadcast_at, self._last = now, bulletin
+        horizon = self._awake_s - 3 * patience_s(bulletin.every_s)
+        for silent in [link for link, child in self._children.items() if child.heard_at < horizon]:
+            self._drop(silent)
+
+        durable: dict[Link, dict[int, int]] = {link: {} for link in self._children}
+        for feeder, (link, heard_at) in list(self._routes.items()):
+            if heard_at < horizon or link not in durable:
+                del self._routes[feeder]
+            elif feeder in bulletin.durable:
+                durable[link][feeder] = bulletin.durable[feeder]
+        for link, pages in durable.items():
+            # A bulletin repeats all that matters, so a child that is not reading can skip some.
+            if link.backlog < MAX_BACKLOG_BYTES:
+                self._send(link, bulletin, pages)
+
+    def drop_all(self) -> None:
+        """Hang up on every child, after delivering what it has been sent."""
+        for link in self._children:
+            link.finish()
+        self._children.clear()
+        self._routes.clear()
+        self._last = None
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, FeederReports):
+            self._drop(link)
+            return
+        self._children[link].heard_at = self._awake_s
+        route = (link, self._awake_s)
+        for report in message.reports:
+            self._routes[report.feeder] = route
+        self._on_reports(message.reports)
+
+    def on_down(self, link: Link) -> None:
+        self._children.pop(link, None)
+
+    def _drop(self, link: Link) -> None:
+        link.close()
+        del self._children[link]
+
+    def _send(self, link: Link, bulletin: Bulletin, durable: dict[int, int]) -> None:
+        child = self._children[link]
+        layout = None if bulletin.layout == child.layout else bulletin.layout
+        child.layout = bulletin.layout
+        link.send(replace(bulletin, layout=layout, durable=durable))
+
+    def _next_address(self) -> str:
+        horizon = self._awake_s - patience_s(self._last.every_s if self._last else 0.0)
+        everyone = list(self._children.values())
+        lively = [child for child in everyone if child.heard_at >= horizon] or everyone
+        self._turn += 1
+        return lively[self._turn % len(lively)].address
