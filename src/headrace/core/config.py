@@ -10,6 +10,7 @@ from headrace.core.errors import HeadraceError
 
 MB = 1 << 20
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 
 
@@ -40,8 +41,8 @@ class SimulationSettings(Section, frozen=True):
 
 class DropSettings(Section, frozen=True):
     policy: Literal["uniform", "weighted"] = "uniform"
-    kind_weights: dict[str, Positive] = field(default_factory=dict)
-    rank_weights: dict[str, Positive] = field(default_factory=dict)  # keys such as "7" or "0-63"
+    kind_weights: dict[str, Weight] = field(default_factory=dict)
+    rank_weights: dict[str, Weight] = field(default_factory=dict)  # keys such as "7" or "0-63"
     max_age_s: Annotated[float, Meta(ge=0)] = 0.0  # 0 means no limit
 
     def __post_init__(self) -> None:
@@ -91,6 +92,6 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
 def _rank_range(text: str) -> range:
     first, dash, last = text.partition("-")
     last = last if dash else first
-    if not (first.isdecimal() and last.isdecimal()):
+    if not (first.isdecimal() and last.isdecimal() and int(first) <= int(last)):
         raise ValueError(f'write the ranks {text!r} as "7" or "0-63"')
     return range(int(first), int(last) + 1)

@@ -57,6 +57,7 @@ class Lottery:
     def __init__(self, seed: int, lot: Lot) -> None:
         name = struct.pack("<qqq", lot.rank, lot.incarnation, lot.step) + lot.kind.encode()
         key = xxhash.xxh3_128_intdigest(name, seed)
+        self._samples = lot.count
         self.count = count = max(lot.count, 1)
         self.start = (key >> 64) % count
         self.stride = max(1, count * _STRIDES[key & 7] >> 32)
@@ -67,7 +68,7 @@ class Lottery:
 
     def kept(self, share: float) -> int:
         """How many tickets win when each sample's chance is `share`."""
-        return self.count if share >= 1 else min(self.count, int(share * self.count + self.dither))
+        return self._samples if share >= 1 else min(self._samples, int(share * self.count + self.dither))
 
     def indices(self, lo: int, hi: int) -> NDArray[np.int64]:
         """The indices of the samples that hold tickets lo..hi-1, in ticket order."""

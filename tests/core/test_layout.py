@@ -1,0 +1,83 @@
+import math
+from collections import Counter, defaultdict
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
+
+
+def members(ids):
+    return [Member(n, f"node{n}", f"node{n}:1", f"node{n}:2") for n in ids]
+
+
+def places(groups):
+    return {member.id: (g, column) for g, group in enumerate(groups) for column, member in enumerate(group)}
+
+
+def grid(count, elements, group_size=0):
+    return Layout(1, arrange((), members(range(1, count + 1)), group_size), ModelSpec(elements, "float32", 0))
+
+
+@given(st.lists(st.sets(st.integers(1, 60)), max_size=5), st.integers(0, 9))
+def test_everybody_has_one_place_in_groups_of_nearly_equal_size(history, group_size):
+    groups = ()
+    for ids in history:
+        groups = arrange(groups, members(ids), group_size)
+        assert sorted(member.id for group in groups for member in group) == sorted(ids)
+        sizes = [len(group) for group in groups]
+        assert all(sizes) and max(sizes, default=0) - min(sizes, default=0) <= 1
+        assert not group_size or max(sizes, default=0) <= group_size
+        assert arrange(groups, members(sorted(ids, reverse=True)), group_size) == groups
+
+
+@given(st.integers(2, 600), st.data())
+def test_one_loss_or_replacement_moves_little(count, data):
+    before = grid(count, 1).groups
+    gone = data.draw(st.integers(1, count))
+    stay = [n for n in range(1, count + 1) if n != gone]
+    old = places(before)
+    replaced = places(arrange(before, members([*stay, 9999])))
+    assert replaced == {9999 if n == gone else n: place for n, place in old.items()}
+    after = arrange(before, members(stay))
+    if len(after) == len(before):
+        assert sum(place != old[n] for n, place in places(after).items()) <= 2
+
+
+@settings(deadline=None)
+@given(st.integers(1, 70), st.integers(1, 30_000_000), st.data())
+def test_slices_cover_the_model_and_each_has_a_present_owner_in_every_group(count, elements, data):
+    layout = grid(count, elements)
+    quiet = data.draw(st.sets(st.integers(1, count), max_size=count - 1))
+    routes, healthy = Routes(layout, quiet), Routes(layout, ())
+    edges = [edge for piece in range(routes.slices) for edge in routes.bounds(piece)]
+    assert edges[0] == 0 and edges[-1] == elements and edges[1:-1:2] == edges[2::2]
+    for piece in range(routes.slices):
+        assert routes.bounds(piece)[0] < routes.bounds(piece)[1]
+        assert routes.root_group(piece) in routes.groups
+        for g in routes.groups:
+            assert routes.owner(g, piece) in {member.id for member in layout.groups[g]} - quiet
+            if len(layout.groups[g]) == len(max(layout.groups, key=len)):
+                usual = healthy.owner(g, piece)
+                assert usual in quiet or routes.owner(g, piece) == usual
+
+
+@pytest.mark.parametrize("count", [500, 512])
+@pytest.mark.parametrize("elements", [10_000, 1_000_000, 100_000_000])
+def test_hundreds_of_stagers_need_few_peers_and_move_a_few_models_each(count, elements):
+    routes = Routes(grid(count, elements), ())
+    peers, sent = defaultdict(set), Counter()
+    for piece in range(routes.slices):
+        lo, hi = routes.bounds(piece)
+        root = routes.owner(routes.root_group(piece), piece)
+        for g in routes.groups:
+            owner = routes.owner(g, piece)
+            for lower, upper in [(owner, root), *((member, owner) for member in routes.present[g])]:
+                if lower != upper:
+                    for one, other in ((lower, upper), (upper, lower)):
+                        peers[one].add(other)
+                        sent[one] += hi - lo
+    assert len(peers) == count and max(map(len, peers.values())) <= 4 * math.sqrt(count)
+    if elements == 100_000_000:
+        assert max(sent.values()) <= 2.5 * elements

@@ -1,0 +1,285 @@
+"""Whatever a stranger or a faulty network sends is refused and logged, and the listener goes on."""
+
+import os
+import resource
+import socket
+import struct
+import time
+import tracemalloc
+from contextlib import ExitStack, suppress
+from zlib import crc32
+
+import msgspec
+import psutil
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from headrace.core.host import Receiver
+from headrace.core.messages import Bye, Message, Taken, all_messages
+from headrace.wire import handshake
+from headrace.wire.blocking import Connection
+from headrace.wire.frames import MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, frame
+from headrace.wire.handshake import GREETING_BYTES, MAC_BYTES, Handshake
+from headrace.wire.host import RealHost
+from headrace.wire.listener import MAX_UNPROVED
+from headrace.wire.sockets import resolve
+from tests.wire.rig import ANY_PORT, OTHER_RUN, RUN, Recorder, cargo, idle, off_loop, until
+
+encode = msgspec.msgpack.encode
+
+
+def raw(address):
+    family, target = resolve(address)
+    sock = socket.socket(family)
+    sock.connect(target)
+    sock.setblocking(False)
+    return sock
+
+
+def proved(host, address):
+    sock = raw(address)
+    for _ in Handshake(sock, RUN.key("link")).dial():
+        idle(host, 0)
+    return sock
+
+
+def hung_up(sock):
+    try:
+        while sock.recv(1 << 16):
+            pass
+    except BlockingIOError:
+        return False
+    except ConnectionError:
+        pass
+    return True
+
+
+def assert_still_serves(host, address, server):
+    client = Recorder()
+    link = host.dial(address, client)
+    link.send(Taken(777))
+    until(host, lambda: Taken(777) in server.messages or client.down)
+    assert server.messages.pop() == Taken(777)
+    link.close()
+
+
+class Tap:
+    """A proxy for one connection that records what the dialer sends, and may flip one bit either way."""
+
+    def __init__(self, host, target, flip_up=-1, flip_down=-1):
+        self._host, self._front = host, socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._front.getsockname()[1]}"
+        self.up, self.down = bytearray(), bytearray()
+        self._socks = [self._front]
+        host.watch(self._front.fileno(), lambda: self._join(target, flip_up, flip_down))
+
+    def _join(self, target, flip_up, flip_down):
+        near, far = self._front.accept()[0], raw(target)
+        self._socks += [near, far]
+        self._host.watch(near.fileno(), lambda: self._pass(near, far, self.up, flip_up))
+        self._host.watch(far.fileno(), lambda: self._pass(far, near, self.down, flip_down))
+
+    def _pass(self, source, sink, record, flip):
+        with suppress(OSError):
+            if data := source.recv(1 << 16):
+                start = len(record)
+                record += data
+                if start <= flip // 8 < len(record):
+                    record[flip // 8] ^= 1 << flip % 8
+                sink.sendall(record[start:])
+                return
+        self.close()
+
+    def close(self):
+        while self._socks:
+            self._host.unwatch(self._socks[-1].fileno())
+            self._socks.pop().close()
+
+
+def test_a_wrong_secret_is_refused_and_both_ends_say_why(host, anywhere, caplog):
+    server, client, stranger = Recorder(), Recorder(), RealHost(OTHER_RUN, host.loop)
+    address = host.listen(anywhere, server, limit=1, share_fd=1)
+    stranger.dial(address, client).send(Bye())
+    until(host, lambda: client.down)
+    assert caplog.text.count("different secret") == 2 and f"Refused {address}" in caplog.text
+
+    def connect():
+        with pytest.raises(OSError, match="different secret"):
+            Connection(OTHER_RUN, address, 30)
+
+    off_loop(host, connect)
+    assert not server.messages and not server.down
+    assert_still_serves(host, address, server)
+
+
+def test_a_recorded_conversation_cannot_be_replayed(host, caplog):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=4)
+    tap = Tap(host, address)
+    host.dial(tap.address, Recorder()).send(Taken(1))
+    until(host, lambda: server.messages)
+    tap.close()
+    with raw(address) as sock:
+        sock.sendall(tap.up)
+        until(host, lambda: hung_up(sock))
+    assert server.messages == [Taken(1)] and "replayed" in caplog.text
+
+
+def test_a_false_listener_that_reflects_the_greeting_is_sent_nothing_more(host):
+    client = Recorder()
+    with socket.create_server(("127.0.0.1", 0)) as front:
+        host.dial(f"127.0.0.1:{front.getsockname()[1]}", client).send(*cargo(b"private"))
+        with front.accept()[0] as sock:
+            sock.sendall(off_loop(host, lambda: sock.recv(4096)))
+            until(host, lambda: client.down)
+            assert sock.recv(4096) == b""
+
+
+def test_another_user_is_refused_though_it_has_the_secret(host, local, monkeypatch, caplog):
+    server, client = Recorder(), Recorder()
+    host.listen(local, server, limit=2)
+    monkeypatch.setattr(handshake.os, "geteuid", lambda: os.getuid() + 1)
+    host.dial(local, client).send(Bye())
+    with raw(local) as sock:
+        until(host, lambda: client.down and hung_up(sock))
+    assert not server.messages and "another user" in caplog.text
+
+
+def test_every_single_flipped_bit_takes_the_link_down_undelivered(host, caplog):
+    message, payload = cargo(b"sample")
+    up_bytes = GREETING_BYTES + MAC_BYTES + len(frame(encode(message), 0)) + len(payload)
+    flips = [(bit, -1) for bit in range(8 * up_bytes)] + [(-1, bit) for bit in range(8 * GREETING_BYTES)]
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=4)
+    for flip in [*flips, (8 * up_bytes, -1)]:
+        assert not server.messages
+        tap, client = Tap(host, address, *flip), Recorder()
+        host.dial(tap.address, client).send(message, payload)
+        until(host, lambda client=client: client.down or server.messages, timeout_s=4)
+        tap.close()
+    assert server.messages == [message], "the last flip lies past the end, so it changes nothing"
+    for part in ("header", "message", "payload"):
+        assert f"{part} is corrupt" in caplog.text
+    assert len(caplog.records) < len(flips) / 10
+
+
+def header(body_bytes, payload_bytes):
+    fields = struct.pack("<IQQ", body_bytes, payload_bytes, 0)
+    return fields + struct.pack("<I", crc32(fields))
+
+
+@pytest.mark.parametrize(
+    ("data", "reason"),
+    [
+        (header(MAX_MESSAGE_BYTES + 1, 0), "larger than the limit"),
+        (frame(encode(cargo(b"")[0]), MAX_PAYLOAD_BYTES + 1), "larger than the limit"),
+        (frame(encode(Bye()), 1 << 20), "carries none"),
+        (frame(encode(cargo(b"missing")[0]), 0), "payload is corrupt"),
+        (frame(encode(["Taken", "many"]), 0), "not of this protocol"),
+        (frame(b"\x92\xa3Bye" + b"\x91" * 100_000 + b"\0", 0), "not of this protocol"),
+    ],
+    ids=["huge message", "huge payload", "stray payload", "no payload", "wrong type", "deep nesting"],
+)
+def test_a_proved_peers_bad_frame_is_refused_before_memory_is_spent(host, caplog, data, reason):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=1)
+    with proved(host, address) as sock:
+        sock.setblocking(True)
+        tracemalloc.start()
+        off_loop(host, lambda: sock.sendall(data))
+        sock.setblocking(False)
+        until(host, lambda: hung_up(sock))
+        _, peak = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    assert peak < 1 << 20 and reason in caplog.text and not server.messages
+    assert_still_serves(host, address, server)
+
+
+values = st.recursive(
+    st.none() | st.integers(-(2**63), 2**64 - 1) | st.floats() | st.text(max_size=4) | st.binary(max_size=4),
+    lambda inner: st.lists(inner, max_size=5) | st.dictionaries(st.integers(0, 3), inner, max_size=2),
+    max_leaves=10,
+)
+near_misses = st.builds(
+    lambda kind, fields: encode([kind.__name__, *fields]), st.sampled_from(all_messages()), st.lists(values)
+)
+garbage = st.binary(max_size=200) | st.builds(frame, near_misses | st.binary(), st.sampled_from([0, 0, 3]))
+
+
+def test_garbage_crashes_nothing_and_leaves_no_socket(host):
+    class Checker(Receiver):
+        allowed = False
+
+        def on_message(self, link, message, payload):
+            assert self.allowed and isinstance(message, Message)
+
+    checker = Checker()
+    address = host.listen(ANY_PORT, checker, limit=4)
+
+    @settings(max_examples=300, deadline=None, database=None, suppress_health_check=list(HealthCheck))
+    @given(st.booleans(), st.lists(garbage, max_size=3))
+    def attack(knows_secret, pieces):
+        checker.allowed = knows_secret
+        with proved(host, address) if knows_secret else raw(address) as sock:
+            sock.sendall(b"".join(pieces))
+            sock.shutdown(socket.SHUT_WR)
+            until(host, lambda: hung_up(sock))
+
+    attack()
+    assert not host._network.links
+
+
+def test_silence_times_out_either_way_but_a_pause_in_the_handshake_does_not(host, caplog):
+    server, client = Recorder(), Recorder()
+    address = host.listen(ANY_PORT, server, limit=8)
+    with raw(address) as silent, raw(address) as paused, socket.create_server(("127.0.0.1", 0)) as deaf:
+        host.dial(f"127.0.0.1:{deaf.getsockname()[1]}", client)
+        steps = Handshake(paused, RUN.key("link")).dial()
+        next(steps)
+        idle(host, 3)
+        assert not client.down and not hung_up(silent)
+        for _ in steps:
+            idle(host, 0)
+        paused.sendall(frame(encode(Bye()), 0))
+        until(host, lambda: client.down and hung_up(silent))
+        assert server.messages == [Bye()] and not server.down and "in time" in caplog.text
+
+
+def test_our_own_pause_times_nobody_out(host):
+    server, client = Recorder(), Recorder()
+    host.dial(host.listen(ANY_PORT, server, limit=1), client).send(Bye())
+    host.loop.soon(lambda: time.sleep(6))
+    until(host, lambda: server.messages or client.down)
+    assert server.messages == [Bye()]
+
+
+@pytest.mark.parametrize("limit", [2, 10_000])
+def test_a_silent_crowd_neither_locks_out_a_peer_nor_takes_many_sockets(host, limit, caplog):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=limit)
+    with ExitStack() as crowd:
+        for n in range(300):
+            crowd.enter_context(raw(address)).sendall(b"h" * (n % 2))
+        assert_still_serves(host, address, server)
+        assert len(host._network.links) <= min(limit, MAX_UNPROVED)
+    assert "stayed silent" in caplog.text
+
+
+def test_running_out_of_descriptors_is_survived(host, caplog):
+    server, client, hoard = Recorder(), Recorder(), ExitStack()
+    address = host.listen(ANY_PORT, server, limit=4)
+
+    def exhaust_then_dial():
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        hoard.callback(resource.setrlimit, resource.RLIMIT_NOFILE, limits)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (psutil.Process().num_fds() + 20, limits[1]))
+        with suppress(OSError):
+            while True:
+                hoard.callback(os.close, os.dup(1))
+        host.dial(address, client)
+
+    with raw(address), hoard:
+        host.loop.soon(exhaust_then_dial)  # not before: uvloop needs two descriptors to start
+        until(host, lambda: client.down and "no descriptor" in caplog.text)
+    assert_still_serves(host, address, server)
