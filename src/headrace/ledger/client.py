@@ -1,0 +1,79 @@
+"""Looking at a run, and stopping it, from outside."""
+
+import os
+import time
+from typing import Any
+
+from headrace.core.errors import HeadraceError
+from headrace.core.messages import Ask, Stop
+from headrace.core.records import Head, Phase
+from headrace.ledger.keepers import ask
+from headrace.ledger.ledger import Ledger
+from headrace.ledger.source import Source, heads_on_disk
+from headrace.wire.run import Run
+
+REPLY_S = 1.0
+POLL_S = 0.1
+GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
+
+
+def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
+    """docs/api.md lists the keys. A run that has not started yet reads as one with no records."""
+    run = Run.open(run_dir)
+    replies = ask(run, Ask(), REPLY_S)
+    if replies.answer:
+        return {**replies.answer.status, "live": True}
+    source = Source(run, replies)
+    head = source.head or Head()
+    ledger = Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
+    losses = [version.loss for version in ledger.versions() if version.loss is not None]
+    return {
+        "live": False,
+        "phase": head.phase.value,
+        "version": head.decision.version if head.decision else -1,
+        "committed": ledger.committed,
+        "loss": losses[-1] if losses else None,
+        "samples": ledger.totals(),
+        "max_block_ms": ledger.max_block_ms(),
+        "error": None,
+    }
+
+
+def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, wait: bool = True) -> None:
+    """Drain, commit and close. Without `wait`, returns once the keepers have agreed to."""
+    if not patience_s >= 0:
+        raise ValueError("Pass a patience_s of 0 or more.")
+    run = Run.open(run_dir)
+    heard: Head | None = None
+    told_in_term: int | None = None
+    heard_at = time.monotonic()
+    while True:
+        # A keeper that has taken over does not know the patience, and may not know of the stop.
+        tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
+        answer, alive = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
+        if answer:
+            heard, heard_at = answer.head, time.monotonic()
+            told_in_term = heard.term if tell else told_in_term
+            if heard.phase is Phase.CLOSED:
+                return
+            if error := answer.status.get("error"):
+                raise HeadraceError(error)
+            if not wait and heard.phase is not Phase.RUNNING:
+                return
+        elif not alive and _has_closed(run, heard):
+            return
+        elif time.monotonic() - heard_at > GIVE_UP_S:
+            raise HeadraceError(
+                f"No keeper of {run.directory} is in charge and the run has not closed: "
+                "start its keepers, then stop it again."
+            )
+        time.sleep(POLL_S)
+
+
+def _has_closed(run: Run, heard: Head | None) -> bool:
+    """For a run whose keepers have all gone."""
+    heads = heads_on_disk(run)
+    if heads and max(heads, key=lambda head: head.serial).phase is Phase.CLOSED:
+        return True
+    # Keepers exit once the run has closed. With their disks out of sight, that is all there is to go by.
+    return len(heads) < len(run.config.run.keepers) and heard is not None and heard.phase is Phase.CLOSING

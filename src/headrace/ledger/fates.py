@@ -1,0 +1,141 @@
+"""What became of each sample. docs/ledger.md gives the rules.
+
+Every fact about a lot is a *claim* on a range of its tickets. `claims` lists them, strongest first,
+and each ticket takes the fate of the first claim that covers it. The last claim covers them all.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+from pyroaring import BitMap
+
+from headrace.core.records import Phase, Reason
+from headrace.core.tickets import Lot
+from headrace.ledger.fold import Fold, Incarnation, LotFacts
+from headrace.ledger.history import History
+
+
+class Fate(NamedTuple):
+    state: Literal["used", "dropped", "in_flight", "open", "unaccounted"]
+    reason: str | None = None
+    version: int | None = None  # that used it, even if it was undone
+    process: str | None = None  # that had it last, as "name (id)", if that is what its fate rests on
+
+
+class OpenRange(NamedTuple):
+    rank: int
+    incarnation: int  # 0 for a rank that was never heard of
+    from_step: int
+
+
+OPEN, UNACCOUNTED = Fate("open"), Fate("unaccounted")
+DROPPED = {reason: Fate("dropped", reason.value) for reason in Reason}
+
+
+class Fates:
+    def __init__(self, fold: Fold, history: History, crashed: bool) -> None:
+        self._fold, self._crashed = fold, crashed
+        self._by_version = {
+            version: Fate("used", None, version)
+            if version in history.surviving
+            else Fate("dropped", Reason.ROLLED_BACK.value, version)
+            for version in (entry.decision.version for entry in history.entries)
+        }
+        self._surviving = history.surviving
+
+    def claims(self, lot: Lot) -> Iterator[tuple[int, int, Fate]]:
+        facts = self._fold.lots[lot]
+        for survives in (True, False):
+            for lo, hi, version in facts.used:
+                if (version in self._surviving) is survives:
+                    yield lo, hi, self._by_version[version]
+        for lo, hi, reason in facts.dropped:
+            yield lo, hi, DROPPED[reason]
+        # A dead feeder's last page may arrive after its successor's first. Otherwise the later row wins.
+        superseded = self._fold.superseded
+        custody = sorted(facts.custody, key=lambda row: (row[2], row[3], row[4] not in superseded))
+        for lo, hi, _, certain, process in reversed(custody):
+            yield lo, hi, self._in_custody(process, certain)
+        yield 0, lot.count, OPEN if facts.offered is None else UNACCOUNTED
+
+    def tickets(self, lot: Lot) -> dict[Fate, BitMap]:
+        left = BitMap(range(lot.count))
+        found: defaultdict[Fate, BitMap] = defaultdict(BitMap)
+        for lo, hi, fate in self.claims(lot):
+            if taken := left & BitMap(range(lo, hi)):
+                found[fate] |= taken
+                left -= taken
+            if not left:
+                break
+        return found
+
+    def counts(self, lot: Lot) -> Counter[Fate]:
+        """As `tickets`, without building the sets."""
+        left = BitMap(range(lot.count))
+        found: Counter[Fate] = Counter()
+        for lo, hi, fate in self.claims(lot):
+            if taken := left.range_cardinality(lo, hi):
+                found[fate] += taken
+                left.remove_range(lo, hi)
+            if not left:
+                break
+        return found
+
+    def of_unknown_lot(self, rank: int, incarnation: int, step: int) -> Fate:
+        life = self._fold.incarnations.get((rank, incarnation))
+        if life is None:
+            return OPEN
+        if any(first <= step <= last for first, last, _ in life.unrecorded):
+            return DROPPED[Reason.RING_FULL]
+        if not life.closed and (life.last_step is None or step >= life.last_step):
+            return OPEN
+        known_open = any(r[:2] == (rank, incarnation) and r.from_step <= step for r in self.open_ranges(0))
+        return OPEN if known_open else UNACCOUNTED
+
+    def open_ranges(self, declared_ranks: int) -> list[OpenRange]:
+        fold = self._fold
+        # The last step on record is included, since it may have had more kinds.
+        starts = {
+            key: life.last_step or 0 for key, life in fold.incarnations.items() if self._is_cut_off(life)
+        }
+        for lot, facts in fold.lots.items():
+            if facts.offered is None:
+                key = lot.rank, lot.incarnation
+                life = fold.incarnations.get(key)
+                # Lots before this one may have left no trace at all.
+                last_heard = (life and life.last_step) or 0
+                starts[key] = min(starts.get(key, last_heard), lot.step)
+        if fold.phase is Phase.CLOSED:
+            heard = {rank for rank, _ in (*fold.incarnations, *starts)}
+            starts |= {(rank, 0): 0 for rank in range(declared_ranks) if rank not in heard}
+        return sorted(OpenRange(*key, step) for key, step in starts.items())
+
+    def _is_cut_off(self, life: Incarnation) -> bool:
+        return not life.closed and all(self._is_lost(f) or self._is_done(f) for f in life.feeders)
+
+    def _in_custody(self, process: int, certain: bool) -> Fate:
+        name = self._fold.describe(process)
+        if self._is_lost(process):
+            return Fate("dropped", Reason.LOST.value, None, name)
+        if not certain:
+            return Fate("dropped", Reason.LINK_LOST.value, None, name)
+        return Fate("unaccounted" if self._is_done(process) else "in_flight", None, None, name)
+
+    def _is_lost(self, process: int) -> bool:
+        return process in self._fold.lost or (self._crashed and not self._is_done(process))
+
+    def _is_done(self, process: int) -> bool:
+        fold = self._fold
+        return process in fold.signed_off or process in fold.outlived or fold.phase is Phase.CLOSED
+
+
+def reached(facts: LotFacts, hop: int) -> int:
+    """How many of a lot's samples are known to have come at least as far as this hop."""
+    tickets = BitMap()
+    for lo, hi, at, certain, _ in facts.custody:
+        if certain and at >= hop:
+            tickets.add_range(lo, hi)
+    for lo, hi, _ in facts.used:
+        tickets.add_range(lo, hi)
+    return len(tickets)

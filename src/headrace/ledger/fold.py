@@ -1,0 +1,153 @@
+"""Segments in, facts out: everything that the records say, sorted by lot, process and incarnation.
+
+The fold concludes nothing and does no I/O. What a fact means depends on what comes after it, so
+`history.py` and `fates.py` judge only once the last segment is in.
+"""
+
+import zlib
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import msgspec
+
+from headrace.core import records
+from headrace.core.columns import checksum
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Commit, Lost, Phase, PhaseChange, Reason, Version
+from headrace.core.tickets import MAX_COUNT, Lot, Span
+
+
+@dataclass(slots=True)
+class LotFacts:
+    """Each tuple starts with a range of tickets, and the lists are in the ledger's order."""
+
+    offered: records.Offered | None = None
+    used: list[tuple[int, int, int]] = field(default_factory=list)  # version
+    dropped: list[tuple[int, int, Reason]] = field(default_factory=list)
+    custody: list[tuple[int, int, int, bool, int]] = field(default_factory=list)  # hop, certain, process
+
+
+@dataclass(slots=True)
+class Incarnation:
+    feeders: set[int] = field(default_factory=set)
+    last_step: int | None = None
+    closed: bool = False
+    unrecorded: set[tuple[int, int, int]] = field(default_factory=set)  # first step, last step, samples
+
+
+class Fold:
+    def __init__(self) -> None:
+        self.lots: defaultdict[Lot, LotFacts] = defaultdict(LotFacts)
+        self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
+        self.timeline: list[Version | Commit | Lost | PhaseChange] = []
+        self.trainer_events: list[records.TrainerEvent] = []
+        self.phase = Phase.RUNNING
+        self.pages: defaultdict[int, dict[int, int]] = defaultdict(dict)  # writer, number, checksum
+        self.flaws: list[str] = []  # records that contradict themselves
+        self.names: dict[int, str] = {}
+        self.lost: set[int] = set()
+        self.superseded: set[int] = set()
+        self.signed_off: set[int] = set()
+        self.outlived: set[int] = set()  # they had joined when the run closed, and have not joined since
+
+    def add(self, segment: records.Segment) -> None:
+        """Give each segment once, in order."""
+        try:
+            for entry in segment.entries:
+                self._add_entry(entry)
+        except (msgspec.MsgspecError, zlib.error, ValueError) as error:
+            raise HeadraceError(
+                f"Segment {segment.number} of the ledger makes no sense ({error}): "
+                "read it with the version of Headrace that wrote it."
+            ) from None
+
+    def _add_entry(self, entry: records.Entry) -> None:
+        if isinstance(entry, records.Page):
+            self._add_page(entry)
+            return
+        if isinstance(entry, records.Joined):
+            self.names[entry.process] = entry.name
+            self.outlived.discard(entry.process)
+            if entry.role == "feeder" and entry.process not in self.superseded:
+                self.lost.discard(entry.process)
+            return
+        self.timeline.append(entry)
+        if isinstance(entry, Version):
+            for bundle in entry.bundles:
+                self._add_receipt(entry.decision.version, bundle)
+        elif isinstance(entry, Lost):
+            # One that had signed off held nothing, so its loss excuses nothing.
+            if entry.process not in self.signed_off:
+                self.lost.add(entry.process)
+        elif isinstance(entry, PhaseChange):
+            self.phase = entry.phase
+            if entry.phase is Phase.CLOSED:
+                self.outlived.update(self.names)
+
+    def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
+        spans = records.unpack_spans(bundle.receipt)
+        for span in spans:
+            if self._fits(span):
+                self.lots[span.lot].used.append((span.lo, span.hi, version))
+        if (listed := sum(span.hi - span.lo for span in spans)) != bundle.fresh:
+            self.flaws.append(
+                f"A receipt in version {version} lists {listed} samples but claims {bundle.fresh}."
+            )
+
+    def _add_page(self, page: records.Page) -> None:
+        seen, check = self.pages[page.writer], checksum(page.rows)
+        if page.number in seen:
+            if seen[page.number] != check:
+                self.flaws.append(f"{self.describe(page.writer)} wrote two different pages {page.number}.")
+            return
+        seen[page.number] = check
+        lots = self.lots
+        for row in records.unpack_rows(page.rows):
+            if type(row) is records.Held or type(row) is records.Doubted:
+                if self._fits(span := row.span):
+                    certain = type(row) is records.Held
+                    lots[span.lot].custody.append((span.lo, span.hi, row.hop, certain, row.process))
+            elif type(row) is records.Dropped:
+                if self._fits(span := row.span):
+                    lots[span.lot].dropped.append((span.lo, span.hi, row.reason))
+            else:
+                self._add_rare_row(page.writer, row)
+
+    def _add_rare_row(self, writer: int, row: records.Row) -> None:
+        match row:
+            case records.Offered(lot) if self._fits(Span(lot, 0, lot.count)):
+                self.lots[lot].offered = row
+                life = self._incarnation(lot.rank, lot.incarnation, writer)
+                life.last_step = lot.step if life.last_step is None else max(life.last_step, lot.step)
+            case records.RankOpened(rank, incarnation):
+                self._incarnation(rank, incarnation, writer)
+            case records.RankClosed(rank, incarnation):
+                self._incarnation(rank, incarnation, writer).closed = True
+            case records.Unrecorded(rank, incarnation, first, last, samples):
+                self._incarnation(rank, incarnation, writer).unrecorded.add((first, last, samples))
+            case records.Superseded(process):
+                self.superseded.add(process)
+                if process not in self.signed_off:
+                    self.lost.add(process)
+            case records.TrainerEvent():
+                self.trainer_events.append(row)
+            case records.SignedOff():
+                self.signed_off.add(writer)
+
+    def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:
+        life = self.incarnations[rank, incarnation]
+        life.feeders.add(feeder)
+        return life
+
+    def _fits(self, span: Span) -> bool:
+        if 0 <= span.lo <= span.hi <= span.lot.count <= MAX_COUNT:
+            return True
+        self.flaws.append(f"Tickets {span.lo}..{span.hi - 1} are out of range for {describe_lot(span.lot)}.")
+        return False
+
+    def describe(self, process: int) -> str:
+        return f"{self.names.get(process, 'unknown')} ({process})"
+
+
+def describe_lot(lot: Lot) -> str:
+    return f"rank {lot.rank}, incarnation {lot.incarnation}, step {lot.step}, kind {lot.kind!r}"

@@ -1,0 +1,162 @@
+"""A run's durable records, as questions and answers. docs/api.md lists them; docs/ledger.md explains."""
+
+import os
+from collections import Counter
+from collections.abc import Callable, Iterable
+from functools import cached_property
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.core import records
+from headrace.core.config import Config
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase, Reason
+from headrace.core.tickets import Lot, Lottery, SampleId
+from headrace.ledger.audit import Violation, audit
+from headrace.ledger.bias import Bias, bias
+from headrace.ledger.fates import Fate, Fates, OpenRange, reached
+from headrace.ledger.fold import Fold
+from headrace.ledger.history import Commit, History, Version
+from headrace.ledger.source import Source, await_keepers
+from headrace.wire.run import Run
+
+
+class KnownLot(NamedTuple):
+    rank: int
+    incarnation: int
+    step: int
+    kind: str
+    count: int  # type: ignore[assignment]
+
+
+class Ledger:
+    """The records as they stood when it was made."""
+
+    def __init__(
+        self,
+        segments: Iterable[records.Segment],
+        config: Config,
+        read_checkpoint: Callable[[records.Commit], bytes],
+        *,
+        down: bool = False,
+    ) -> None:
+        """Does no I/O. `read_checkpoint` raises HeadraceError if it cannot; `down` means no keeper is up."""
+        self._config, self._read_checkpoint = config, read_checkpoint
+        self._fold = fold = Fold()
+        for segment in segments:
+            fold.add(segment)
+        self.closed = fold.phase is Phase.CLOSED
+        crashed = down and not self.closed
+        self._history = History(fold, crashed)
+        self._fates = Fates(fold, self._history, crashed)
+        self.committed = self._history.committed
+
+    @staticmethod
+    def open(run_dir: str | os.PathLike[str] | None = None) -> "Ledger":
+        run = Run.open(run_dir)
+        source = Source(run, await_keepers(run))
+        if source.head is None:
+            raise HeadraceError(
+                f"No keeper is in charge and {run.directory} holds no records: "
+                "start the run, or read it on a keeper's machine."
+            )
+        return Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
+
+    def lots(self) -> list[KnownLot]:
+        return sorted(KnownLot(*key, lot.count) for key, lot in self._lots.items())
+
+    def fates(
+        self, lot: KnownLot | Lot | tuple[int, int, int, str, int]
+    ) -> list[tuple[Fate, NDArray[np.int64]]]:
+        """Each fate, with the indices that met it in ascending order."""
+        lot = lot if isinstance(lot, Lot) else Lot(*lot)
+        if lot not in self._fold.lots:
+            fate = self._fates.of_unknown_lot(lot.rank, lot.incarnation, lot.step)
+            return [(fate, np.arange(lot.count, dtype=np.int64))] if lot.count else []
+        indices = Lottery(self._config.run.seed, lot).indices(0, lot.count)
+        return [
+            (fate, np.sort(indices[np.asarray(tickets.to_array())]))
+            for fate, tickets in self._fates.tickets(lot).items()
+        ]
+
+    def fate(self, sample_id: SampleId | tuple[int, int, int, str, int]) -> Fate:
+        rank, incarnation, step, kind, index = sample_id
+        lot = self._lots.get((rank, incarnation, step, kind))
+        if lot is None:
+            return self._fates.of_unknown_lot(rank, incarnation, step)
+        if not 0 <= index < lot.count:
+            raise ValueError(f"That lot has {lot.count} samples: give an index from 0 to below that.")
+        ticket = Lottery(self._config.run.seed, lot).ticket(int(index))
+        return next(fate for lo, hi, fate in self._fates.claims(lot) if lo <= ticket < hi)
+
+    def totals(self) -> dict[str, Any]:
+        states: Counter[str] = Counter()
+        dropped: Counter[str] = Counter()
+        for by_fate in self._counts.values():
+            for fate, count in by_fate.items():
+                if fate.reason:
+                    dropped[fate.reason] += count
+                else:
+                    states[fate.state] += count
+        for life in self._fold.incarnations.values():
+            for _, _, samples in life.unrecorded:
+                dropped[Reason.RING_FULL.value] += samples
+        return {
+            "offered": states.total() + dropped.total(),
+            "staged": sum(reached(facts, hop=1) for facts in self._fold.lots.values()),
+            **{state: states[state] for state in ("used", "in_flight", "open", "unaccounted")},
+            "dropped": dict(sorted(dropped.items())),
+        }
+
+    def open_ranges(self) -> list[OpenRange]:
+        return self._fates.open_ranges(self._config.simulation.ranks)
+
+    def max_block_ms(self) -> float:
+        return max((f.offered.blocked_ms for f in self._fold.lots.values() if f.offered), default=0.0)
+
+    def bias(self) -> list[Bias]:
+        return bias(self._fold, self._counts)
+
+    def versions(self) -> list[Version]:
+        return self._history.versions()
+
+    def commits(self) -> list[Commit]:
+        return [Commit(commit.file.number, commit.state, commit.time) for commit in self._history.commits]
+
+    def trainer_events(self) -> list[records.TrainerEvent]:
+        return list(self._fold.trainer_events)
+
+    def audit(self) -> list[Violation]:
+        violations = audit(self._fold, self._history, self._counts)
+        if self._history.commits:
+            try:
+                self._read_checkpoint(self._history.commits[-1])
+            except HeadraceError as error:
+                violations.append(Violation("P4", str(error)))
+        return sorted(violations, key=lambda violation: violation.promise)
+
+    def state_dict(self) -> dict[str, Any]:
+        if not self._history.commits:
+            raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
+        try:
+            from headrace.wire import snapshot
+        except ImportError as error:
+            raise HeadraceError(f"Weights need {error.name}: run `pip install 'headrace[train]'`.") from None
+        data = self._read_checkpoint(self._history.commits[-1])
+        try:
+            return dict(snapshot.loads(data)["model"])
+        except (ValueError, TypeError, KeyError) as error:
+            raise HeadraceError(
+                f"The latest checkpoint makes no sense ({error}): "
+                "read it with the version of Headrace that wrote it."
+            ) from None
+
+    @cached_property
+    def _lots(self) -> dict[tuple[int, int, int, str], Lot]:
+        return {(lot.rank, lot.incarnation, lot.step, lot.kind): lot for lot in self._fold.lots}
+
+    @cached_property
+    def _counts(self) -> dict[Lot, Counter[Fate]]:
+        return {lot: self._fates.counts(lot) for lot in self._fold.lots}
