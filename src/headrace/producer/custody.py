@@ -1,0 +1,134 @@
+"""The samples in a feeder's care, from the ring to their last row in its diary.
+
+Every ticket of a lot leaves in exactly one way: taken by a stager, doubted, or dropped. Before it leaves,
+the ring is marked, so that a feeder that inherits the ring never sends what may already be elsewhere.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from headrace.core.columns import Bytes, Columns
+from headrace.core.diary import Diary
+from headrace.core.records import Doubted, Held, Reason
+from headrace.core.tickets import Lot, Span
+from headrace.producer.reader import RingReader
+from headrace.producer.ring import ChunkEntry
+
+MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
+FEW_SAMPLES, FEW_SAMPLES_BYTES = 8, 256 << 10
+
+
+def block_samples(kept: int, kept_bytes: int, trainers: int) -> int:
+    """Few enough that a lot can reach every trainer, but not so few that messages cost more than bytes."""
+    sample_bytes = max(1, kept_bytes // kept)
+    least = max(MIN_BLOCK_BYTES // sample_bytes, min(FEW_SAMPLES, FEW_SAMPLES_BYTES // sample_bytes))
+    return max(1, min(max(kept // max(1, trainers), least), MAX_BLOCK_BYTES // sample_bytes))
+
+
+@dataclass(slots=True)
+class Chunk:
+    slot: int
+    entry: ChunkEntry
+    sent: int  # the first ticket that has not left
+    unanswered: int = 0  # blocks
+    columns: Columns | None = None
+
+    @property
+    def unsent_bytes(self) -> int:
+        """Exact for a whole chunk, and otherwise in proportion."""
+        return self.entry.nbytes * (self.entry.hi - self.sent) // (self.entry.hi - self.entry.lo)
+
+
+@dataclass(slots=True)
+class Parcel:
+    """A block on its way to a stager."""
+
+    lot: "HeldLot"
+    chunk: Chunk
+    span: Span
+    parts: list[Bytes]
+    nbytes: int
+
+
+class HeldLot:
+    def __init__(
+        self,
+        diary: Diary,
+        reader: RingReader,
+        lot: Lot,
+        schema: bytes,
+        put_at: float,
+        chunks: list[Chunk],
+        on_gone: Callable[[bool], None],
+    ) -> None:
+        """`on_gone(all_taken)` is called once the last ticket's row has been written."""
+        self._diary, self._reader, self._lot, self._on_gone = diary, reader, lot, on_gone
+        self.schema, self.put_at = schema, put_at
+        self._chunks = deque(chunks)
+        self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
+        self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
+        self._all_taken = True
+        diary.counts["holding"] += self.kept
+
+    def cut(self, samples: int) -> Parcel | None:
+        """The next block, of about this many samples. None if the next chunk was dropped as corrupt."""
+        chunk = self._chunks[0]
+        entry = chunk.entry
+        if chunk.columns is None:
+            try:
+                chunk.columns = Columns(self.schema, entry.hi - entry.lo, self._reader.data(entry))
+            except ValueError:
+                self._drop_chunk(Reason.CORRUPT)
+                return None
+        left, first = entry.hi - chunk.sent, chunk.sent - entry.lo
+        blocks = -(-left // samples)
+        count = -(-left // blocks)
+        while True:
+            parts = chunk.columns.cut(first, first + count)
+            nbytes = sum(map(len, parts))
+            if nbytes <= MAX_BLOCK_BYTES or count == 1:
+                break
+            count = max(1, count * MAX_BLOCK_BYTES // nbytes)  # ragged samples above the mean
+        chunk.unanswered += 1
+        return Parcel(self, chunk, self._advance(count), parts, nbytes)
+
+    def drop_unsent(self, reason: Reason) -> None:
+        while self._chunks:
+            self._drop_chunk(reason)
+
+    def answered(self, parcel: Parcel, stager: int, taken: bool) -> None:
+        if taken:
+            self._diary.write(Held(parcel.span, 1, stager))
+            self._diary.counts["staged"] += len(parcel.span)
+        else:
+            self._diary.write(Doubted(parcel.span, 1, stager))
+        parcel.chunk.unanswered -= 1
+        self._let_go(parcel.chunk, parcel.span, taken)
+
+    def _drop_chunk(self, reason: Reason) -> None:
+        chunk = self._chunks[0]
+        nbytes = chunk.unsent_bytes
+        span = self._advance(chunk.entry.hi - chunk.sent)
+        self._diary.drop(span, nbytes, reason)
+        self._let_go(chunk, span, taken=False)
+
+    def _advance(self, count: int) -> Span:
+        chunk = self._chunks[0]
+        span, bytes_before = Span(self._lot, chunk.sent, chunk.sent + count), chunk.unsent_bytes
+        self._reader.mark_sent(chunk.slot, span.hi, self._diary.writer)
+        chunk.sent = span.hi
+        self.unsent -= count
+        self.unsent_bytes -= bytes_before - chunk.unsent_bytes
+        if span.hi == chunk.entry.hi:
+            self._chunks.popleft()
+        return span
+
+    def _let_go(self, chunk: Chunk, span: Span, taken: bool) -> None:
+        self._diary.counts["holding"] -= len(span)
+        self._held -= len(span)
+        self._all_taken &= taken
+        if chunk.sent == chunk.entry.hi and not chunk.unanswered:
+            self._reader.mark_freed(chunk.slot)
+        if not self._held:
+            self._on_gone(self._all_taken)

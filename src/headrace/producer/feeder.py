@@ -1,0 +1,134 @@
+"""A simulation node's feeder: it reads its ranks' rings, sends their samples and keeps their records.
+
+This file only joins the parts. Rings (source.py) fill the backlog, the sender empties it, both write in
+the diary, and the uplink carries that to the keeper and brings back what the run wants.
+"""
+
+from collections.abc import Callable
+from functools import lru_cache
+from statistics import median
+
+import msgspec
+
+from headrace.core.config import Config
+from headrace.core.diary import Diary
+from headrace.core.errors import HeadraceError
+from headrace.core.host import Host, new_id
+from headrace.core.layout import Layout
+from headrace.core.messages import Bulletin, FeederReport
+from headrace.core.records import Phase, Reason
+from headrace.producer.backlog import Backlog
+from headrace.producer.reader import RingReader
+from headrace.producer.sender import Sender
+from headrace.producer.source import Source
+from headrace.producer.uplink import Uplink
+
+LINGER_S = 0.2  # for the last bulletin to reach the children
+
+
+class Feeder:
+    def __init__(self, host: Host, config: Config, name: str, on_closed: Callable[[], None]) -> None:
+        """Next, listen with `uplink` as the receiver and set its `address`. `on_closed` ends the feeder."""
+        self._host, self._config, self._name, self._on_closed = host, config, name, on_closed
+        self.id = new_id(host.random)
+        self._diary = Diary(self.id)
+        self._backlog = Backlog()
+        self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
+        self.uplink = Uplink(host, config.run.keepers, self._diary, self._report, self._hear)
+        self._sources: dict[Source, Callable[[], None]] = {}
+        self._news: Bulletin | None = None
+        self._steered = False  # the sender has seen the latest bulletin
+        self._reading = False
+        self._blocked_ms = 0.0
+
+    def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> Source:
+        """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
+        # After signing off we can record nothing, so the ring's rows go to a diary that is never sent.
+        diary = Diary(self.id) if self._diary.signed_off else self._diary
+        source = Source(reader, diary, self._backlog, self._config.drops)
+        self._sources[source] = on_done
+        if self._news is not None:
+            reader.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING)
+        self.wake()
+        return source
+
+    def hung_up(self, source: Source) -> None:
+        """The rank has closed its socket, or died."""
+        source.hung_up = True
+        self.wake()
+
+    def wake(self) -> None:
+        """A rank has rung."""
+        if not self._reading:
+            self._reading = True
+            self._host.after(0, self._read_when_woken)
+
+    def _read_when_woken(self) -> None:
+        self._reading = False
+        self._read()
+
+    def _read(self) -> None:
+        if self._diary.signed_off:
+            return
+        if not self._diary.full and any([source.read() for source in self._sources]):
+            self.wake()
+        if max_age_s := self._config.drops.max_age_s:
+            self._backlog.drop(Reason.TOO_OLD, put_before=self._host.now() - max_age_s)
+        if self._sender.busy and self._news is not None:
+            if not self._steered:
+                self._steered, news = True, self._news
+                self._sender.steer(_decode(news.layout), news.appetites, news.quiet, news.trainers)
+            self._sender.wake()
+
+    def _hear(self, news: Bulletin) -> None:
+        if self._diary.signed_off and news.phase == Phase.RUNNING:
+            raise HeadraceError(
+                "The run was resumed after this feeder had signed off: start the feeder again."
+            )
+        self._news, self._steered = news, False
+        self._diary.confirm(news.durable.get(self.id, 0), self._host.now())
+        for source in self._sources:
+            source.reader.steer(news.keep_rate, news.phase != Phase.RUNNING)
+            source.confirm()
+        if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._diary.signed_off:
+            self._sign_off()
+        if news.phase == Phase.CLOSED:
+            self.uplink.stop()
+            self._host.after(LINGER_S, self._on_closed)
+        self._read()
+
+    def _sign_off(self) -> None:
+        for source in self._sources:
+            while source.read():
+                pass
+        self._backlog.drop(Reason.RUN_ENDED)
+        self._sender.hang_up()
+        self._diary.sign_off()
+
+    def _report(self) -> FeederReport:
+        self._read()
+        now, news = self._host.now(), self._news
+        self._blocked_ms = max([self._blocked_ms, *(source.reader.blocked_ms for source in self._sources)])
+        for source in [source for source in self._sources if source.done]:
+            self._sources.pop(source)()
+        running = [source for source in self._sources if not source.ended]
+        periods = [source.demand.step_s for source in running if source.demand.step_s]
+        stopped = news is not None and news.phase != Phase.RUNNING
+        unread = not self._diary.signed_off and any(source.reader.unread for source in running)
+        return FeederReport(
+            self.id,
+            self._name,
+            self._diary.durable,
+            self._diary.pages_to_send(now),
+            demand=float(sum(source.demand.rate(now, news.keep_rate if news else 1.0) for source in running)),
+            step_s=median(periods) if periods else 0.0,
+            open_ranks=len(running),
+            drained=stopped and self._sender.drained and not unread,
+            blocked_ms=self._blocked_ms,
+        )
+
+
+@lru_cache(maxsize=4)
+def _decode(layout: bytes | None) -> Layout:
+    """Only a feeder with something to send pays for this, and those in one process share the result."""
+    return msgspec.msgpack.decode(layout, type=Layout) if layout else Layout()

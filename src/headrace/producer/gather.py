@@ -1,0 +1,228 @@
+"""Checks the arrays of one put, and copies chosen samples of them into columns (see core/columns.py).
+
+Values move as raw bytes, so every dtype arrives exact. No single copy is much larger than a chunk, so
+that the caller can look at the clock often enough.
+"""
+
+import math
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.core.columns import LENGTH, Bytes, encode_schema
+from headrace.core.ragged import Ragged
+from headrace.core.tickets import MAX_COUNT
+
+CHUNK_BYTES = 4 << 20
+LONG_LIST_ROWS = 64  # from here on, a slice for each list beats an index for each row
+LARGE_ITEM_BYTES = 16 << 10  # from here on, a copy for each item beats a temporary array
+LIST_BATCH = 1 << 14
+
+Array = NDArray[Any]
+Indices = NDArray[np.int64]
+Late = Callable[[], bool]
+
+
+class Items:
+    """An array that is copied along its first axis. A dense field's items are its samples."""
+
+    def __init__(self, array: Array) -> None:
+        self.dtype, self.shape, self.count = array.dtype, array.shape[1:], len(array)
+        self.item_bytes = array.itemsize * math.prod(self.shape)
+        self.nbytes = array.nbytes
+        if array.flags.c_contiguous and self.nbytes:
+            array = array.reshape(-1).view(np.uint8).reshape(self.count, self.item_bytes)
+        self.raw = _raw(array) if self.nbytes else array
+
+    def take(self, indices: Indices, out: Bytes) -> None:
+        target = self._shaped(out)
+        if self.raw.flags.c_contiguous:
+            # Any other mode copies twice, and any other source would first be copied whole.
+            np.take(self.raw, indices, axis=0, out=target, mode="clip")
+        elif self.item_bytes >= LARGE_ITEM_BYTES:
+            for position, index in enumerate(indices.tolist()):
+                target[position] = self.raw[index]
+        else:
+            target[...] = self.raw[indices]
+
+    def take_runs(self, starts: Indices, lengths: Indices, out: Bytes) -> None:
+        ends = np.cumsum(lengths)
+        if ends[-1] < LONG_LIST_ROWS * len(lengths):
+            self.take(np.repeat(starts - ends + lengths, lengths) + np.arange(ends[-1]), out)
+            return
+        target, source = self._shaped(out), self.raw
+        for start, length, end in zip(starts.tolist(), lengths.tolist(), ends.tolist(), strict=True):
+            target[end - length : end] = source[start : start + length]
+
+    def _shaped(self, out: Bytes) -> Array:
+        return out.view(self.raw.dtype).reshape(-1, *self.raw.shape[1:])
+
+
+class Dense:
+    ragged = False
+
+    def __init__(self, name: str, value: Any) -> None:
+        self.items = items = Items(_array(name, value))
+        self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
+        self.count, self.nbytes = items.count, items.nbytes
+
+    def rows(self, indices: Indices) -> Indices:
+        return np.ones(len(indices), np.int64)
+
+    def sample(self, index: int) -> Array:
+        return self.items.raw[index : index + 1]
+
+    def copy(self, indices: Indices, rows: Indices, out: Bytes) -> None:
+        self.items.take(indices, out)
+
+
+class Offsets:
+    ragged = True
+
+    def __init__(self, name: str, value: Ragged) -> None:
+        self.items = items = Items(_array(name, value.values))
+        self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
+        self.offsets = offsets = _array(name, value.offsets)
+        if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
+            raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
+        if offsets[0] < 0 or offsets[-1] > items.count or (offsets[1:] < offsets[:-1]).any():
+            raise ValueError(f"Give `{name}` offsets that never fall, within its {items.count} rows.")
+        rows = int(offsets[-1]) - int(offsets[0])
+        if rows >> 32 and np.diff(offsets).max() >> 32:
+            raise ValueError(f"Split the samples of `{name}`: each must have fewer than 2**32 rows.")
+        self.count = len(offsets) - 1
+        self.nbytes = rows * self.item_bytes + LENGTH.itemsize * self.count
+
+    def rows(self, indices: Indices) -> Indices:
+        lengths: Indices = (self.offsets[indices + 1] - self.offsets[indices]).astype(np.int64)
+        return lengths
+
+    def sample(self, index: int) -> Array:
+        return self.items.raw[self.offsets[index] : self.offsets[index + 1]]
+
+    def copy(self, indices: Indices, rows: Indices, out: Bytes) -> None:
+        self.items.take_runs(self.offsets[indices].astype(np.int64), rows, out)
+
+
+class Listed:
+    """A list of arrays. Even checking it costs time for each sample, so that too heeds the deadline."""
+
+    ragged = True
+
+    def __init__(self, name: str, value: Sequence[Any], late: Late) -> None:
+        self.count = len(value)
+        first = _array(name, value[0]) if value else np.empty(0)
+        self.dtype, self.shape = first.dtype, first.shape[1:]
+        self.item_bytes = first.itemsize * math.prod(self.shape)
+        self.arrays: list[Array] = []
+        rows = 0
+        for at in range(0, self.count, LIST_BATCH):
+            batch = [_array(name, sample) for sample in value[at : at + LIST_BATCH]]
+            if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
+                raise ValueError(
+                    f"Give every array of `{name}` one dtype, and one shape after its first axis."
+                )
+            self.arrays += batch
+            rows += sum(map(len, batch))
+            if late():
+                break  # the lot is dropped whole, and its size is an estimate
+        rows = rows * self.count // max(1, len(self.arrays))
+        self.nbytes = rows * self.item_bytes + LENGTH.itemsize * self.count
+
+    def rows(self, indices: Indices) -> Indices:
+        return np.array([len(self.arrays[index]) for index in indices.tolist()], np.int64)
+
+    def sample(self, index: int) -> Array:
+        return _raw(self.arrays[index])
+
+    def copy(self, indices: Indices, rows: Indices, out: Bytes) -> None:
+        samples = [self.sample(index) for index in indices.tolist()]
+        np.concatenate(samples, out=out.view(samples[0].dtype).reshape(-1, *self.shape))
+
+
+class Fields:
+    """The arrays of one put. Raises TypeError or ValueError if they are wrong."""
+
+    def __init__(self, values: Mapping[str, Any], late: Late) -> None:
+        if not values:
+            raise TypeError("Name at least one array, as in `put(step, density=density)`.")
+        named = {name: _field(name, values[name], late) for name in sorted(values)}
+        counts = {name: field.count for name, field in named.items()}
+        self.count = max(counts.values())
+        if min(counts.values()) != self.count:
+            raise ValueError(f"Give every field as many samples along its first axis, not {counts}.")
+        if self.count > MAX_COUNT:
+            raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
+        self._fields = fields = list(named.values())
+        self.nbytes = sum(field.nbytes for field in fields)
+        self._lengths_bytes = LENGTH.itemsize * sum(field.ragged for field in fields)
+        self.any_list = any(isinstance(field, Listed) for field in fields)
+        # An empty list does not tell its dtype.
+        self.schema = b""
+        if self.count or not self.any_list:
+            self.schema = encode_schema((name, f.dtype, f.shape, f.ragged) for name, f in named.items())
+
+    def fit(self, indices: Indices, room: int) -> tuple[list[Indices], int]:
+        """As many of the samples as fit in `room`, but at least one: their rows by field, and their size."""
+        rows = [field.rows(indices) for field in self._fields]
+        sizes = np.full(len(indices), self._lengths_bytes)
+        for field, lengths in zip(self._fields, rows, strict=True):
+            sizes += lengths * field.item_bytes
+        ends = np.cumsum(sizes)
+        count = max(1, int(np.searchsorted(ends, room, side="right")))
+        return [lengths[:count] for lengths in rows], int(ends[count - 1])
+
+    def copy(self, indices: Indices, rows: list[Indices], out: Bytes, late: Late) -> bool:
+        """Returns False if it gave up, which it does only within a sample that is larger than a chunk."""
+        at = 0
+        for field, lengths in zip(self._fields, rows, strict=True):
+            if field.ragged:
+                out[at : at + LENGTH.itemsize * len(lengths)].view(LENGTH)[:] = lengths
+                at += LENGTH.itemsize * len(lengths)
+        for field, lengths in zip(self._fields, rows, strict=True):
+            column = out[at : at + field.item_bytes * int(lengths.sum())]
+            at += len(column)
+            if len(column) and len(out) > CHUNK_BYTES:
+                source = field.sample(int(indices[0]))
+                if not _copy_in_pieces(source, column.view(source.dtype).reshape(source.shape), late):
+                    return False
+            elif len(column):
+                field.copy(indices, lengths, column)
+        return True
+
+
+def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed:
+    if isinstance(value, Ragged):
+        return Offsets(name, value)
+    return Listed(name, value, late) if isinstance(value, list | tuple) else Dense(name, value)
+
+
+def _array(name: str, value: Any) -> Array:
+    try:
+        array = np.asarray(value.detach() if hasattr(value, "detach") else value)
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
+    if array.dtype.hasobject:
+        raise TypeError(f"Give `{name}` a dtype that holds no Python objects, not {array.dtype}.")
+    if not array.ndim:
+        raise ValueError(f"Give `{name}` as an array with a first axis, or as a list of such arrays.")
+    return array
+
+
+def _raw(array: Array) -> Array:
+    """The same memory in a dtype that NumPy copies bit for bit, padding included."""
+    return array.view(f"u{array.itemsize}" if array.itemsize in (1, 2, 4, 8) else f"V{array.itemsize}")
+
+
+def _copy_in_pieces(source: Array, target: Array, late: Late) -> bool:
+    if source.nbytes <= CHUNK_BYTES or source.size == 1:
+        if late():
+            return False
+        target[...] = source
+        return True
+    if len(source) == 1:
+        return _copy_in_pieces(source[0], target[0], late)
+    half = len(source) // 2
+    return all(_copy_in_pieces(source[part], target[part], late) for part in (slice(half), slice(half, None)))

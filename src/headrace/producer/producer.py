@@ -1,0 +1,136 @@
+"""The library in a simulation's rank. It starts no thread, uses no network and waits for nobody."""
+
+import operator
+import os
+import time
+import weakref
+from random import SystemRandom
+from types import TracebackType
+from typing import Any, Self
+
+from headrace.core.config import MB
+from headrace.core.errors import HeadraceError
+from headrace.core.tickets import MAX_COUNT
+from headrace.producer.gather import CHUNK_BYTES
+from headrace.producer.handover import Doorbell, create_ring_file
+from headrace.producer.rank import Rank
+from headrace.producer.receipt import Receipt
+from headrace.producer.ring import PAGE_BYTES, Ending, Geometry
+from headrace.wire.run import Run
+
+RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
+RETRY_S = 0.01
+MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
+
+_open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
+
+
+class Producer:
+    """Hands a rank's samples to its node's feeder. docs/api.md describes it. Use it from one thread."""
+
+    def __init__(
+        self, run: str | os.PathLike[str] | None = None, *, rank: int | None = None, node: str | None = None
+    ) -> None:
+        began = time.monotonic()
+        opened = Run.open(run)
+        rank = _rank_from_environment() if rank is None else operator.index(rank)
+        if not 0 <= rank <= MAX_COUNT:
+            raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")
+        geometry = Geometry()
+        self._data_at = geometry.data_at
+        ring_bytes = min(int(opened.config.simulation.ring_mb * MB), PAGE_BYTES * os.sysconf("SC_PHYS_PAGES"))
+        try:
+            fd, self._memory = create_ring_file(self._data_at, self._data_at + ring_bytes)
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
+            ) from None
+        self._doorbell = doorbell = Doorbell(opened, node, fd)
+        self._rank = Rank(
+            opened.config, rank, self._memory, geometry, time.monotonic, SystemRandom(), doorbell.ring
+        )
+        self._refusal = ""
+        _open_producers.add(self)
+        doorbell.ring()
+        self._rank.spend(time.monotonic() - began)
+
+    @property
+    def rank(self) -> int:
+        return self._rank.rank
+
+    @property
+    def incarnation(self) -> int:
+        return self._rank.incarnation
+
+    def reserve(self, nbytes: int) -> None:
+        """Make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB."""
+        self._check_open()
+        if operator.index(nbytes) < 0:
+            raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
+        writer = self._rank.writer
+        nbytes = min(len(writer.data), operator.index(nbytes) + CHUNK_BYTES)
+        writer.grow(nbytes)
+        try:
+            self._memory.madvise(MADV_POPULATE_WRITE, self._data_at, nbytes)
+        except (OSError, ValueError):
+            writer.data[:nbytes:PAGE_BYTES] |= 0
+
+    def put(self, step: int, kind: str = "default", **fields: Any) -> Receipt:
+        """Offer samples, indexed by each array's first axis. The arrays may be reused once this returns."""
+        self._check_open()
+        receipt = self._rank.put(step, kind, fields)
+        began = time.monotonic()
+        self._doorbell.ring()
+        self._rank.spend(time.monotonic() - began)
+        return receipt
+
+    def close(self) -> None:
+        """Say that this rank has finished."""
+        self._end("finished")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
+    ) -> None:
+        self._end("finished" if kind is None else "aborted")
+
+    def _end(self, how: Ending) -> None:
+        if self._refusal:
+            return
+        began = time.monotonic()
+        self._rank.close(how)
+        give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+        while not self._doorbell.ring() and time.monotonic() < give_up_at:
+            time.sleep(RETRY_S)
+        self._rank.spend(time.monotonic() - began)
+        # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
+        self._disown("This Producer is closed: put before closing it, or open a new one.")
+
+    def _disown(self, refusal: str) -> None:
+        self._refusal = refusal
+        self._doorbell.close()
+        _open_producers.discard(self)
+
+    def _check_open(self) -> None:
+        if self._refusal:
+            raise HeadraceError(self._refusal)
+
+
+def _rank_from_environment() -> int:
+    name = next((name for name in RANK_VARIABLES if os.environ.get(name)), None)
+    if name is None:
+        return 0
+    if not os.environ[name].isdecimal():
+        raise HeadraceError(f"Set {name} to this rank's number, not {os.environ[name]!r}.")
+    return int(os.environ[name])
+
+
+def _disown_in_child() -> None:
+    """A ring has one writer, and a child that kept the socket open would hide the rank's death."""
+    for producer in list(_open_producers):
+        producer._disown("This Producer belongs to the parent process: open a new one after the fork.")
+
+
+os.register_at_fork(after_in_child=_disown_in_child)

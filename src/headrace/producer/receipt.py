@@ -1,0 +1,35 @@
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from headrace.core.records import Reason
+from headrace.core.tickets import Lot, Lottery
+
+
+class Receipt:
+    """What became of the samples of one put. docs/api.md describes it."""
+
+    def __init__(
+        self, lot: Lot, lottery: Lottery, kept: int, wanted: int, cut: Reason, staged: Callable[[], bool]
+    ) -> None:
+        self.rank, self.incarnation, self.step, self.kind = lot.rank, lot.incarnation, lot.step, lot.kind
+        self.offered, self.kept = lot.count, kept
+        self._lottery, self._staged = lottery, staged
+        self._tickets = {str(cut): (kept, wanted), str(Reason.KEEP_RATE): (wanted, lot.count)}
+        self.dropped = {reason: hi - lo for reason, (lo, hi) in self._tickets.items() if hi > lo}
+
+    @property
+    def staged(self) -> bool:
+        return self._staged()
+
+    def indices(self, reason: str | None = None) -> NDArray[np.int64]:
+        """In ascending order, the indices that were kept, or dropped for that reason."""
+        lo, hi = (0, self.kept) if reason is None else self._tickets.get(Reason(reason), (0, 0))
+        return np.sort(self._lottery.indices(lo, hi))
+
+    def __repr__(self) -> str:
+        return (
+            f"Receipt(rank={self.rank}, step={self.step}, kind={self.kind!r}, "
+            f"offered={self.offered}, kept={self.kept}, dropped={self.dropped})"
+        )

@@ -1,0 +1,147 @@
+"""Where everything lies in a rank's ring. docs/ring.md is the specification.
+
+A ring is a header, a queue, a table of slots, the kinds' names and schemas, and the data. The rank
+fills slots with *entries* and publishes them by advancing one cursor. The feeder answers with *marks*
+beside them. Every word has one writer at a time, so neither side ever holds a lock.
+"""
+
+import struct
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+import xxhash
+
+from headrace.core.columns import Bytes
+from headrace.core.records import Reason
+
+MAGIC = int.from_bytes(b"HEADRNG1", "little")
+PAGE_BYTES = 4096
+
+# The header's words, written by the rank,
+VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, BLOCKED_US = range(9)
+TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES = range(9, 12)
+# and by the feeder.
+KEEP_RATE, STOPPED, FEEDER, RELEASES = range(16, 20)
+
+# A slot's words: the entry,
+SERIAL, CHECK, TYPE, BODY = range(4)
+# the feeder's marks on a published entry, each of which is set by storing the entry's serial,
+RECORDED, STAGED, SETTLED = range(18, 21)
+# and its marks on a chunk, which start at 0.
+SENT, SENDER, FREED = range(21, 24)
+SLOT_WORDS = 24
+
+NO_SLOT = -1
+NAME_HEAD = struct.Struct("<QII")  # a checksum, then the lengths of the kind and of its schema
+CUT_REASONS = (Reason.DEADLINE, Reason.RING_FULL, Reason.RUN_ENDED)
+Ending = Literal["finished", "aborted"]
+ENDINGS: dict[int, Ending] = {1: "finished", 2: "aborted"}
+
+
+class OpenEntry(NamedTuple):
+    incarnation: int
+    previous: int  # the incarnation that was rewound, or 0
+
+
+class LotEntry(NamedTuple):
+    """Tickets below `kept` are in chunks, those from `wanted` on lost to the keep rate, the rest were cut."""
+
+    incarnation: int
+    step: int
+    samples: int
+    wanted: int
+    kept: int
+    cut_reason: int  # an index into CUT_REASONS
+    nbytes: int
+    name_at: int
+    first_chunk: int
+    keep_share: float
+    blocked_ms: float
+    put_at: float
+
+
+class ChunkEntry(NamedTuple):
+    lo: int
+    hi: int
+    offset: int
+    nbytes: int
+    next_chunk: int
+
+
+class TallyEntry(NamedTuple):
+    incarnation: int
+    first_step: int
+    last_step: int
+    samples: int
+
+
+Entry = OpenEntry | LotEntry | ChunkEntry | TallyEntry
+_FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
+    OpenEntry: (1, struct.Struct("<2q")),
+    LotEntry: (2, struct.Struct("<9q3d")),
+    ChunkEntry: (3, struct.Struct("<5q")),
+    TallyEntry: (4, struct.Struct("<4q")),
+}
+_TYPES = {code: kind for kind, (code, _) in _FORMATS.items()}
+
+
+class Geometry(NamedTuple):
+    slots: int = 8192
+    names_bytes: int = 1 << 20
+
+    @property
+    def table_at(self) -> int:
+        return PAGE_BYTES + 8 * self.slots
+
+    @property
+    def names_at(self) -> int:
+        return self.table_at + 8 * SLOT_WORDS * self.slots
+
+    @property
+    def data_at(self) -> int:
+        return -(-(self.names_at + self.names_bytes) // PAGE_BYTES) * PAGE_BYTES
+
+
+class Ring:
+    """Views of a ring's parts. An item of `header`, `queue` or `table` moves in one 8-byte load or store."""
+
+    def __init__(self, buffer: Any, geometry: Geometry) -> None:
+        whole = memoryview(buffer)
+        self.slots = geometry.slots
+        self.header = whole[:PAGE_BYTES].cast("q")
+        self.header_floats = whole[:PAGE_BYTES].cast("d")
+        self.queue = whole[PAGE_BYTES : geometry.table_at].cast("q")
+        self._table_bytes = whole[geometry.table_at : geometry.names_at]
+        self.table = self._table_bytes.cast("q")
+        self.names = whole[geometry.names_at : geometry.names_at + geometry.names_bytes]
+        self.data: Bytes = np.frombuffer(whole, np.uint8)[geometry.data_at :]
+
+    def get(self, slot: int, word: int) -> int:
+        return self.table[slot * SLOT_WORDS + word]
+
+    def set(self, slot: int, word: int, value: int) -> None:
+        self.table[slot * SLOT_WORDS + word] = value
+
+    def store(self, slot: int, entry: Entry, serial: int) -> None:
+        """A chunk is stored under the negated serial of its lot."""
+        code, layout = _FORMATS[type(entry)]
+        body = layout.pack(*entry)
+        self.set(slot, SERIAL, serial)
+        self.set(slot, CHECK, _check(body, serial))
+        self.set(slot, TYPE, code)
+        at = 8 * (slot * SLOT_WORDS + BODY)
+        self._table_bytes[at : at + len(body)] = body
+
+    def load(self, slot: int, serial: int) -> Entry | None:
+        """None unless the slot holds an intact entry with this serial."""
+        kind = _TYPES.get(self.get(slot, TYPE)) if 0 <= slot < self.slots else None
+        if kind is None:
+            return None
+        layout = _FORMATS[kind][1]
+        at = 8 * (slot * SLOT_WORDS + BODY)
+        body = bytes(self._table_bytes[at : at + layout.size])
+        return kind(*layout.unpack(body)) if self.get(slot, CHECK) == _check(body, serial) else None
+
+
+def _check(body: bytes, serial: int) -> int:
+    return xxhash.xxh3_64_intdigest(body, abs(serial)) >> 1

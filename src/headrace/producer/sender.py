@@ -1,0 +1,238 @@
+"""A feeder's links to the stagers: a few at a time, rotating through all the groups.
+
+A link is dialled, answered with Taken(0), fed until its group is owed nothing or its member has had its
+turn, and closed once every block is answered. A link that stops answering is *set aside*: it stays open,
+because closing it would put its blocks in doubt, but another takes its place. No block is ever sent twice.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.host import AwakeClock, Host, Link, Receiver
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import Block, Hello, Message, Taken
+from headrace.producer.backlog import Backlog
+from headrace.producer.custody import Parcel
+from headrace.producer.shares import Shares
+
+WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
+TURN_BYTES = 32 << 20
+MAX_SET_ASIDE = 8
+TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
+FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
+GOLDEN_RATIO = 0.6180339887498949
+
+
+@dataclass(slots=True)
+class _Lane:
+    link: Link
+    stager: int
+    heard_at: float  # or when we began to wait
+    up: bool = False
+    retired: bool = False  # gets no more blocks
+    aside: bool = False
+    taken: int = 0
+    sent_bytes: int = 0
+    unanswered_bytes: int = 0
+    unanswered: deque[Parcel] = field(default_factory=deque)
+
+    @property
+    def has_room(self) -> bool:
+        within = self.unanswered_bytes < WINDOW_BYTES and len(self.unanswered) < WINDOW_BLOCKS
+        return self.up and not self.retired and within
+
+
+class Sender(Receiver):
+    def __init__(self, host: Host, feeder: int, backlog: Backlog, max_links: int) -> None:
+        self._host, self._feeder, self._backlog, self._max_links = host, feeder, backlog, max_links
+        self._clock = AwakeClock(host, 2 * TICK_S)
+        self._shares = Shares(host.random)
+        self._lanes: dict[Link, _Lane] = {}
+        self._layout = Layout()
+        self._group_of: dict[int, int] = {}
+        self._appetites: list[float] = []
+        self._quiet: set[int] = set()
+        self._trainers = 0
+        self._turns: dict[int, int] = {}  # by group: the member to try next
+        self._points: dict[int, float] = {}  # by group: see backlog.py
+        self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
+        self._answer_s = 0.0  # how long a dial usually takes
+        self._ticking = self._pumping = False
+
+    @property
+    def busy(self) -> bool:
+        return bool(self._backlog.load or self._lanes)
+
+    @property
+    def drained(self) -> bool:
+        return not self._backlog.load and not any(lane.unanswered for lane in self._lanes.values())
+
+    def steer(self, layout: Layout, appetites: list[float], quiet: list[int], trainers: int) -> None:
+        if layout is not self._layout:
+            self._layout = layout
+            self._group_of = {member.id: g for g, group in enumerate(layout.groups) for member in group}
+            self._failures = {stager: f for stager, f in self._failures.items() if stager in self._group_of}
+        self._appetites = appetites if len(appetites) == len(layout.groups) else [1.0] * len(layout.groups)
+        self._quiet, self._trainers = set(quiet), trainers
+        for lane in list(self._lanes.values()):
+            if lane.stager not in self._group_of:
+                self._close(lane)
+            elif lane.stager in self._quiet:
+                self._set_aside(lane)
+        self._share_out()
+        self.wake()
+
+    def wake(self) -> None:
+        """There may be something to send. Waits for what else has arrived, so that ranks are mixed."""
+        if not self._pumping:
+            self._pumping = True
+            self._host.after(0, self._pump)
+
+    def hang_up(self) -> None:
+        for lane in list(self._lanes.values()):
+            self._close(lane)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        lane, now = self._lanes[link], self._clock()
+        if not isinstance(message, Taken) or not 0 <= message.blocks - lane.taken <= len(lane.unanswered):
+            self.on_down(link)
+            return
+        if not lane.up:
+            lane.up = True
+            self._answer_s += 0.2 * (now - lane.heard_at - self._answer_s)
+        while lane.taken < message.blocks:
+            parcel = lane.unanswered.popleft()
+            lane.taken += 1
+            lane.unanswered_bytes -= parcel.nbytes
+            parcel.lot.answered(parcel, lane.stager, taken=True)
+            self._failures.pop(lane.stager, None)
+        lane.heard_at = now
+        if lane.retired:
+            self._retire(lane)
+        self.wake()
+
+    def on_down(self, link: Link) -> None:
+        self._fail(self._lanes[link])
+        self.wake()
+
+    def _pump(self) -> None:
+        self._pumping = False
+        while self._backlog.load:
+            owed = self._shares.owed(self._backlog.load)
+            claims = [
+                (owed.get(self._group_of[lane.stager], 0), lane)
+                for lane in self._lanes.values()
+                if lane.has_room
+            ]
+            most, lane = max(claims, key=lambda claim: claim[0], default=(0, None))
+            if lane is None or most <= 0:
+                self._rotate(owed)
+                break
+            self._send(lane)
+        if self.busy and not self._ticking:
+            self._ticking = True
+            self._host.after(TICK_S, self._tick)
+
+    def _send(self, lane: _Lane) -> None:
+        group = self._group_of[lane.stager]
+        point = self._points.get(group) or self._host.random.random()
+        self._points[group] = (point + GOLDEN_RATIO) % 1
+        parcel = self._backlog.cut(point, self._trainers)
+        if parcel is None:
+            return
+        if not lane.unanswered:
+            lane.heard_at = self._clock()
+        lane.unanswered.append(parcel)
+        lane.unanswered_bytes += parcel.nbytes
+        lane.sent_bytes += parcel.nbytes
+        lane.retired = lane.sent_bytes >= TURN_BYTES
+        self._shares.paid(group, parcel.nbytes + len(parcel.span))
+        age_s = max(0.0, self._host.now() - parcel.lot.put_at)
+        lane.link.send(
+            Block(checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s), *parcel.parts
+        )
+
+    def _rotate(self, owed: dict[int, float]) -> None:
+        """Dial the groups that are owed most, making room by retiring links to those that are owed nothing."""
+        feeding = {
+            lane.link: self._group_of[lane.stager] for lane in self._lanes.values() if not lane.retired
+        }
+        served = set(feeding.values())
+        waiting = sorted((g for g in owed if owed[g] > 0 and g not in served), key=lambda g: -owed[g])
+        sated = [self._lanes[link] for link, g in feeding.items() if owed.get(g, 0) <= 0]
+        for group in waiting:
+            if self._active() >= self._max_links and sated:
+                self._retire(sated.pop())
+            if self._active() < self._max_links and (member := self._next_member(group)):
+                link = self._host.dial(member.intake, self)
+                link.send(Hello(self._feeder, member.id, "samples"))
+                self._lanes[link] = _Lane(link, member.id, self._clock())
+
+    def _active(self) -> int:
+        return sum(not lane.aside for lane in self._lanes.values())
+
+    def _next_member(self, group: int) -> Member | None:
+        members = self._layout.groups[group]
+        avoided = self._avoided() | {lane.stager for lane in self._lanes.values()}
+        start = self._turns.get(group) or self._host.random.randrange(len(members))
+        for turn in range(start, start + len(members)):
+            if members[turn % len(members)].id not in avoided:
+                self._turns[group] = turn + 1
+                return members[turn % len(members)]
+        return None
+
+    def _avoided(self) -> set[int]:
+        now = self._host.now()
+        failing = {stager for stager, (_, retry_at) in self._failures.items() if now < retry_at}
+        return self._quiet | failing | {lane.stager for lane in self._lanes.values() if lane.aside}
+
+    def _share_out(self) -> None:
+        avoided = self._avoided()
+        self._shares.set_appetites(
+            {
+                g: self._appetites[g]
+                for g, group in enumerate(self._layout.groups)
+                if any(member.id not in avoided for member in group)
+            }
+        )
+
+    def _tick(self) -> None:
+        self._ticking = False
+        now = self._clock()
+        patience_s = max(PATIENCE_S, 4 * self._answer_s)
+        for lane in list(self._lanes.values()):
+            silent_s = now - lane.heard_at
+            if not lane.up:
+                # Ever more patient with each stager, or a slow network would never get a link at all.
+                if silent_s > patience_s * (1 + self._failures.get(lane.stager, (0, 0))[0]):
+                    self._fail(lane)
+            elif lane.unanswered and silent_s > patience_s:
+                self._set_aside(lane)
+            elif not lane.unanswered and silent_s > IDLE_S:
+                self._close(lane)
+        self._share_out()
+        self._pump()
+
+    def _retire(self, lane: _Lane) -> None:
+        lane.retired = True
+        if not lane.unanswered:
+            self._close(lane)
+
+    def _set_aside(self, lane: _Lane) -> None:
+        # Beyond the cap it keeps its place among the active links, which bounds our sockets.
+        lane.aside = lane.aside or len(self._lanes) - self._active() < MAX_SET_ASIDE
+        self._retire(lane)
+
+    def _fail(self, lane: _Lane) -> None:
+        failures = min(16, 1 + self._failures.get(lane.stager, (0, 0))[0])
+        backoff_s = min(LAST_BACKOFF_S, FIRST_BACKOFF_S * 2**failures) * self._host.random.uniform(0.5, 1.5)
+        self._failures[lane.stager] = (failures, self._host.now() + backoff_s)
+        self._close(lane)
+        self._share_out()
+
+    def _close(self, lane: _Lane) -> None:
+        lane.link.close()
+        del self._lanes[lane.link]
+        for parcel in lane.unanswered:
+            parcel.lot.answered(parcel, lane.stager, taken=False)

@@ -1,0 +1,140 @@
+"""The feeder as a process: the socket on which ranks offer their rings, around the machine in feeder.py."""
+
+import logging
+import mmap
+import socket
+from collections.abc import Callable
+from functools import partial
+
+from headrace.core.errors import HeadraceError
+from headrace.producer.feeder import Feeder
+from headrace.producer.handover import receive_ring, same_user, socket_address
+from headrace.producer.reader import RingReader
+from headrace.producer.source import Source
+from headrace.producer.uplink import FANOUT
+from headrace.wire.host import RealHost, own_address
+from headrace.wire.logs import Complaints, start_logging
+from headrace.wire.run import Run, node_name
+
+SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
+MAX_UNPROVED, PROOF_S = 64, 5.0
+ACCEPT_PAUSE_S = 0.5
+EMPTIED_AT_ONCE_BYTES = 16 << 20
+
+log = logging.getLogger(__name__)
+
+
+def run_feeder(run: Run, node: str | None, host: str | None) -> None:
+    """Returns once the run has closed."""
+    start_logging("feeder", node_name(node))
+    real = RealHost(run)
+    service = FeederService(real, run, node, own_address(run, host), real.stop)
+    try:
+        real.run()
+    finally:
+        service.close()
+        real.close()
+
+
+class FeederService:
+    """One node's feeder. Several may share a process, each with a RealHost on the same loop."""
+
+    def __init__(
+        self, host: RealHost, run: Run, node: str | None, ip: str, on_closed: Callable[[], None]
+    ) -> None:
+        self._host, self._run = host, run
+        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+        try:
+            self._listener.bind(socket_address(run, node))
+        except OSError:
+            self._listener.close()
+            raise HeadraceError(
+                f"The node {node_name(node)!r} has a feeder already: stop it, or give this one another --node."
+            ) from None
+        self._listener.setblocking(False)
+        self._listener.listen(socket.SOMAXCONN)
+        self._unproved: dict[socket.socket, None] = {}  # oldest first
+        self._ranks: dict[socket.socket, Source] = {}
+        self._complain = Complaints()
+        self.feeder = Feeder(host, run.config, node_name(node), on_closed)
+        self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
+        self._listen()
+
+    def close(self) -> None:
+        for peer in [*self._unproved, *self._ranks, self._listener]:
+            self._hang_up(peer)
+
+    def _listen(self) -> None:
+        if self._listener.fileno() >= 0:
+            self._host.watch(self._listener.fileno(), self._accept)
+
+    def _accept(self) -> None:
+        try:
+            peer, _ = self._listener.accept()
+        except BlockingIOError:
+            return
+        except OSError as error:  # out of descriptors, most likely
+            log.warning("Cannot accept a rank: %s.", error.strerror)
+            self._host.unwatch(self._listener.fileno())
+            self._host.after(ACCEPT_PAUSE_S, self._listen)
+            return
+        if not same_user(peer):
+            self._complain("a rank", "it belongs to another user")
+            peer.close()
+            return
+        if len(self._unproved) >= MAX_UNPROVED:
+            self._last_chance(next(iter(self._unproved)))
+        peer.setblocking(False)
+        self._unproved[peer] = None
+        self._host.watch(peer.fileno(), partial(self._on_readable, peer))
+        self._host.after(PROOF_S, partial(self._last_chance, peer))
+
+    def _last_chance(self, peer: socket.socket) -> None:
+        if peer in self._unproved:
+            self._take_offer(peer)
+        if peer in self._unproved:
+            self._complain("a rank", "it offered no ring")
+            self._hang_up(peer)
+
+    def _on_readable(self, peer: socket.socket) -> None:
+        if peer in self._unproved:
+            self._take_offer(peer)
+            return
+        try:
+            alive = bool(peer.recv(4096))
+        except BlockingIOError:
+            return
+        except OSError:
+            alive = False
+        if alive:
+            self.feeder.wake()
+        else:
+            self.feeder.hung_up(self._ranks[peer])
+            self._hang_up(peer)
+
+    def _take_offer(self, peer: socket.socket) -> None:
+        try:
+            memory = receive_ring(self._run, peer)
+            reader = RingReader(memory)
+        except BlockingIOError:
+            return
+        except (ValueError, OSError) as error:
+            self._complain("a ring", str(error))
+            self._hang_up(peer)
+            return
+        del self._unproved[peer]
+        self._ranks[peer] = self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
+
+    def _empty(self, memory: mmap.mmap, start: int) -> None:
+        """Give a finished ring's memory back, a little at a time: the rank may keep its mapping for long."""
+        try:
+            memory.madvise(mmap.MADV_REMOVE, start, EMPTIED_AT_ONCE_BYTES)
+        except (ValueError, OSError):
+            return  # past the end
+        self._host.after(0, partial(self._empty, memory, start + EMPTIED_AT_ONCE_BYTES))
+
+    def _hang_up(self, peer: socket.socket) -> None:
+        self._host.unwatch(peer.fileno())
+        self._unproved.pop(peer, None)
+        self._ranks.pop(peer, None)
+        peer.close()

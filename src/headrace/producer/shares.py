@@ -1,0 +1,41 @@
+"""How much of the backlog each group of stagers is owed.
+
+A group's *credit* is its share of all that was sent, less what it got. It is owed that, and its share of
+what is waiting. Serving whoever is owed most is stride scheduling, and serving it until it is owed nothing
+visits every group once in a burst. Credit is bounded, so a group that was slow or away is not flooded later.
+"""
+
+from collections.abc import Mapping
+from random import Random
+
+MAX_CREDIT_BYTES = 32 << 20
+START_BYTES = 16 << 10
+
+
+class Shares:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._shares: dict[int, float] = {}
+        self._credits: dict[int, float] = {}
+
+    def set_appetites(self, appetites: Mapping[int, float]) -> None:
+        """Of the groups that can be reached. If none has any, they share alike."""
+        hungry = {group: appetite for group, appetite in appetites.items() if appetite > 0}
+        hungry = hungry or dict.fromkeys(appetites, 1.0)
+        total = sum(hungry.values())
+        self._shares = {group: appetite / total for group, appetite in hungry.items()}
+        for group in hungry:
+            if group not in self._credits:
+                # So that feeders do not all begin with the same group.
+                self._credits[group] = self._random.uniform(0, START_BYTES)
+
+    def owed(self, backlog: int) -> dict[int, float]:
+        """Adds up to the backlog, so somebody is always owed something."""
+        spread = backlog - sum(self._credits[group] for group in self._shares)
+        return {group: self._credits[group] + share * spread for group, share in self._shares.items()}
+
+    def paid(self, to: int, nbytes: int) -> None:
+        credits = self._credits
+        credits[to] -= nbytes
+        for group, share in self._shares.items():
+            credits[group] = min(MAX_CREDIT_BYTES, max(-MAX_CREDIT_BYTES, credits[group] + share * nbytes))

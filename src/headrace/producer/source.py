@@ -1,0 +1,167 @@
+"""One rank's ring as its feeder sees it: entries become rows in the diary, and lots in the backlog.
+
+An entry stays in the ring until its last row is durable. So the ring is the feeder's write-ahead log: if
+the feeder dies, the next one repeats the rows, which is harmless, and carries on from the marks.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+
+from headrace.core.config import DropSettings
+from headrace.core.diary import Diary
+from headrace.core.records import (
+    Dropped,
+    Held,
+    Offered,
+    RankClosed,
+    RankOpened,
+    Reason,
+    Superseded,
+    Unrecorded,
+)
+from headrace.core.tickets import Lot, Span
+from headrace.producer.backlog import Backlog
+from headrace.producer.custody import Chunk, HeldLot
+from headrace.producer.demand import Demand
+from headrace.producer.reader import Place, RingReader
+from headrace.producer.ring import CUT_REASONS, ChunkEntry, LotEntry, OpenEntry, TallyEntry
+
+ENTRIES_AT_ONCE = 256
+
+log = logging.getLogger(__name__)
+
+
+class Source:
+    def __init__(self, reader: RingReader, diary: Diary, backlog: Backlog, drops: DropSettings) -> None:
+        self.reader, self._diary, self._backlog, self._drops = reader, diary, backlog, drops
+        self.demand = Demand()
+        self.hung_up = False  # set by whoever sees the rank's socket close
+        self.ended = False  # nothing more will be read
+        self._held_lots = 0
+        self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by page
+        self._predecessor = reader.take_over(diary.writer)
+        self._incarnation = reader.incarnation
+        self._opened = False
+        if self._predecessor not in (0, diary.writer):
+            diary.write(Superseded(self._predecessor))
+
+    @property
+    def done(self) -> bool:
+        """The ring is of no more use."""
+        return self.ended and self.hung_up and not self._held_lots and not self._once_durable
+
+    def read(self) -> bool:
+        """Returns whether there is more to read at once."""
+        if self.ended:
+            return False
+        reader = self.reader
+        ending = reader.ending  # before the entries, so that none can follow it unseen
+        for _ in range(ENTRIES_AT_ONCE):
+            if not reader.unread:
+                break
+            place, entry = reader.next()
+            if isinstance(entry, LotEntry):
+                self._take_lot(place, entry)
+            elif isinstance(entry, OpenEntry):
+                if entry.previous:
+                    self._diary.write(RankClosed(reader.rank, entry.previous, "rewound"))
+                self._open(entry.incarnation)
+                self._settle(place)
+            elif isinstance(entry, TallyEntry):
+                self._write_tally(entry)
+                self._settle(place)
+        if reader.unread:
+            return True
+        if not self._opened and self._incarnation > 0:
+            self._open(self._incarnation)  # an inherited ring: the keeper should hear who has the rank now
+        if ending or self.hung_up:
+            self.ended = True
+            if tally := reader.last_tally(self._incarnation):
+                self._write_tally(tally)
+            if reader.complete and self._opened:
+                self._diary.write(RankClosed(reader.rank, self._incarnation, ending or "died"))
+            else:
+                log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
+        return False
+
+    def confirm(self) -> None:
+        """More of the diary has become durable."""
+        while self._once_durable and self._once_durable[0][0] <= self._diary.durable:
+            self._once_durable.popleft()[1]()
+
+    def _open(self, incarnation: int) -> None:
+        self._incarnation, self._opened = incarnation, True
+        self._diary.write(RankOpened(self.reader.rank, incarnation))
+
+    def _write_tally(self, tally: TallyEntry) -> None:
+        self._diary.write(Unrecorded(self.reader.rank, *tally))
+        self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
+
+    def _take_lot(self, place: Place, entry: LotEntry) -> None:
+        reader, diary = self.reader, self._diary
+        name = reader.name(entry)
+        if name is None:
+            return
+        kind, schema = name
+        lot = Lot(reader.rank, entry.incarnation, entry.step, kind, entry.samples)
+        self.demand.note(
+            lot.incarnation, lot.step, entry.put_at, entry.nbytes, self._drops.weight(lot.rank, kind)
+        )
+        chunks = reader.chunks(entry, place.serial)
+        intact = chunks[-1][1].hi if chunks else 0
+
+        counted = reader.is_recorded(place)
+        diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
+        if not counted:
+            diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
+        dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for _, chunk in chunks))
+        for lo, hi, reason in (
+            (intact, entry.kept, Reason.CORRUPT),
+            (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
+            (entry.wanted, lot.count, Reason.KEEP_RATE),
+        ):
+            if lo < hi and counted:
+                diary.write(Dropped(Span(lot, lo, hi), reason))
+            elif lo < hi:
+                diary.drop(Span(lot, lo, hi), dropped_bytes * (hi - lo) // (lot.count - intact), reason)
+        self._once_durable.append((diary.open_page, partial(reader.mark_recorded, place)))
+
+        unsent = self._claim(lot, chunks)
+        whole = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
+        if not unsent:
+            self._settle(place, staged=whole)
+            return
+
+        def on_gone(all_taken: bool) -> None:
+            self._held_lots -= 1
+            self._settle(place, staged=whole and all_taken)
+
+        self._held_lots += 1
+        self._backlog.add(HeldLot(diary, reader, lot, schema, entry.put_at, unsent, on_gone))
+
+    def _claim(self, lot: Lot, chunks: list[tuple[int, ChunkEntry]]) -> list[Chunk]:
+        """Write who holds each ticket. What a dead feeder may have sent stays in that one's name."""
+        unsent: list[Chunk] = []
+        held: list[Held] = []
+        for slot, entry in chunks:
+            sent, sender = self.reader.sent(slot) if self._predecessor else (0, 0)
+            sent = min(max(sent, entry.lo), entry.hi)
+            for lo, hi, holder in ((entry.lo, sent, sender), (sent, entry.hi, self._diary.writer)):
+                if lo < hi:
+                    joined = held.pop().span.lo if held and held[-1].process == holder else lo
+                    held.append(Held(Span(lot, joined, hi), 0, holder))
+            if sent < entry.hi:
+                unsent.append(Chunk(slot, entry, sent))
+            else:
+                self.reader.mark_freed(slot)
+        for sender in sorted({row.process for row in held} - {self._diary.writer, self._predecessor}):
+            self._diary.write(Superseded(sender))
+        for row in held:
+            self._diary.write(row)
+        return unsent
+
+    def _settle(self, place: Place, staged: bool = False) -> None:
+        """Call just after writing the entry's last row."""
+        self._once_durable.append((self._diary.open_page, partial(self.reader.mark_settled, place, staged)))

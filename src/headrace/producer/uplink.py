@@ -1,0 +1,182 @@
+"""A feeder's place in the relay tree: it finds a parent, passes bulletins down and reports up.
+
+Only a feeder that hears the keeper, by way of its ancestors, is *rooted* and adopts. One that loses its
+parent goes back to the keepers alone, and meanwhile keeps its subtree together with bulletins of term 0,
+so that a death near the root costs a few dials and not thousands. Silence is counted in beats, so a
+feeder that was itself paused accuses nobody.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+
+from msgspec.structs import replace
+
+from headrace.core.columns import Bytes
+from headrace.core.diary import PAGE_OVERHEAD_BYTES, Diary
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages import Adopt, Bulletin, FeederReport, FeederReports, Message, Redirect
+from headrace.core.relay import Children, patience_s
+
+FANOUT = 32
+FIRST_EVERY_S = 0.25
+FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
+MAX_REDIRECTS = 12
+MESSAGE_BYTES, MAX_RELAYED_BYTES = 256 << 10, 16 << 20
+
+
+class Uplink(Receiver):
+    def __init__(
+        self,
+        host: Host,
+        keepers: Sequence[str],
+        diary: Diary,
+        report: Callable[[], FeederReport],
+        on_news: Callable[[Bulletin], None],
+    ) -> None:
+        """`report` is called once a beat. `on_news` gets bulletins that have the whole layout."""
+        self._host, self._keepers, self._diary = host, keepers, diary
+        self.address = ""  # where would-be children reach this receiver
+        self._report, self._on_news = report, on_news
+        self._children = Children(host, FANOUT, self._relay)
+        self._relayed: dict[int, FeederReport] = {}
+        self._relayed_bytes = 0
+        self._parent: Link | None = None
+        self._adopted = self.rooted = self._stopped = False
+        self._layout: bytes | None = None  # the last that the parent sent
+        self._news: Bulletin | None = None
+        self._every_s = FIRST_EVERY_S
+        self._silent_s = self._no_news_s = 0.0
+        self._keeper = self._failures = self._redirects = 0
+        # A subtree whose top cannot reach the keepers breaks up in the end, though not all at once.
+        self._loyalty = host.random.uniform(4, 8)
+        host.after(host.random.uniform(0, FIRST_BACKOFF_S), self._ask_keeper)
+        host.after(host.random.uniform(0, FIRST_EVERY_S), self._beat)
+
+    def stop(self) -> None:
+        self._stopped = True
+        self._children.drop_all()
+        self._leave_parent()
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if link is not self._parent:
+            if isinstance(message, Adopt) and self.rooted and message.feeder != self._diary.writer:
+                self._children.adopt(link, message)
+            else:
+                link.send(Redirect(""))
+                link.finish()
+        elif isinstance(message, Bulletin) and self._diary.writer not in message.path:
+            self._hear(message)
+        elif isinstance(message, Redirect) and message.address and self._redirects < MAX_REDIRECTS:
+            self._redirects += 1
+            self._leave_parent()
+            self._ask(message.address)
+        else:
+            self._start_over()
+
+    def on_down(self, link: Link) -> None:
+        if link is self._parent:
+            self._start_over()
+
+    def _hear(self, bulletin: Bulletin) -> None:
+        if bulletin.layout is not None:
+            self._layout = bulletin.layout
+        before = self._news
+        if before and 0 < bulletin.term < before.term:
+            return  # from a deposed keeper, which is as good as silence
+        self._adopted, self._silent_s = True, 0.0
+        bulletin = replace(bulletin, layout=self._layout, path=[*bulletin.path, self._diary.writer])
+        self._children.broadcast(bulletin)
+        if not bulletin.term:
+            self.rooted = False
+            return
+        if not self.rooted or before is None or (before.term, before.path) != (bulletin.term, bulletin.path):
+            self._diary.resend(self._host.now())
+        self.rooted, self._news, self._every_s = True, bulletin, bulletin.every_s
+        self._no_news_s, self._failures = 0.0, 0
+        self._on_news(bulletin)
+
+    def _beat(self) -> None:
+        if self._stopped:
+            return
+        every_s = self._every_s
+        self._host.after(every_s, self._beat)
+        self._send_reports()
+        self._silent_s += every_s
+        self._no_news_s += every_s
+        # A keeper that thousands are dialling is slow to answer, and asking again would not help it.
+        limit_s = patience_s(every_s) * (
+            1 if self._adopted else min(4, 1 + self._failures // len(self._keepers))
+        )
+        if self._parent and (self._silent_s > limit_s or self._no_news_s > self._loyalty * limit_s):
+            self._start_over()
+        elif not self._adopted or self._silent_s > 2.5 * every_s:
+            self._send_no_news()
+
+    def _send_no_news(self) -> None:
+        if self._news is not None:
+            self._children.broadcast(replace(self._news, term=0, path=[self._diary.writer], durable={}))
+
+    def _start_over(self) -> None:
+        if not self._adopted and not self._redirects:
+            self._keeper = (self._keeper + 1) % len(self._keepers)
+        self._leave_parent()
+        self._send_no_news()
+        self._failures += 1
+        rounds = min(8, self._failures // len(self._keepers))
+        backoff_s = min(LAST_BACKOFF_S, FIRST_BACKOFF_S * 2**rounds)
+        self._host.after(self._host.random.uniform(0, backoff_s), self._ask_keeper)
+
+    def _leave_parent(self) -> None:
+        if self._parent is not None:
+            self._parent.close()
+        self._parent, self._layout = None, None
+        self._adopted = self.rooted = False
+
+    def _ask_keeper(self) -> None:
+        if not self._stopped:
+            self._redirects = 0
+            self._ask(self._keepers[self._keeper])
+
+    def _ask(self, address: str) -> None:
+        self._silent_s = self._no_news_s = 0.0
+        self._parent = self._host.dial(address, self)
+        self._parent.send(Adopt(self._diary.writer, self.address))
+
+    def _relay(self, reports: list[FeederReport]) -> None:
+        """Keep each feeder's latest state and as many pages as fit. A diary sends lost pages again."""
+        if not self.rooted:
+            return
+        for report in reports:
+            earlier = self._relayed.get(report.feeder)
+            pages = earlier.pages if earlier else []
+            if self._relayed_bytes < MAX_RELAYED_BYTES:
+                self._relayed_bytes += _size(report)
+                pages += report.pages
+            report.pages = pages
+            self._relayed[report.feeder] = report
+
+    def _send_reports(self) -> None:
+        reports = [self._report(), *self._relayed.values()]
+        self._relayed, self._relayed_bytes = {}, 0
+        if self._parent is None or not self._adopted or self._parent.backlog > MAX_RELAYED_BYTES:
+            return
+        for batch in _batches(reports):
+            self._parent.send(FeederReports(batch))
+
+
+def _size(report: FeederReport) -> int:
+    return 128 + sum(len(page.rows) + PAGE_OVERHEAD_BYTES for page in report.pages)
+
+
+def _batches(reports: list[FeederReport]) -> Iterator[list[FeederReport]]:
+    """Messages of a modest size. A report with many pages is sent as several."""
+    batch: list[FeederReport] = []
+    nbytes = 0
+    for report in reports:
+        large = _size(report) > MESSAGE_BYTES
+        for part in [replace(report, pages=[page]) for page in report.pages] if large else [report]:
+            if batch and nbytes + _size(part) > MESSAGE_BYTES:
+                yield batch
+                batch, nbytes = [], 0
+            batch.append(part)
+            nbytes += _size(part)
+    yield batch

@@ -1,0 +1,151 @@
+"""The rank's side of a ring: who owns which slots and bytes, and how entries are published.
+
+Data comes back chunk by chunk, as soon as a stager has it. Slots come back put by put, once the ledger
+has the put's rows. Both come back in any order, so a block stuck on a frozen stager holds up nothing else.
+"""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+from headrace.core.columns import checksum
+from headrace.core.extents import Extents
+from headrace.producer import ring
+from headrace.producer.ring import ChunkEntry, Ending, Entry, Geometry, LotEntry, OpenEntry, Ring, TallyEntry
+
+Chunk = tuple[int, int, int, int]  # tickets lo and hi, then offset and size in the data
+
+
+@dataclass(slots=True)
+class Published:
+    """An entry, with the slots and data that it ties up."""
+
+    serial: int
+    slot: int
+    chunk_slots: list[int] = field(default_factory=list)
+    extents: dict[int, tuple[int, int]] = field(default_factory=dict)  # by chunk slot, until freed
+    staged: bool = False  # copied from the slot when that is reused
+
+
+class RingWriter:
+    def __init__(self, buffer: Any, geometry: Geometry, rank: int, incarnation: int) -> None:
+        """`buffer` must be zeroed."""
+        self._ring = Ring(buffer, geometry)
+        self._header = header = self._ring.header
+        header[ring.VERSION], header[ring.RANK] = ring.MAGIC, rank
+        header[ring.SLOTS], header[ring.NAMES_BYTES] = geometry
+        self._ring.header_floats[ring.KEEP_RATE] = 1.0
+        self.data = self._ring.data
+        self.extents = Extents(0)
+        self._free_slots: list[int] = []
+        self._slots_used = self._names_used = self._serial = self._releases = 0
+        self._spare_slots = max(4, geometry.slots // 32)  # kept from lots, for rewinds
+        self._live: list[Published] = []
+        self._recorded_incarnation = 0
+        self.catch_up(incarnation)
+
+    @property
+    def keep_rate(self) -> float:
+        rate = self._ring.header_floats[ring.KEEP_RATE]
+        return rate if 0 <= rate <= 1 else 1.0
+
+    @property
+    def stopped(self) -> bool:
+        return bool(self._header[ring.STOPPED])
+
+    @property
+    def slots_for_lots(self) -> int:
+        return self._slots_left - self._spare_slots
+
+    @property
+    def _slots_left(self) -> int:
+        return self._ring.slots - self._slots_used + len(self._free_slots)
+
+    def grow(self, capacity: int) -> None:
+        self.extents.capacity = max(self.extents.capacity, min(capacity, len(self.data)))
+
+    def add_name(self, kind: str, schema: bytes) -> int:
+        name = kind.encode()
+        record = ring.NAME_HEAD.pack(checksum(name, schema), len(name), len(schema)) + name + schema
+        at = self._names_used
+        if at + len(record) > len(self._ring.names):
+            raise ValueError("This rank has put too many different kinds: use the same few in every step.")
+        self._ring.names[at : at + len(record)] = record
+        self._names_used += len(record)
+        return at
+
+    def reclaim(self) -> None:
+        """Take back what the feeder has finished with."""
+        releases = self._header[ring.RELEASES]
+        if releases == self._releases:
+            return
+        self._releases, get = releases, self._ring.get
+        live = []
+        for entry in self._live:
+            settled = get(entry.slot, ring.SETTLED) == entry.serial
+            for slot in [slot for slot in entry.extents if settled or get(slot, ring.FREED)]:
+                self.extents.give_back(*entry.extents.pop(slot))
+            if settled:
+                entry.staged = self.is_staged(entry)
+                self._free_slots += [*entry.chunk_slots, entry.slot]
+            else:
+                live.append(entry)
+        self._live = live
+
+    def is_staged(self, entry: Published) -> bool:
+        return entry.staged or self._ring.get(entry.slot, ring.STAGED) == entry.serial
+
+    def catch_up(self, incarnation: int) -> bool:
+        """Publish the tally and a new incarnation, if there is room. Returns whether a lot may follow."""
+        header = self._header
+        rewound = incarnation != self._recorded_incarnation
+        if self._slots_left < 2 or (not rewound and self.slots_for_lots < 2):
+            return False
+        if header[ring.TALLY_SAMPLES]:
+            steps = header[ring.TALLY_FIRST], header[ring.TALLY_LAST]
+            self._publish(TallyEntry(self._recorded_incarnation, *steps, header[ring.TALLY_SAMPLES]))
+            header[ring.TALLY_SAMPLES] = 0
+        if rewound:
+            self._publish(OpenEntry(incarnation, self._recorded_incarnation))
+            header[ring.INCARNATION] = self._recorded_incarnation = incarnation
+        return self.slots_for_lots > 0
+
+    def tally(self, step: int, samples: int) -> None:
+        """Count a lot for which there is no slot. It is in the header so that it outlives the rank."""
+        header = self._header
+        before = header[ring.TALLY_SAMPLES]
+        header[ring.TALLY_FIRST] = min(step, header[ring.TALLY_FIRST]) if before else step
+        header[ring.TALLY_LAST] = max(step, header[ring.TALLY_LAST]) if before else step
+        header[ring.TALLY_SAMPLES] = before + samples
+
+    def publish_lot(self, lot: LotEntry, chunks: list[Chunk]) -> Published:
+        slots = [self._take_slot() for _ in chunks]
+        links = [*slots, ring.NO_SLOT]
+        for slot, following, chunk in zip(slots, links[1:], chunks, strict=True):
+            self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
+            for mark in (ring.SENT, ring.SENDER, ring.FREED):
+                self._ring.set(slot, mark, 0)
+        published = self._publish(lot._replace(first_chunk=links[0]))
+        published.chunk_slots = slots
+        published.extents = {slot: chunk[2:] for slot, chunk in zip(slots, chunks, strict=True)}
+        return published
+
+    def note_blocked(self, seconds: float) -> None:
+        self._header[ring.BLOCKED_US] = max(self._header[ring.BLOCKED_US], int(seconds * 1e6))
+
+    def close(self, how: Ending) -> None:
+        self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)
+
+    def _take_slot(self) -> int:
+        if self._free_slots:
+            return self._free_slots.pop()
+        self._slots_used += 1
+        self._header[ring.SLOTS_USED] = self._slots_used
+        return self._slots_used - 1
+
+    def _publish(self, entry: Entry) -> Published:
+        published = Published(self._serial + 1, self._take_slot())
+        self._ring.store(published.slot, entry, published.serial)
+        self._ring.queue[published.serial % self._ring.slots] = published.slot
+        self._live.append(published)
+        self._serial = self._header[ring.PUBLISHED] = published.serial
+        return published
