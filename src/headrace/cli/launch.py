@@ -5,7 +5,6 @@ an earlier run in the directory, and it needs no route to the keepers, which may
 """
 
 import contextlib
-import fcntl
 import os
 import shlex
 import shutil
@@ -19,7 +18,7 @@ from typing import Any, Self
 import headrace
 from headrace.cli.aftermath import see_out
 from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import Settings, create_run
+from headrace.cli.rundir import Settings, claim_directory, create_run
 from headrace.cli.supervisor import Child, Supervisor
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run
@@ -141,18 +140,8 @@ class LocalRun:
             return {}
 
     def _prepare(self, exits: contextlib.ExitStack) -> None:
-        try:
-            (self.directory / "logs").mkdir(parents=True, exist_ok=True)
-            lock = exits.enter_context((self.directory / "launcher.lock").open("w"))
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise HeadraceError(
-                f"{self.directory} is in use: stop that run, or choose another path."
-            ) from None
-        except OSError as error:
-            raise HeadraceError(
-                f"Cannot write in {self.directory} ({error.strerror}): choose another path."
-            ) from None
+        exits.enter_context(claim_directory(self.directory))
+        (self.directory / "logs").mkdir(exist_ok=True)
         if not (self.directory / "run.toml").exists():
             run = dict(self._settings.get("run", {}))
             if "keepers" not in run:
@@ -162,7 +151,7 @@ class LocalRun:
         config = Run.open(self.directory).config
         if 0 < config.simulation.ranks < self._ranks:
             raise HeadraceError(
-                f"The stream would end early: set simulation.ranks to {self._ranks} in {self.directory}/run.toml."
+                f"Set simulation.ranks to {self._ranks} in {self.directory}/run.toml, or start fewer ranks."
             )
         self._keepers = len(config.run.keepers)
 

@@ -1,14 +1,21 @@
 """The `headrace` command. Each verb imports what it needs when it runs, so that roles start fast."""
 
+import json
+import shlex
+import signal
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 from typer import Argument, Option
 
+import headrace
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run
+
+if TYPE_CHECKING:
+    from rich.console import Console
 
 app = typer.Typer(
     help="Stream a running simulation into data-parallel training.",
@@ -31,6 +38,131 @@ def main() -> None:
     except HeadraceError as error:
         print(error, file=sys.stderr)
         sys.exit(2)
+
+
+@app.command()
+def init(
+    run_dir: RunDir,
+    keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="1, 3 or 5 addresses.")] = "127.0.0.1:7400",
+) -> None:
+    """Write run.toml, with every setting explained, and the run's secret."""
+    from headrace.cli.rundir import claim_directory, create_run
+
+    with claim_directory(run_dir):
+        if (run_dir / "run.toml").exists():
+            raise HeadraceError(f"{run_dir / 'run.toml'} exists already: edit it, or choose another path.")
+        create_run(run_dir, {"run": {"keepers": [address.strip() for address in keepers.split(",")]}})
+    print(f"Wrote run.toml and secret in {run_dir}. Every machine of the run needs both.")
+
+
+@app.command()
+def run(
+    run_dir: RunDir,
+    simulation: Annotated[str | None, Option(metavar="CMD", help="The command of one rank.")] = None,
+    training: Annotated[str | None, Option(metavar="CMD", help="The command of one trainer.")] = None,
+    ranks: Annotated[int, Option(min=1)] = 1,
+    feeders: Annotated[int, Option(min=1)] = 1,
+    trainers: Annotated[int, Option(min=1)] = 1,
+    stagers: Annotated[int, Option(min=1)] = 1,
+    keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
+    restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
+) -> None:
+    """Run everything on this machine. In a directory that has a run already, resume it."""
+    from headrace.cli import dashboard
+
+    try:
+        local = headrace.LocalRun(
+            run_dir,
+            simulation=shlex.split(simulation or ""),
+            training=shlex.split(training or ""),
+            ranks=ranks,
+            feeders=feeders,
+            trainers=trainers,
+            stagers=stagers,
+            keepers=keepers,
+            restart_ranks=restart_ranks,
+        )
+    except ValueError as error:
+        raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
+    _exit_on_sigterm()
+    console = _console()
+    with local:
+        for _ in dashboard.follow(local, console):
+            pass
+    console.print(dashboard.table(local.status()))
+    for name, code in local.exit_codes().items():
+        # Those that the launcher ended itself, after the run had closed, went by a signal.
+        if name.startswith(("rank", "trainer")) and 0 < code <= 128:
+            console.print(f"{name} exited with {code}:\n{local.log_tail(name)}", style="red")
+            raise typer.Exit(1)
+
+
+@app.command()
+def demo(
+    run_dir: RunDir = Path("runs/demo"),
+    seconds: Annotated[float, Option(min=5, help="How long the simulation runs.")] = 40,
+) -> None:
+    """Train a surrogate on synthetic turbulence, under overload and faults."""
+    from headrace.cli.demo import demo
+
+    _exit_on_sigterm()
+    if not demo(run_dir, seconds, _console()):
+        raise typer.Exit(1)
+
+
+@app.command()
+def status(run_dir: RunDir, as_json: Annotated[bool, Option("--json", help="For programs.")] = False) -> None:
+    """Show how a run is doing, or how it ended."""
+    found = headrace.status(run_dir)
+    if as_json:
+        print(json.dumps(found))
+    else:
+        from headrace.cli.dashboard import table
+
+        _console().print(table(found))
+
+
+@app.command()
+def stop(
+    run_dir: RunDir,
+    patience_s: Annotated[float, Option(min=0, help="How long training may go on with what is left.")] = 30,
+    wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
+) -> None:
+    """Drain the stream, commit a checkpoint and close the ledger."""
+    headrace.stop(run_dir, patience_s=patience_s, wait=wait)
+    print("The run has closed." if wait else "The run is draining.")
+
+
+@app.command()
+def export(
+    run_dir: RunDir,
+    output: Annotated[
+        Path | None, Option("--output", "-o", help="A .pt or .safetensors file; RUN_DIR/model.pt by default.")
+    ] = None,
+) -> None:
+    """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
+    from headrace.cli.export import write_weights
+
+    ledger, output = headrace.Ledger.open(run_dir), output or run_dir / "model.pt"
+    write_weights(ledger.state_dict(), output)
+    print(f"Wrote version {ledger.committed} to {output}.")
+
+
+@app.command()
+def audit(
+    run_dir: RunDir,
+    sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,
+    kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+) -> None:
+    """Check the run's records against the five promises. Exits with 1 on a violation."""
+    from headrace.cli import report
+
+    ledger, console = headrace.Ledger.open(run_dir), _console()
+    held = report.audit(ledger, console)
+    if sample:
+        report.tell_fate(ledger, sample, kind, console)
+    if not held:
+        raise typer.Exit(1)
 
 
 @app.command(rich_help_panel=ROLES)
@@ -62,3 +194,15 @@ def stager(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     from headrace.stager.service import run_stager
 
     run_stager(Run.open(run_dir), node, host)
+
+
+def _console() -> "Console":
+    from rich.console import Console
+
+    # Names and logs are the user's text, in which brackets are no markup.
+    return Console(markup=False, highlight=False, emoji=False, soft_wrap=not sys.stdout.isatty())
+
+
+def _exit_on_sigterm() -> None:
+    """Lets the launcher end its processes gently, as on Ctrl-C."""
+    signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))

@@ -1,7 +1,9 @@
 """Makes a run directory: the secret, and a run.toml that explains itself."""
 
+import fcntl
 import json
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -35,16 +37,30 @@ NOTES = {
 }
 
 
-def create_run(directory: Path, settings: Settings) -> None:
-    text = render(settings)
+@contextmanager
+def claim_directory(directory: Path) -> Iterator[None]:
+    """Makes the directory if need be, and keeps other launchers out of it during the block."""
     try:
         directory.mkdir(parents=True, exist_ok=True)
-        create_secret(directory)
-        draft = directory / "run.toml.new"
-        draft.write_text(text)
-        draft.replace(directory / "run.toml")
+        lock = (directory / "launcher.lock").open("w")
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+    with lock:
+        try:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HeadraceError(f"{directory} is in use: stop that run, or choose another path.") from None
+        except OSError:
+            pass  # some parallel file systems have no locks
+        yield
+
+
+def create_run(directory: Path, settings: Settings) -> None:
+    text = render(settings)
+    create_secret(directory)
+    draft = directory / "run.toml.new"
+    draft.write_text(text)
+    draft.replace(directory / "run.toml")
 
 
 def render(settings: Settings) -> str:

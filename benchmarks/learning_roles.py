@@ -1,0 +1,90 @@
+"""The ranks and trainers of the learning benchmark: the example's, with a set overload and stalls.
+
+How fast trainers go depends on the machine, so no fixed pace gives three times what they take. Instead
+each trainer counts the fresh samples that it has had applied, in a small shared file, and the ranks
+keep three times ahead of what the trainers would have taken from full batches.
+"""
+
+import os
+import sys
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+import headrace
+from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
+from headrace.examples.turbulence.simulate import put_step, wait_for_trainers
+
+PATIENCE_S = 0.5  # a rank never waits longer for the trainers, who may be waiting for it
+
+
+@dataclass(frozen=True)
+class Experiment:
+    seed: int = 0
+    steps: int = 600
+    ranks: int = 4
+    trainers: int = 8
+    batch: int = 64
+    replay_share: float = 0.5
+    overload: float = 3.0
+    stall_s: float = 1.0  # a quarter of the trainers sleep this long, in mid-batch,
+    stall_every: int = 25  # once in so many batches
+
+    @property
+    def stalling(self) -> int:
+        return self.trainers // 4
+
+    @property
+    def offered(self) -> int:
+        return self.steps * SAMPLES_PER_STEP
+
+    @property
+    def rounds(self) -> int:
+        """For the schedule: how many the run would take without the stalling trainers."""
+        fresh = (self.trainers - self.stalling) * self.batch * (1 - self.replay_share)
+        return round(0.92 * self.offered / self.overload / fresh)
+
+
+def appetite(directory: Path, experiment: Experiment, mode: str = "r+") -> np.memmap:
+    """For each trainer, the fresh samples that full batches would have held, over its applied gradients."""
+    return np.memmap(directory / "appetite", np.float64, mode, shape=(experiment.trainers,))
+
+
+def rank(experiment: Experiment, taken: np.memmap) -> None:
+    with headrace.Producer() as out:
+        plasma = Plasma(experiment.seed, out.rank, experiment.ranks)
+        wait_for_trainers(experiment.trainers)
+        for step in range(experiment.steps):
+            deadline = time.monotonic() + PATIENCE_S
+            while step * SAMPLES_PER_STEP > experiment.overload * taken.sum() and time.monotonic() < deadline:
+                time.sleep(0.002)
+            put_step(out, plasma, step, experiment.steps)
+
+
+def trainer(experiment: Experiment, taken: np.memmap) -> None:
+    from headrace.examples.turbulence.surrogate import build
+
+    index = int(os.environ["HEADRACE_NAME"].rpartition("-")[2])
+    stalls = index % 4 == 3
+    random = np.random.default_rng([experiment.seed, index])
+    model, optimizer, scheduler = build(experiment.seed, experiment.rounds)
+    training = headrace.Trainer(model, optimizer, scheduler)
+    for batch in training.batches(experiment.batch):
+        loss = model.loss(batch.kinds)
+        loss.backward()
+        if stalls and random.random() < 1 / experiment.stall_every:
+            time.sleep(experiment.stall_s)
+        if training.step(loss).applied:
+            taken[index] += experiment.batch * (1 - experiment.replay_share)
+
+
+def command(role: str, experiment: Experiment) -> list[str]:
+    return [sys.executable, __file__, role, msgspec.json.encode(experiment).decode()]
+
+
+if __name__ == "__main__":
+    given = msgspec.json.decode(sys.argv[2], type=Experiment)
+    {"rank": rank, "trainer": trainer}[sys.argv[1]](given, appetite(Path(os.environ["HEADRACE_RUN"]), given))

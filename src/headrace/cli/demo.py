@@ -1,0 +1,125 @@
+"""The turbulence example under overload, with two faults on the way, and what came of it."""
+
+import os
+import shutil
+import signal
+import sys
+import threading
+from collections.abc import Callable
+from importlib.util import find_spec
+from itertools import pairwise
+from pathlib import Path
+
+from rich.console import Console
+from rich.table import Table
+
+import headrace
+from headrace.cli import dashboard, report
+from headrace.cli.launch import LocalRun
+from headrace.cli.rundir import claim_directory
+from headrace.core.errors import HeadraceError
+from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
+
+RANKS, FEEDERS, TRAINERS, GROUP_SIZE = 4, 2, 6, 2
+BATCH, REPLAY_SHARE, ROUND_MS = 128, 0.5, 40
+OVERLOAD = 3
+STEP_MS = ROUND_MS * SAMPLES_PER_STEP / (OVERLOAD * TRAINERS * BATCH * (1 - REPLAY_SHARE))
+PAUSE_S = 2.0
+SEED = 0
+MARK = ".demo"  # a file that shows a directory to be the demo's own, and so safe to clear
+
+
+def demo(directory: Path, seconds: float, console: Console) -> bool:
+    """Whether the promises held."""
+    if not all(map(find_spec, ("torch", "safetensors", "matplotlib"))):
+        raise HeadraceError("The demo needs PyTorch and Matplotlib: run `pip install 'headrace[demo]'`.")
+    _clear(directory)
+    steps = round(seconds * 1e3 / STEP_MS)
+    console.print(
+        f"{RANKS} ranks offer {steps * SAMPLES_PER_STEP:,} samples in {seconds:.0f} s, {OVERLOAD} "
+        f"times what {TRAINERS} trainers in {TRAINERS // GROUP_SIZE} groups can take. Logs: {directory}/logs",
+        style="bold",
+    )
+    with LocalRun(
+        directory,
+        simulation=_example("simulate", steps=steps, step_ms=STEP_MS, wait_for_trainers=TRAINERS),
+        ranks=RANKS,
+        feeders=FEEDERS,
+        training=_example("train", batch=BATCH, round_ms=ROUND_MS, rounds=round(seconds * 1e3 / ROUND_MS)),
+        trainers=TRAINERS,
+        stagers=TRAINERS,
+        settings={
+            "staging": {"group_size": GROUP_SIZE, "unseen_mb": 1, "reservoir_mb": 16},
+            "training": {"replay_share": REPLAY_SHARE, "checkpoint_every_s": 5},
+        },
+    ) as run:
+        _watch_and_meddle(run, steps * SAMPLES_PER_STEP, console)
+    console.rule("Audit")
+    ledger = headrace.Ledger.open(directory)
+    held = report.audit(ledger, console)
+    console.rule("Result")
+    _show_result(ledger, directory, console)
+    return held
+
+
+def _watch_and_meddle(run: LocalRun, samples: int, console: Console) -> None:
+    def send(name: str, number: signal.Signals) -> None:
+        if pid := run.pid(name):
+            os.kill(pid, number)
+
+    def pause() -> None:
+        console.print(f"Pausing trainer-1 for {PAUSE_S:.0f} s: rounds close without it.", style="yellow")
+        send("trainer-1", signal.SIGSTOP)
+        waking = threading.Timer(PAUSE_S, send, ("trainer-1", signal.SIGCONT))
+        waking.daemon = True
+        waking.start()
+
+    def kill() -> None:
+        console.print("Killing stager-4: the ledger will name what it held.", style="yellow")
+        send("stager-4", signal.SIGKILL)
+
+    faults: list[tuple[float, Callable[[], None]]] = [(0.25, pause), (0.5, kill)]
+    for status in dashboard.follow(run, console):
+        if faults and status.get("live") and status["samples"]["offered"] >= faults[0][0] * samples:
+            faults.pop(0)[1]()
+
+
+def _show_result(ledger: "headrace.Ledger", directory: Path, console: Console) -> None:
+    import torch
+
+    from headrace.examples.turbulence import evaluate, surrogate
+
+    torch.set_num_threads(1)
+    totals, times = ledger.totals(), [version.time for version in ledger.versions()]
+    # The first gap is the wait for the simulation to begin.
+    gap_ms = 1e3 * max((later - earlier for earlier, later in pairwise(times[1:])), default=0)
+    console.print(
+        f"Overload: {totals['offered'] / max(1, totals['used']):.2f} samples offered for each one used.\n"
+        f"Longest block of the simulation: {headrace.status(directory)['max_block_ms']:.1f} ms in a step.\n"
+        f"Longest gap between versions: {gap_ms:.0f} ms."
+    )
+    model, _, _ = surrogate.build(SEED, rounds=1)
+    untrained = evaluate.score(model, SEED)
+    model.load_state_dict(ledger.state_dict())
+    trained = evaluate.score(model, SEED)
+    table = Table("Held-out loss", *evaluate.REGIONS, "temperature", box=None, pad_edge=False)
+    for name, result in {"untrained": untrained, "trained": trained}.items():
+        table.add_row(name, *(f"{loss:.4f}" for loss in [*result.by_region.values(), result.temperature]))
+    console.print(table)
+    evaluate.draw(model, SEED, directory / "prediction.png")
+    console.print(f"Truth against prediction: {directory / 'prediction.png'}", style="bold")
+
+
+def _example(program: str, **options: float) -> list[str]:
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
+    return [sys.executable, "-m", f"headrace.examples.turbulence.{program}", f"--seed={SEED}", *flags]
+
+
+def _clear(directory: Path) -> None:
+    if (directory / MARK).is_file():
+        with claim_directory(directory):
+            shutil.rmtree(directory)
+    elif directory.exists() and not (directory.is_dir() and not any(directory.iterdir())):
+        raise HeadraceError(f"{directory} holds something other than a demo: move it, or name another path.")
+    with claim_directory(directory):
+        (directory / MARK).write_text("`headrace demo` clears this directory each time that it runs.\n")

@@ -1,0 +1,38 @@
+"""Writes a checkpoint's weights in a form that loads without Headrace."""
+
+from pathlib import Path
+from typing import Any
+
+from headrace.core.errors import HeadraceError
+
+try:
+    import safetensors.torch
+    import torch
+except ImportError:
+    raise HeadraceError("Exporting needs PyTorch: run `pip install 'headrace[train]'`.") from None
+
+
+def write_weights(weights: dict[str, Any], path: Path) -> None:
+    """As safetensors if the name says so, and else for `torch.load(weights_only=True)`."""
+    draft = path.with_name(path.name + ".new")
+    try:
+        with draft.open("wb") as file:
+            if path.suffix == ".safetensors":
+                file.write(safetensors.torch.save(_separate_tensors(weights)))
+            else:
+                torch.save(dict(weights), file)
+        draft.replace(path)
+    except OSError as error:
+        raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
+    finally:
+        draft.unlink(missing_ok=True)
+
+
+def _separate_tensors(weights: dict[str, Any]) -> dict[str, torch.Tensor]:
+    """safetensors refuses tied weights, so each gets memory of its own."""
+    for name, value in weights.items():
+        if not isinstance(value, torch.Tensor):
+            raise HeadraceError(
+                f"safetensors cannot hold {name!r}, which is no tensor: export to a .pt file."
+            )
+    return {name: value.clone(memory_format=torch.contiguous_format) for name, value in weights.items()}

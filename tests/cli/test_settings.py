@@ -1,0 +1,44 @@
+import re
+from pathlib import Path
+
+import msgspec
+import pytest
+
+import headrace
+from headrace.cli.rundir import NOTES, render
+from headrace.core.config import Config, parse_config
+
+KEYS = [key for section in msgspec.to_builtins(Config()).values() for key in section]
+
+
+def test_the_commented_values_are_the_defaults():
+    uncommented = re.sub(r"(?m)^# (\w+ = )", r"\1", render({}))
+    assert len(re.findall(r"(?m)^\w+ = ", uncommented)) == len(KEYS)
+    assert parse_config(uncommented.encode()) == Config()
+
+
+def test_every_setting_is_explained_in_the_file_and_in_the_docs():
+    page = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
+    assert sorted(NOTES) == sorted(KEYS)
+    assert [key for key in KEYS if f"| `{key}` |" not in page] == []
+
+
+def test_given_settings_come_back():
+    drops = {"policy": "weighted", "kind_weights": {'odd "kind"': 2.5}, "rank_weights": {"0-3": 2}}
+    config = parse_config(render({"drops": drops, "run": {"shared_filesystem": True}}).encode())
+    assert config.drops.weight(2, 'odd "kind"') == 5
+    assert config.run.shared_filesystem
+
+
+@pytest.mark.parametrize(
+    ("settings", "named"),
+    [
+        ({"staging": {"group": 4}}, "group"),
+        ({"stagging": {}}, "stagging"),
+        ({"group_size": 4}, "group_size"),
+        ({"simulation": {"deadline_ms": 900}}, "deadline_ms"),
+    ],
+)
+def test_a_wrong_setting_is_named(settings, named):
+    with pytest.raises(headrace.HeadraceError, match=named):
+        render(settings)

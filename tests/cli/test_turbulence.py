@@ -1,0 +1,44 @@
+"""The example's physics and model, and the learning benchmark's offline half."""
+
+import numpy as np
+import pytest
+
+from benchmarks.learning import worst_ratio
+from benchmarks.learning_offline import TILES, Stream, fit, shuffled, tied_to_space
+from benchmarks.learning_roles import Experiment
+from headrace.examples.turbulence.evaluate import score
+from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
+
+
+@pytest.mark.parametrize("ranks", [2, 5])
+def test_the_ranks_strips_make_up_one_plasma(ranks):
+    strips = [Plasma(3, rank, ranks).fields(0.6) for rank in range(ranks)]
+    np.testing.assert_allclose(np.concatenate(strips, axis=1), Plasma(3).fields(0.6), atol=1e-5)
+
+
+def test_the_offline_stream_holds_what_a_rank_puts():
+    plasma = Plasma(0, rank=3, ranks=4)
+    density, phi = plasma.fields(0.5)
+    tiles, particles = plasma.tiles(density, phi), plasma.particles(density, 0.5)
+    lengths = np.diff(particles.offsets)
+    assert lengths.min() == 0 < lengths.max()
+    rows = (
+        SAMPLES_PER_STEP
+        + np.r_[TILES - len(tiles["phi"]) : TILES, SAMPLES_PER_STEP - len(lengths) : SAMPLES_PER_STEP]
+    )
+    kinds = Stream(Experiment(steps=2)).kinds(rows)
+    np.testing.assert_array_equal(kinds["tiles"]["phi"], tiles["phi"])
+    np.testing.assert_array_equal(kinds["particles"]["markers"].values, particles.values)
+    np.testing.assert_array_equal(kinds["particles"]["markers"].offsets, particles.offsets)
+
+
+def test_the_surrogate_learns_both_kinds_and_worse_when_tied_to_space():
+    experiment = Experiment(steps=100)
+    stream, rounds = Stream(experiment), experiment.rounds
+    untrained, offline, control = (
+        score(fit(experiment, stream, batches), experiment.seed)
+        for batches in ([], shuffled(experiment, rounds), tied_to_space(experiment, rounds, 0.8))
+    )
+    assert worst_ratio(offline, untrained) < 0.25
+    assert offline.temperature < 0.1 * untrained.temperature
+    assert worst_ratio(control, offline) > 1.3
