@@ -23,6 +23,7 @@ PROBE_EVERY_S = 0.1
 MIN_DEADLINE_S, MAX_DEADLINE_S = 0.4, 5.0
 SLOWEST_BYTES_PER_S = 4e6
 REFUSAL_DELAY_S = 0.02  # so that a caller who retries at once does not spin
+SHUN_LEADER_S = 2.0
 TIMEOUTS_BEFORE_MOVING = 2  # a member whose disk hangs still answers the probe
 HEAD = HEAD_KEY.encode()
 
@@ -52,6 +53,7 @@ class Gateway:
         self._timeouts = 0
         self._keepers: dict[int, int] = {}  # by member id
         self._term, self._term_seen_at = 0, 0.0
+        self._last_leader: int | None = None
         host.after(0, self._probe)
 
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
@@ -96,8 +98,12 @@ class Gateway:
         attempt(len(self._peer_urls))
 
     def _leave(self, member: int) -> None:
-        if member == self._member:
-            self._member, self._timeouts = (member + 1) % len(self._peer_urls), 0
+        if member != self._member:
+            return
+        self._member, self._timeouts = (member + 1) % len(self._peer_urls), 0
+        # Whoever led until just now is the likeliest cause of the trouble.
+        if self._member == self._last_leader and self._host.now() - self._term_seen_at < SHUN_LEADER_S:
+            self._member = (self._member + 1) % len(self._peer_urls)
 
     def _probe(self) -> None:
         call = Call(self._member, "/v3/maintenance/status", b"{}", self._on_status)
@@ -110,10 +116,12 @@ class Gateway:
         self.leader = self._keepers.get(leader_id)
         if not leader_id or status.get("isLearner"):
             self._leave(call.member)
+            if call.timed_out and self._member != call.member:  # it has been silent ever since these began
+                self._pool.abandon(lambda other: other.member == call.member and other.began > call.began)
         else:
             if term > self._term:
-                self._pool.abandon(begun_before=self._term_seen_at)
-            self._term, self._term_seen_at = term, call.began
+                self._pool.abandon(lambda other: other.began < self._term_seen_at)
+            self._term, self._term_seen_at, self._last_leader = term, call.began, self.leader
             if self.leader is None:
                 listing = Call(call.member, "/v3/cluster/member/list", b"{}", self._on_members)
                 self._pool.start(listing, self._probe_deadline.seconds)

@@ -59,8 +59,8 @@ class Pool:
         if channel.is_up:
             self._advance(call)
 
-    def abandon(self, begun_before: float) -> None:
-        for call in [call for call in self._busy if call.began < begun_before]:
+    def abandon(self, is_hopeless: Callable[[Call], bool]) -> None:
+        for call in list(filter(is_hopeless, self._busy)):
             self._fail(call)
 
     def _channel_to(self, member: int) -> Channel | None:
