@@ -1,16 +1,19 @@
 """What `headrace audit` prints. The ledger does the checking; this tells the result."""
 
 from collections import Counter
-from typing import Any
+from collections.abc import Iterable
+from statistics import fmean
 
 from rich.console import Console
-from rich.table import Table
+from rich.padding import Padding
+from rich.table import Column, Table
 
 import headrace
 from headrace.core.errors import HeadraceError
 
 MOST_SHOWN = 20
-BANDS = 8  # of ranks, and of steps, in the table of bias
+SHARES = ("asked", "kept", "used")
+BANDS = 6  # of ranks, and of steps, in the table of bias
 
 
 def audit(ledger: "headrace.Ledger", console: Console) -> bool:
@@ -27,15 +30,15 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     state = "closed" if ledger.closed else "not closed"
     console.print(f"The run is {state}; its latest checkpoint is version {ledger.committed:,}.", grid)
 
-    for rank, incarnation, step in (ranges := list(ledger.open_ranges()))[:MOST_SHOWN]:
+    for rank, incarnation, step in (ranges := ledger.open_ranges())[:MOST_SHOWN]:
         console.print(f"Open range: rank {rank} (incarnation {incarnation}), from step {step} on.")
     console.print(f"{len(ranges) or 'No'} open range(s).")
     if totals["offered"]:
-        console.print("Bias, as the share of each part that was used:", _bias(ledger))
+        console.print(Padding(_bias(ledger), (1, 0), expand=False))
 
     violations = ledger.audit()
     for violation in violations[:MOST_SHOWN]:
-        console.print(f"Violation: {violation}", style="red")
+        console.print(f"Violation of {violation.promise}: {violation.sentence}", style="red")
     if violations:
         console.print(f"The audit failed, with {len(violations)} violation(s).", style="bold red")
     else:
@@ -61,27 +64,41 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         console.print(f"{sample} ({identity.kind}, incarnation {identity.incarnation}): {fate.state}{known}")
     if found:
         return
-    if not any(open_rank == rank and step >= first for open_rank, _, first in ledger.open_ranges()):
+    if not any(rank == gap.rank and step >= gap.from_step for gap in ledger.open_ranges()):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
 
 
 def _bias(ledger: "headrace.Ledger") -> Table:
-    offered: dict[str, Counter[Any]] = {part: Counter() for part in ("kind", "rank", "step")}
-    used: dict[str, Counter[Any]] = {part: Counter() for part in offered}
-    for lot in ledger.lots():
-        count = sum(len(indices) for fate, indices in ledger.fates(lot) if fate.state == "used")
-        for part in offered:
-            offered[part][getattr(lot, part)] += lot.count
-            used[part][getattr(lot, part)] += count
+    """Shares of what was offered: asked for by the keep rate and the policy, kept by the rank, and used."""
+    rows = ledger.bias()
+    parts = {
+        f"kind {kind}": [row for row in rows if row.kind == kind] for kind in sorted({r.kind for r in rows})
+    }
+    for band in _bands({row.rank for row in rows}):
+        parts[_span("rank", band)] = [row for row in rows if band[0] <= row.rank <= band[-1]]
+    table = Table("Bias", *(Column(name, justify="right") for name in SHARES), box=None, pad_edge=False)
+    for name, part in parts.items():
+        weights = [row.offered for row in part]
+        shares = (fmean([getattr(row, share) for row in part], weights) for share in SHARES)
+        table.add_row(name, *(f"{share:.1%}" for share in shares))
 
-    grid = Table.grid(padding=(0, 2))
-    for part, counts in offered.items():
-        keys = sorted(key for key, count in counts.items() if count)
-        width = 1 if part == "kind" else -(-len(keys) // BANDS)
-        cells = []
-        for band in (keys[first : first + width] for first in range(0, len(keys), width)):
-            share = sum(used[part][key] for key in band) / sum(counts[key] for key in band)
-            cells.append(f"{band[0]}{f'-{band[-1]}' if band[1:] else ''}: {share:.0%}")
-        grid.add_row(f"by {part}", "  ".join(cells))
-    return grid
+    offered: Counter[int] = Counter()
+    used: Counter[int] = Counter()
+    for lot in ledger.lots():
+        offered[lot.step] += lot.count
+        used[lot.step] += sum(len(indices) for fate, indices in ledger.fates(lot) if fate.state == "used")
+    for band in _bands(+offered):
+        share = sum(used[step] for step in band) / sum(offered[step] for step in band)
+        table.add_row(_span("step", band), "", "", f"{share:.1%}")
+    return table
+
+
+def _bands(numbers: Iterable[int]) -> list[list[int]]:
+    ordered = sorted(numbers)
+    width = max(1, -(-len(ordered) // BANDS))
+    return [ordered[first : first + width] for first in range(0, len(ordered), width)]
+
+
+def _span(noun: str, band: list[int]) -> str:
+    return f"{noun}s {band[0]}-{band[-1]}" if band[1:] else f"{noun} {band[0]}"

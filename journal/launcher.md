@@ -1,0 +1,43 @@
+# The launcher
+
+`LocalRun` starts the same processes as a cluster would have, so that tests, benchmarks and the demo exercise nothing
+special. Fault tests freeze and kill those processes, and are themselves killed by time-outs. That set the requirements.
+
+## Leaving nothing behind
+
+| Option | Why it is not enough |
+|---|---|
+| Clean up on leaving the `with` block | SIGKILL skips it, and a frozen process does not act on SIGTERM. |
+| `prctl(PR_SET_PDEATHSIG)` in `preexec_fn` | Python code between fork and exec can deadlock when the launcher has threads, and a test process with PyTorch has them. |
+| The same from a small script that then execs the command | The kernel sends the signal when the *thread* that forked ends, clears it when credentials change, and does not pass it to a command's own children. |
+| A warden that kills process groups when its pipe closes | It misses a process that the launcher had forked but not yet named. |
+| A PID namespace or a cgroup | Not open to every user. |
+
+We use the script and the warden together, since each covers the other's gap, and start every process from one thread
+that lives as long as the run. These were reasoned out, not raced. `tests/cli/test_supervision.py` ends a launcher with
+SIGINT, SIGTERM and SIGKILL while some of its children and grandchildren are frozen and all ignore SIGTERM. A process
+that leaves its process group on purpose is beyond both.
+
+## Knowing that the run has closed
+
+The phase on disk says `closed` from the moment that a finished run is started again, and a launcher may have no route
+to keepers in a network namespace. So the launcher goes by a keeper's exit with 0. Keepers get `--resume` at their first
+start only, or one that was restarted during the close would open the run again.
+
+After that, a trainer that is evaluating its model should be waited for, and one that was still importing PyTorch never
+will end. No time limit suits both. The ledger does: a trainer that contributed, or a rank that closed its stream, is
+waited for unless it does nothing for 20 s; the others are ended after 3 s.
+
+## Restarts, logs and ports
+
+- A death by signal is always restarted, however often: it is somebody's fault injection or the kernel's doing. Four
+  failures in a row with an exit code, each soon after its start, end the wait with the log's tail.
+- Processes write straight to their files, which the launcher cuts back twice a second. Pipes would give an exact bound,
+  but a launcher that is slow or frozen would then block a rank in `print`. Lines written during a cut can be lost.
+- Keepers' ports lie below the ephemeral range. Otherwise any outgoing connection could take one while its keeper is
+  restarting. Finding a port free does not hold it, so launchers also claim each triple by an abstract socket.
+
+## Where the example lives
+
+`headrace demo` must work from an installed wheel, and a second copy under `examples/` would drift. So its one home is
+`src/headrace/examples/turbulence/`, and it uses only `import headrace`.
