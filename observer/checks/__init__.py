@@ -1,0 +1,71 @@
+"""One checker a promise. Each yields a sentence for every violation that it finds."""
+
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from observer import records
+from observer.checks import implied, p1_blocking, p2_samples, p3_versions, p4_commits, p5_contributions
+from observer.claims import Claims
+from observer.history import History
+from observer.truth import Truth
+
+CHECKERS = {
+    "P1": p1_blocking.check,
+    "P2": p2_samples.check,
+    "P3": p3_versions.check,
+    "P4": p4_commits.check,
+    "P5": p5_contributions.check,
+    "intact": implied.intact,
+    "unbiased": implied.unbiased,
+    "bounded": implied.bounded,
+    "recovers": implied.recovers,
+}
+
+
+@dataclass
+class Verdict:
+    violations: dict[str, list[str]]  # by promise, only those that were broken
+    figures: dict
+
+    def examples(self, each: int = 4) -> list[str]:
+        return [
+            f"{promise} ({len(found)}): {text}"
+            for promise, found in self.violations.items()
+            for text in found[:each]
+        ]
+
+    def summary(self) -> dict:
+        counts = {promise: len(found) for promise, found in self.violations.items()}
+        return {"violations": sum(counts.values()), "violations_by_promise": counts, **self.figures}
+
+
+def check(directories: Iterable[Path], run: Path, truncated_hosts: Collection[str] = ()) -> Verdict:
+    return judge(History.read(directories, truncated_hosts), Claims.read(run))
+
+
+def judge(history: History, claims: Claims) -> Verdict:
+    truth = Truth.work_out(history, claims)
+    found = {promise: list(checker(history, claims, truth)) for promise, checker in CHECKERS.items()}
+    return Verdict({p: texts for p, texts in found.items() if texts}, _figures(history, claims, truth))
+
+
+def _figures(history: History, claims: Claims, truth: Truth) -> dict:
+    blocks = [block for _, block in history.of(records.Blocked)]
+    usages = [usage for _, usage in history.of(records.Usage)]
+    return {
+        "closed": claims.closed,
+        "unaccounted_samples": len(p2_samples.unaccounted(history, claims)),
+        "max_block_ms": round(max((b.raw_ms - b.excused_ms for b in blocks), default=0), 1),
+        "max_block_raw_ms": round(max((b.raw_ms for b in blocks), default=0), 1),
+        "offered_samples": sum(put.offered for _, put in history.of(records.Put)),
+        "used_samples": sum(bool(truth.used_in(sample)) for sample in truth.trained),
+        "dropped": claims.totals["dropped"],
+        "open_ranges": len(claims.open_ranges),
+        "versions": len(claims.versions),
+        "witnessed_versions": len(truth.solutions),
+        "restores": sum(v.restores is not None for v in claims.versions),
+        "commits": len(claims.commits),
+        "contributions": len(history.offers),
+        "peak_sockets": max((u.sockets for u in usages), default=None),
+    }

@@ -1,0 +1,128 @@
+"""P2: each sample ends in exactly one state, and that state is true.
+
+A ledger that has not closed lags behind, so it is held only to what it already says.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from observer import records
+from observer.claims import Claims, Fate
+from observer.history import History
+from observer.records import Lot, Sample
+from observer.truth import Truth
+
+
+def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
+    yield from (f"the audit says: {violation}" for violation in claims.audit)
+    for lot, count in Counter(sample[:4] for sample in unaccounted(history, claims)).items():
+        yield f"{count} of {lot} are unaccounted for"
+    yield from _lots(history, claims)
+    yield from _totals(claims)
+    yield from _open_ranges(history, claims)
+    for lot, fates in claims.fates.items():
+        for fate, indices in fates:
+            if fault := _false_fate(history, claims, truth, fate, [(*lot, i) for i in indices]):
+                yield f"{lot}: the ledger says {fate}, but {fault}"
+    if claims.closed:
+        for lot in {s[:4] for s in truth.trained if truth.used_in(s)} - claims.fates.keys():
+            yield f"samples of {lot} were used, but the ledger does not know the lot"
+    yield from _fresh_once(history, truth)
+
+
+def unaccounted(history: History, claims: Claims) -> list[Sample]:
+    """Those that the ledger admits to, and those that a closed ledger leaves out or leaves in flight."""
+    missing = ("unaccounted", "in_flight") if claims.closed else ("unaccounted",)
+    samples = [
+        (*lot, index)
+        for lot, fates in claims.fates.items()
+        for fate, indices in fates
+        if fate.state in missing
+        for index in indices
+    ]
+    if claims.closed:
+        for lot, [(asked, _), *_] in history.puts.items():
+            if lot not in claims.counts and not _in_open_range(claims, lot):
+                samples += [(*lot, index) for index in range(asked.count)]
+    return samples
+
+
+def _in_open_range(claims: Claims, lot: Lot) -> bool:
+    return any(
+        lot[:2] == (rank, incarnation) and lot[2] >= step for rank, incarnation, step in claims.open_ranges
+    )
+
+
+def _lots(history: History, claims: Claims) -> Iterator[str]:
+    interrupted = {(put.rank, put.step, put.kind, put.count) for put in history.unfinished_puts}
+    truncated = {int(p.started.name) for p in history.in_role("rank") if p.truncated}
+    for lot, count in claims.counts.items():
+        if lot in history.puts:
+            if count != history.puts[lot][0][0].count:
+                yield f"{lot} had {history.puts[lot][0][0].count} samples, but the ledger says {count}"
+        elif (lot[0], *lot[2:], count) not in interrupted and lot[0] not in truncated:
+            yield f"the ledger has {lot}, which nobody put"
+        if sorted(i for _, indices in claims.fates[lot] for i in indices) != list(range(count)):
+            yield f"the ledger does not give each sample of {lot} exactly one fate"
+
+
+def _totals(claims: Claims) -> Iterator[str]:
+    states, reasons = Counter(offered=sum(claims.counts.values())), Counter()
+    for fates in claims.fates.values():
+        for fate, indices in fates:
+            states[fate.state] += len(indices)
+            if fate.state == "dropped":
+                reasons[fate.reason] += len(indices)
+    for key in ("offered", "used", "in_flight", "open", "unaccounted"):
+        if claims.totals[key] != states[key]:
+            yield f"{key} is given as {claims.totals[key]}, but the fates add up to {states[key]}"
+    if Counter(claims.totals["dropped"]) != reasons:
+        yield f"the drops are given as {claims.totals['dropped']}, but the fates add up to {dict(reasons)}"
+
+
+def _open_ranges(history: History, claims: Claims) -> Iterator[str]:
+    if claims.closed and history.faultless and claims.open_ranges:
+        yield f"no node died or was cut off, yet {claims.open_ranges} are open"
+    for _, staged in history.of(records.Staged):  # durable from then on, whether or not the ledger has closed
+        kept = set(history.puts[staged.lot][0][1].kept_indices)
+        if staged.lot not in claims.fates:
+            yield f"{staged.lot} was marked staged, but the ledger does not know it"
+        elif any(fate.state == "open" and kept & set(indices) for fate, indices in claims.fates[staged.lot]):
+            yield f"{staged.lot} was marked staged, but the ledger leaves its fate open"
+
+
+def _false_fate(history: History, claims: Claims, truth: Truth, fate: Fate, samples: list[Sample]) -> str:
+    if fate.state == "used":
+        if fate.version not in truth.surviving:
+            return "that version does not survive"
+        wrong = [s[4] for s in samples if fate.version not in truth.used_in(s)]
+        if wrong and not truth.members.get(fate.version, set()) & truth.unrecorded:
+            return f"{wrong} are not in that version's gradient"
+        return ""
+    used = {s[4]: min(truth.used_in(s)) for s in samples if truth.used_in(s)}
+    if used and claims.closed:
+        return f"these were used (index: version): {used}"
+    if fate.state == "open" and samples and not _in_open_range(claims, samples[0][:4]):
+        return "no open range covers it"
+    if fate.state != "dropped":
+        return ""
+    if not fate.reason:
+        return "gives no reason"
+    if "lost" in fate.reason and not fate.process:
+        return "does not name the lost process"
+    if ("lost" in fate.reason or fate.reason == "rolled_back") and history.faultless:
+        return "there was no fault"
+    never = [s[4] for s in samples if s not in truth.trained]
+    if fate.reason == "rolled_back" and never and not truth.unrecorded:
+        return f"{never} were never in any version"
+    return ""
+
+
+def _fresh_once(history: History, truth: Truth) -> Iterator[str]:
+    first: dict[Sample, int] = {}
+    for version in sorted(truth.surviving):
+        for key in truth.members.get(version, set()) & history.offers.keys():
+            for sample in history.offers[key].offered.fresh:
+                if sample in first:
+                    yield f"{sample} was used as fresh in version {first[sample]}, and again in {version}"
+                first[sample] = version

@@ -1,0 +1,107 @@
+"""What really happened, put together from the records alone."""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TypeVar
+
+from observer import records
+from observer.records import Event, Lot, Moved, Offered, Put, Putting, Started, State, Stepped
+from observer.witness import Key
+
+E = TypeVar("E", bound=Event)
+
+
+@dataclass
+class Process:
+    started: Started
+    events: list[Event]
+    truncated: bool  # its machine was lost, and with it the end of its records
+
+    def of(self, kind: type[E]) -> list[E]:
+        return [event for event in self.events if isinstance(event, kind)]
+
+    def __str__(self) -> str:
+        return f"{self.started.role} {self.started.name} ({self.started.token:012x})"
+
+
+@dataclass
+class Offer:
+    process: Process
+    offered: Offered
+    tampered: bool
+    outcome: Stepped | None = None  # None if the process died in the call
+
+    @property
+    def size(self) -> int:
+        return len(self.offered.fresh) + len(self.offered.replayed)
+
+    def __str__(self) -> str:
+        return f"step {self.offered.number} of {self.process}"
+
+
+@dataclass
+class History:
+    processes: list[Process]
+    puts: dict[Lot, list[tuple[Putting, Put]]] = field(default_factory=lambda: defaultdict(list))
+    unfinished_puts: list[Putting] = field(default_factory=list)
+    offers: dict[Key, Offer] = field(default_factory=dict)
+    # By version, who saw what. A replica that the observer itself corrupted is no witness until it is healed.
+    states: dict[int, dict[State, Process]] = field(default_factory=lambda: defaultdict(dict))
+    updates: dict[int, dict[str, Moved]] = field(default_factory=lambda: defaultdict(dict))
+
+    @classmethod
+    def read(cls, directories: Iterable[Path], truncated_hosts: Collection[str] = ()) -> "History":
+        history = cls([])
+        for started, *events in records.read_all(directories):
+            assert isinstance(started, Started)
+            process = Process(started, events, started.host in truncated_hosts)
+            history.processes.append(process)
+            history._add_puts(process)
+            history._add_steps(process)
+        return history
+
+    def of(self, kind: type[E]) -> Iterator[tuple[Process, E]]:
+        return ((process, event) for process in self.processes for event in process.of(kind))
+
+    def in_role(self, role: str) -> list[Process]:
+        return [process for process in self.processes if process.started.role == role]
+
+    @property
+    def setup(self) -> records.Setup | None:
+        return next((setup for _, setup in self.of(records.Setup)), None)
+
+    @property
+    def faultless(self) -> bool:
+        """Known to have had no fault. Of a run that was started by hand, that is never known."""
+        return self.setup is not None and not any(self.of(records.Fault))
+
+    def _add_puts(self, process: Process) -> None:
+        pending = None
+        for event in process.events:
+            if isinstance(event, Putting):
+                pending = event
+            elif isinstance(event, Put) and pending:
+                self.puts[event.lot].append((pending, event))
+                pending = None
+        if pending:
+            self.unfinished_puts.append(pending)
+
+    def _add_steps(self, process: Process) -> None:
+        tampered, offer = False, None
+        for event in process.events:
+            if isinstance(event, records.Tampered):
+                tampered = True
+            elif isinstance(event, Moved):
+                tampered = tampered and event.how != "load"
+                if event.how == "update":  # even a corrupted replica is handed the true gradient
+                    self.updates[event.version].setdefault(event.gradient, event)
+                if not tampered:
+                    self.states[event.version].setdefault(event.state, process)
+            elif isinstance(event, Offered):
+                offer = self.offers[process.started.token, event.number] = Offer(process, event, tampered)
+                if not tampered:
+                    self.states[event.base].setdefault(event.state, process)
+            elif isinstance(event, Stepped) and offer:
+                offer.outcome = event

@@ -1,0 +1,114 @@
+"""One rank of the observed simulation: `python -m observer.simulation`.
+
+Needs OBSERVER_RECORDS, and Headrace's own variables. Like a real simulation, it keeps a restart file now and
+then, and so comes back from a crash at an earlier step.
+"""
+
+import os
+import random
+import time
+import traceback
+
+import numpy as np
+
+import headrace
+from observer import samples
+from observer.orders import Orders
+from observer.records import Finished, Put, Putting, Raised, Recorder, Staged
+from observer.stopwatch import Stopwatch
+from observer.workload import Workload, records_directory
+
+RESTART_EVERY = 16
+WATCHED_RECEIPTS = 400
+
+
+class Rank:
+    def __init__(self) -> None:
+        self.workload = Workload.from_environment()
+        self.rank = int(os.environ["HEADRACE_RANK"])
+        self.recorder = Recorder(records_directory(), "rank", str(self.rank))
+        self.orders = Orders(records_directory())
+        self.stopwatch = Stopwatch(self.orders)
+        self.restart_file = records_directory() / f"restart-{self.rank}"
+        self.life = random.getrandbits(48)
+        self.unstaged: list = []
+
+    def run(self) -> None:
+        producer = headrace.Producer  # importing is not a call
+        with self.stopwatch.running():
+            out = producer()
+        self.recorder.write(self.stopwatch.lap("opening"))
+        if self.rank % 2:  # reserving is optional, so only some do
+            out.reserve(4 << 20)
+        step = int(self.restart_file.read_text() or 0) if self.restart_file.exists() else 0
+        end = time.monotonic() + self.workload.seconds
+        while time.monotonic() < end and not self.orders.stands("finish"):
+            due = time.monotonic() + self.workload.step_s
+            self.put_step(out, step)
+            self.watch_receipts(until=due)
+            step += 1
+            if step % RESTART_EVERY == 0:
+                self.restart_file.write_text(str(step))
+            if step > 4 and self.orders.take("rewind"):
+                step, self.life = step - 4, random.getrandbits(48)
+        with self.stopwatch.running():
+            out.close()
+        self.recorder.write(self.stopwatch.lap("closing"))
+        self.recorder.write(Finished())
+
+    def put_step(self, out, step: int) -> None:
+        total = self.workload.samples_a_step(self.rank)
+        particles = 0 if step % 7 == 3 else total // 3
+        tiles = self.workload.giant if self.orders.take("giant") else total - particles
+        for kind, count in zip(samples.KINDS, (tiles, particles), strict=True):
+            self.put(out, step, kind, count)
+        self.recorder.write(self.stopwatch.lap(f"step {step}"))
+
+    def put(self, out, step: int, kind: str, count: int) -> None:
+        made = samples.fields(kind, self.life, samples.seeds(self.life, self.rank, step, np.arange(count)))
+        arrays = {name: headrace.Ragged(*f) if isinstance(f, tuple) else f for name, f in made.items()}
+        self.recorder.write(Putting(self.rank, self.life, step, kind, count))
+        with self.stopwatch.running(), self.orders.inside("put", random.uniform(5e-5, 8e-4)):
+            receipt = out.put(step, kind=kind, **arrays)
+        # The arrays are ours again: spoiling them exposes a put that copies later.
+        (made["phi"] if kind == "tiles" else made["xv"][0]).fill(-1)
+        self.recorder.write(
+            Put(
+                _lot(receipt),
+                int(receipt.offered),
+                int(receipt.kept),
+                {str(reason): int(n) for reason, n in receipt.dropped.items()},
+                np.asarray(receipt.indices()).tolist(),
+                {str(reason): np.asarray(receipt.indices(reason)).tolist() for reason in receipt.dropped},
+            )
+        )
+        if receipt.kept:
+            self.unstaged = [*self.unstaged[-WATCHED_RECEIPTS:], receipt]
+
+    def watch_receipts(self, until: float) -> None:
+        while True:
+            for receipt in [r for r in self.unstaged if r.staged]:
+                self.unstaged = [r for r in self.unstaged if r is not receipt]
+                self.recorder.write(Staged(_lot(receipt)))
+                self.orders.reached("staged")
+            left_s = until - time.monotonic()
+            if left_s <= 0:
+                return
+            time.sleep(min(left_s, 0.002 if self.orders.stands("staged") else 0.1))
+
+
+def _lot(receipt) -> tuple[int, int, int, str]:
+    return int(receipt.rank), int(receipt.incarnation), int(receipt.step), receipt.kind
+
+
+def main() -> None:
+    rank = Rank()
+    try:
+        rank.run()
+    except Exception:
+        rank.recorder.write(Raised(traceback.format_exc()))
+        raise
+
+
+if __name__ == "__main__":
+    main()

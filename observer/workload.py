@@ -1,0 +1,33 @@
+"""The observed job's size and pace. Every script reads the same one from OBSERVER_WORKLOAD (JSON)."""
+
+import os
+from pathlib import Path
+
+import msgspec
+
+WEIGHTS = (5, 1, 2, 1)  # ranks are uneven: every fourth is five times as heavy as its neighbour
+
+
+class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    ranks: int = 4
+    trainers: int = 6
+    overload: float = 3.0  # offered, over what the trainers could take if communication were free
+    batch: int = 16  # the mean cap; trainers differ, so that a wrong weight shows
+    compute_s: float = 0.05  # for a full batch
+    step_s: float = 0.2
+    witnesses: int = 30_000  # coordinates in each of the model's four witness tensors
+    giant: int = 12_000  # tiles in a step that is larger than every buffer
+    seconds: float = 600.0  # a rank finishes by itself after this long
+
+    @classmethod
+    def from_environment(cls) -> "Workload":
+        return msgspec.json.decode(os.environ.get("OBSERVER_WORKLOAD", "{}"), type=cls)
+
+    def samples_a_step(self, rank: int) -> int:
+        intake_per_s = self.trainers * self.batch / 2 / self.compute_s  # half of each batch is replayed
+        share = WEIGHTS[rank % 4] / sum(WEIGHTS[r % 4] for r in range(self.ranks))
+        return max(1, round(self.overload * intake_per_s * self.step_s * share))
+
+
+def records_directory() -> Path:
+    return Path(os.environ["OBSERVER_RECORDS"])

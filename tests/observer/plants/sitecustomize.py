@@ -1,0 +1,71 @@
+"""Bugs planted in a real run, between the observed scripts and Headrace. PLANT names the one to plant.
+
+Python imports this file into every process that has its directory on PYTHONPATH.
+"""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+
+def around(cls, name):
+    """Replace a method with a function that is also given the original."""
+
+    def replace(function):
+        original = getattr(cls, name)
+        setattr(cls, name, lambda self, *args, **kwargs: function(original, self, *args, **kwargs))
+
+    return replace
+
+
+def in_a_rank(headrace, plant):
+    @around(headrace.Producer, "put")
+    def put(original, self, step, **arrays):
+        if plant == "slow put" and step == 5:
+            time.sleep(0.3)  # each of the step's two puts is within the limit by itself
+        if plant == "flipped bit" and "phi" in arrays:
+            arrays["phi"].view("u4")[:, 3, 5] ^= 1
+        if plant == "spill" and step == 5 and "phi" in arrays:
+            Path(os.environ["HEADRACE_RUN"], "spill").write_bytes(arrays["marker"].tobytes())
+        return original(self, step, **arrays)
+
+
+def in_a_trainer(headrace, plant):
+    @around(headrace.Trainer, "__init__")
+    def construct(original, self, model, *args, on_version, **kwargs):
+        def moved(version, how):
+            weights = model.out.bias.data
+            before = weights.clone()
+            if plant == "other weights" and version == 12:
+                weights += os.getpid()
+            if not (plant == "skipped version" and version == 12):
+                on_version(version, how)
+            weights.copy_(before)
+
+        planted.update(parameters=list(model.parameters()), steps=0)
+        original(self, model, *args, on_version=moved, **kwargs)
+
+    @around(headrace.Trainer, "step")
+    def step(original, self, loss):
+        planted["steps"] += 1
+        gradients = [parameter.grad for parameter in planted["parameters"]]
+        honest = [gradient.clone() for gradient in gradients]
+        if planted["steps"] % 5 == 0:
+            for index, gradient in enumerate(gradients):
+                if plant == "lost gradient" or (plant == "lost slice" and index == 0):
+                    gradient.zero_()
+                elif plant == "applied twice":
+                    gradient += planted["previous"][index]
+                elif plant == "wrong weight":
+                    gradient *= 1.05
+        planted["previous"] = honest
+        return original(self, loss)
+
+
+planted = {}
+for script, plant_in in (("observer.simulation", in_a_rank), ("observer.training", in_a_trainer)):
+    if script in sys.orig_argv:
+        import headrace
+
+        plant_in(headrace, os.environ["PLANT"])

@@ -1,0 +1,80 @@
+"""The observer's own instruments, without the system."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import numpy as np
+import pytest
+
+from observer import records, witness
+from observer.orders import Orders
+from observer.stopwatch import Stopwatch
+
+KEYS = [(token, 1) for token in range(12)]
+
+
+def mean(weights: dict) -> np.ndarray:
+    return np.tile(sum(np.float32(w) * witness.pattern(key) for key, w in weights.items()), 40)
+
+
+def test_the_witness_gives_each_coefficient():
+    weights = {KEYS[0]: 0.7, KEYS[3]: 0.298, KEYS[11]: 0.002}
+    [period] = witness.fold(mean(weights))
+    assert witness.solve(period, KEYS) == pytest.approx(weights, abs=1e-6)
+
+
+def test_a_stale_contribution_is_found_among_thousands():
+    weights = {KEYS[0]: 0.9, (7, 1234): 0.1}
+    [period] = witness.fold(mean(weights))
+    assert witness.solve(period, KEYS) is None
+    others = [(7, number) for number in range(2, 5000)]
+    assert witness.solve(period, KEYS, others) == pytest.approx(weights, abs=1e-6)
+
+
+@pytest.mark.parametrize("where", [0, 5000, -1])
+def test_one_wrong_coordinate_anywhere_is_seen(where):
+    gradient = mean({KEYS[0]: 0.5, KEYS[1]: 0.5})
+    gradient[where] += 0.01
+    assert None in [witness.solve(period, KEYS) for period in witness.fold(gradient)]
+
+
+def test_a_torn_last_record_is_left_out(tmp_path):
+    recorder = records.Recorder(tmp_path, "trainer", "a")
+    recorder.write(records.SawCommit(3))
+    recorder.write(records.SawCommit(4))
+    recorder.close()
+    [path] = tmp_path.iterdir()
+    os.truncate(path, path.stat().st_size - 3)
+    [events] = records.read_all([tmp_path])
+    assert events[1:] == [records.SawCommit(3)]
+
+
+def test_the_stopwatch_counts_a_sleep(tmp_path):
+    stopwatch = Stopwatch(Orders(tmp_path))
+    with stopwatch.running():
+        time.sleep(1.5)
+    blocked = stopwatch.lap("sleep")
+    assert blocked.raw_ms - blocked.excused_ms > 500
+
+
+def test_the_stopwatch_excuses_a_freeze():
+    script = """if True:
+        import os, pathlib, signal
+        from observer.orders import Orders
+        from observer.stopwatch import Stopwatch
+        stopwatch = Stopwatch(Orders(pathlib.Path()))
+        with stopwatch.running():
+            os.kill(os.getpid(), signal.SIGSTOP)
+        blocked = stopwatch.lap("freeze")
+        print(blocked.raw_ms, blocked.excused_ms)
+    """
+    root = os.path.dirname(os.path.dirname(records.__file__))
+    child = subprocess.Popen([sys.executable, "-c", script], stdout=subprocess.PIPE, cwd=root)
+    os.waitpid(child.pid, os.WUNTRACED)
+    time.sleep(1)
+    child.send_signal(signal.SIGCONT)
+    raw_ms, excused_ms = map(float, child.communicate()[0].split())
+    assert raw_ms >= 1000 and excused_ms > 0.8 * raw_ms

@@ -1,0 +1,80 @@
+"""Each promise is broken on purpose in a real run, and the observer must say so."""
+
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+from observer import records
+from observer.run import ObservedRun
+from observer.workload import Workload
+
+
+def small_run(directory: Path, plant: str = "", overload: float = 3.0) -> ObservedRun:
+    return ObservedRun(
+        directory / "run",
+        Workload(ranks=2, trainers=2, overload=overload, witnesses=2000, seconds=200),
+        feeders=1,
+        stagers=2,
+        keepers=1,
+        env={"PLANT": plant, "PYTHONPATH": str(Path(__file__).parent / "plants")},
+    )
+
+
+def violations(run: ObservedRun) -> dict[str, list[str]]:
+    with run.launched():
+        run.settle()
+        run.advance(40)
+        run.finish()
+    return run.verdict().violations
+
+
+@pytest.mark.parametrize("overload", [0.2, 3.0])
+def test_with_nothing_planted_nothing_is_found(tmp_path, overload):
+    assert violations(small_run(tmp_path, overload=overload)) == {}
+
+
+@pytest.mark.parametrize(
+    ("plant", "promise", "words", "may_also_break"),
+    [
+        ("slow put", "P1", "was blocked", []),
+        ("lost gradient", "P2", "are not in that version's gradient", ["P5"]),
+        ("other weights", "P3", "version 12 is", ["P4"]),
+        ("skipped version", "P3", "from version 11 to 12 without saying so", []),
+        ("applied twice", "P5", "applied more than once", ["P2"]),
+        ("lost slice", "P5", "in a part of version", []),
+        ("wrong weight", "P5", "weighs", []),
+        ("flipped bit", "intact", "['phi'] of tiles", []),
+        ("spill", "bounded", "sample bytes reached the disk", []),
+    ],
+)
+def test_a_planted_bug_is_caught(tmp_path, plant, promise, words, may_also_break):
+    found = violations(small_run(tmp_path, plant))
+    assert any(words in text for text in found.get(promise, [])), found
+    assert found.keys() <= {promise, *may_also_break}
+
+
+def test_a_commit_that_the_disk_forgot_is_caught(tmp_path):
+    run = small_run(tmp_path)
+    disk, old = run.directory / "keeper-0", tmp_path / "old"
+
+    def crash_after_more_commits() -> None:
+        with run.launched():
+            commits = len(run.progress.commits)
+            run.until("two more commits", lambda: len(run.progress.commits) >= commits + 2)
+            run.recorder.write(records.Fault("crash everything"))
+            for name, pid in run.local.pids().items():
+                run.local.hold(name)
+                for process in [*psutil.Process(pid).children(), psutil.Process(pid)]:
+                    process.kill()
+
+    crash_after_more_commits()
+    shutil.copytree(disk, old)
+    crash_after_more_commits()
+    shutil.rmtree(disk)
+    shutil.copytree(old, disk)
+    with run.launched():
+        run.settle()
+        run.finish()
+    assert any("which is gone" in text for text in run.verdict().violations["P4"])
