@@ -21,6 +21,9 @@ class Violation(NamedTuple):
     promise: str
     sentence: str
 
+    def __str__(self) -> str:
+        return f"{self.promise}: {self.sentence}"
+
 
 def audit(fold: Fold, history: History, counts: Mapping[Lot, Counter[Fate]]) -> list[Violation]:
     checks: dict[str, Iterable[str]] = {

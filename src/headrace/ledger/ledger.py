@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from headrace.core import records
@@ -65,7 +66,7 @@ class Ledger:
         return Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
 
     def lots(self) -> list[KnownLot]:
-        return sorted(KnownLot(*key, lot.count) for key, lot in self._lots.items())
+        return sorted(KnownLot(*astuple(lot)) for lot in self._fold.lots)
 
     def fates(
         self, lot: KnownLot | Lot | tuple[int, int, int, str, int]

@@ -1,0 +1,116 @@
+"""Ledgers written by hand."""
+
+from collections import Counter
+
+import msgspec
+
+from headrace.core.columns import checksum
+from headrace.core.config import Config, RunSettings, SimulationSettings
+from headrace.core.records import (
+    Bundle,
+    Commit,
+    Contribution,
+    Decision,
+    Dropped,
+    FileRef,
+    Head,
+    Held,
+    Joined,
+    Offered,
+    Page,
+    Phase,
+    PhaseChange,
+    Reason,
+    Segment,
+    Version,
+    pack_rows,
+    pack_spans,
+)
+from headrace.core.tickets import Lot, Span
+from headrace.ledger.ledger import Ledger
+
+SEED = 3
+FEEDER, STAGER, NEIGHBOUR, TRAINER = 11, 21, 22, 31
+LOT = Lot(0, 7, 5, "tiles", 10)
+
+
+def span(lo, hi, lot=LOT):
+    return Span(lot, lo, hi)
+
+
+def state_of(version):
+    return 1000 + version
+
+
+class Book:
+    """Starts at a committed version 0, with LOT offered: tickets 0..5 staged, and 6..9 shed."""
+
+    def __init__(self, weights=b"weights"):
+        self.entries = [
+            Joined(FEEDER, "feeder", "feeder-0"),
+            Joined(STAGER, "stager", "stager-0"),
+            Joined(NEIGHBOUR, "stager", "stager-1"),
+        ]
+        self.pages, self.files = Counter(), {}
+        self.version, self.state, self.phase, self.committed = -1, state_of(0), Phase.RUNNING, None
+        self.restore(0).commit(weights=weights)
+        self.write(FEEDER, Offered(LOT, 100, 0.6, 3.0), Held(span(0, 6), 0, FEEDER))
+        self.write(FEEDER, Dropped(span(6, 10), Reason.KEEP_RATE))
+        self.write(STAGER, Held(span(0, 6), 1, STAGER))
+
+    def add(self, *entries):
+        self.entries += entries
+        return self
+
+    def write(self, writer, *rows):
+        self.pages[writer] += 1
+        return self.add(Page(writer, self.pages[writer], pack_rows(list(rows)), {}, [], [], False))
+
+    def update(self, *spans, bundle=(), **decision):
+        """`bundle` and `decision` overrule fields of what an honest keeper would write."""
+        self.version += 1
+        fresh = sum(each.hi - each.lo for each in spans)
+        parts = [Contribution(TRAINER, self.version, fresh + 1, 0.25)]
+        honest = Bundle(1, STAGER, self.state, parts, fresh, 0, pack_spans(list(spans)))
+        decided = Decision(self.version, self.state, samples=fresh + 1, loss=0.25)
+        self.state = state_of(self.version)
+        replace = msgspec.structs.replace
+        return self.add(Version(replace(decided, **decision), [replace(honest, **dict(bundle))], 1.0))
+
+    def restore(self, checkpoint):
+        self.version += 1
+        self.state = state_of(checkpoint)
+        return self.add(Version(Decision(self.version, restores=checkpoint), [], 1.0))
+
+    def commit(self, version=None, state=None, weights=b"weights"):
+        file = self.file("checkpoint", self.version if version is None else version, weights)
+        self.committed = Commit(file, state or self.state, 2.0)
+        return self.add(self.committed)
+
+    def turn(self, phase):
+        self.phase = phase
+        return self.add(PhaseChange(phase, 3.0))
+
+    def file(self, kind, number, data):
+        file = FileRef(kind, number, checksum(data), len(data))
+        self.files[file] = data
+        return file
+
+    def read(self, down=False, ranks=0):
+        config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
+        return Ledger([Segment(1, None, 0.0, self.entries)], config, lambda c: self.files[c.file], down=down)
+
+    def head(self):
+        """Files the entries in segments, four to each."""
+        last = None
+        for number, at in enumerate(range(0, len(self.entries), 4), 1):
+            segment = Segment(number, last, 0.0, self.entries[at : at + 4])
+            last = self.file("segment", number, msgspec.msgpack.encode(segment))
+        return Head(len(self.entries), 1, 0, self.phase, Decision(self.version), 0, self.committed, last)
+
+    def store(self, directory):
+        (directory / "segment").mkdir(parents=True, exist_ok=True)
+        (directory / "checkpoint").mkdir(exist_ok=True)
+        (directory / "head.json").write_bytes(msgspec.json.encode(self.head()))
+        for file, data in self.files.items():
+            (directory / file.kind / file.name).write_bytes(data)

@@ -1,0 +1,87 @@
+"""Each check can fail, and fails alone."""
+
+import pytest
+
+from headrace.core.records import (
+    Contribution,
+    Dropped,
+    Held,
+    Lost,
+    Offered,
+    Page,
+    Phase,
+    Reason,
+    SignedOff,
+    TrainerEvent,
+    pack_rows,
+)
+from headrace.core.tickets import Lot
+from tests.ledger.book import FEEDER, LOT, STAGER, TRAINER, Book, span, state_of
+
+RESIZED = Lot(0, 7, 5, "tiles", 11)
+
+
+def page(number):
+    return Page(STAGER, number, pack_rows([]), {}, [], [], False)
+
+
+def offer(number, samples):
+    return {"contributions": [Contribution(TRAINER, number, samples, 0.0)]}
+
+
+BREACHES = [
+    ("P1", "blocked for 501", lambda b: b.write(FEEDER, Offered(LOT, 1, 1.0, 501.0))),
+    ("P1", "last held by stager-0", lambda b: b.write(STAGER, SignedOff())),
+    ("P1", "in no row", lambda b: b.write(FEEDER, Offered(Lot(1, 7, 5, "tiles", 2), 1, 1.0, 1.0))),
+    ("P2", "second time", lambda b: b.update(span(0, 2)).update(span(1, 3))),
+    ("P2", "second time", lambda b: b.update(span(0, 2), span(1, 3))),
+    ("P2", "second time", lambda b: b.update(span(0, 2)).restore(0).update(span(0, 2))),
+    ("P2", "used and dropped", lambda b: b.update(span(5, 7))),
+    ("P2", "another reason", lambda b: b.write(STAGER, Dropped(span(5, 7), Reason.TOO_OLD))),
+    ("P2", "out of range", lambda b: b.update(span(10, 11))),
+    ("P2", "but claims", lambda b: b.update(span(0, 2), bundle={"fresh": 1})),
+    ("P2", "missing", lambda b: b.add(page(3))),
+    ("P2", "two different pages", lambda b: b.add(page(1))),
+    ("P2", "declared lost", lambda b: b.add(Lost(STAGER)).update(span(0, 1))),
+    ("P2", "both 10 and 11", lambda b: b.write(STAGER, Held(span(0, 1, RESIZED), 1, STAGER))),
+    ("P3", "is due", lambda b: b.update(version=2)),
+    (
+        "P3",
+        "is due",
+        lambda b: b.update().update(version=1, base_state=state_of(0), bundle={"state": state_of(0)}),
+    ),
+    ("P3", "other weights", lambda b: b.update(bundle={"state": 9})),
+    ("P3", "several states", lambda b: b.update().commit(state=9).update()),
+    ("P3", "several states", lambda b: b.restore(0).update(base_state=9, bundle={"state": 9})),
+    ("P3", "several states", lambda b: b.write(STAGER, TrainerEvent(TRAINER, "t", "loaded", 0, 9))),
+    ("P4", "committed after", lambda b: b.update().update().commit().commit(1, state_of(1))),
+    ("P4", "not yet decided", lambda b: b.commit(4)),
+    ("P4", "was undone", lambda b: b.update().restore(0).commit(1, state_of(1))),
+    ("P4", "restores 0", lambda b: b.update().commit().restore(0)),
+    ("P4", "closed at version 1", lambda b: b.update(span(0, 6)).turn(Phase.CLOSED)),
+    ("P5", "in both", lambda b: b.update().update(bundle=offer(1, 1))),
+    ("P5", "divided by", lambda b: b.update(span(0, 2), samples=2)),
+    ("P5", "weighs 1", lambda b: b.update(span(0, 2), bundle=offer(1, 1), samples=1)),
+]
+
+
+@pytest.mark.parametrize(("promise", "words", "breach"), BREACHES)
+def test_a_breach_is_found(promise, words, breach):
+    [violation] = breach(Book()).read().audit()
+    assert violation.promise == promise and words in violation.sentence
+
+
+def test_an_eventful_but_honest_run_passes():
+    book = Book().update(span(0, 2)).update(span(2, 3)).commit(1, state_of(1))
+    book.write(STAGER, TrainerEvent(TRAINER, "t", "loaded", 2, state_of(2)))
+    book.write(FEEDER, Dropped(span(6, 10), Reason.KEEP_RATE))
+    book.add(Lost(STAGER)).restore(1).turn(Phase.CLOSED)
+    assert book.read(down=True).audit() == []
+
+
+def test_a_flood_of_violations_is_cut_short_and_counted():
+    book = Book()
+    for _ in range(50):
+        book.update(samples=9)
+    violations = book.read().audit()
+    assert len(violations) == 21 and "30 more" in violations[-1].sentence

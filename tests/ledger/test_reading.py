@@ -1,0 +1,208 @@
+"""Finding the records: on disk, and over real sockets from keepers that serve a hand-written book."""
+
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import threading
+
+import msgspec
+import pytest
+import torch
+
+import headrace
+from headrace import HeadraceError, Ledger
+from headrace.cli.ports import free_keepers
+from headrace.core.columns import checksum
+from headrace.core.config import Config
+from headrace.core.host import Receiver
+from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
+from headrace.core.records import FileRef, Page, Phase, Segment, pack_rows, unpack_rows
+from headrace.ledger import client
+from headrace.ledger.source import decode_segment
+from headrace.trainer.replica import TorchReplica
+from headrace.wire.host import RealHost
+from headrace.wire.run import Run, create_secret
+from tests.ledger.book import SEED, Book, span
+
+
+@pytest.fixture
+def run(tmp_path):
+    with free_keepers(3) as keepers:
+        (tmp_path / "run.toml").write_text(f"[run]\nkeepers = {keepers}\nseed = {SEED}\n")
+        create_secret(tmp_path)
+        yield Run.open(tmp_path)
+
+
+class Keeper(Receiver):
+    def __init__(self, book, active):
+        self.book, self.active, self.stops = book, active, []
+
+    def on_message(self, link, message, payload):
+        if isinstance(message, WantFile) and (data := self.book.files.get(message.file)):
+            for at in range(0, len(data), 100):
+                link.send(FileChunk(checksum(data[at : at + 100]), message.file, at), data[at : at + 100])
+        elif self.active and not isinstance(message, WantFile):
+            if isinstance(message, Stop):
+                self.on_stop(message)
+            link.send(Answer(self.book.head(), {"phase": self.book.phase, "keeper": 1}))
+        else:
+            link.send(Unavailable())
+
+    def on_stop(self, stop):
+        self.stops.append(stop.patience_s)
+        self.book.turn(Phase.DRAINING)
+
+
+@pytest.fixture
+def keepers(run):
+    """Keeper 0 is frozen, keeper 1 is active, and keeper 2 stands by."""
+    addresses = run.config.run.keepers
+    active, standby = Keeper(Book().update(span(0, 2)), True), Keeper(Book().update(span(0, 2)), False)
+    standby.book.head()
+    host, done = RealHost(run), threading.Event()
+    host.listen(addresses[1], active, limit=64)
+    host.listen(addresses[2], standby, limit=64)
+
+    def tick():
+        host.stop() if done.is_set() else host.after(0.01, tick)
+
+    tick()
+    thread = threading.Thread(target=host.run)
+    thread.start()
+    with socket.create_server(("127.0.0.1", int(addresses[0].rpartition(":")[2]))):
+        yield active, standby
+    done.set()
+    thread.join()
+    host.close()
+
+
+def test_a_live_run_is_read_from_its_keepers(run, keepers):
+    assert headrace.status(run.directory) == {"live": True, "phase": "running", "keeper": 1}
+    ledger = Ledger.open(run.directory)
+    assert (ledger.totals()["used"], ledger.totals()["in_flight"]) == (2, 4)
+    active, _ = keepers
+    active.book.files[active.book.committed.file] = b"wEights"  # the standby's copy is good
+    assert ledger.audit() == []
+
+
+def test_a_checkpoint_that_a_newer_one_replaced_is_not_missed(run, keepers):
+    ledger = Ledger.open(run.directory)
+    for keeper in keepers:
+        del keeper.book.files[keeper.book.committed.file]
+        keeper.book.commit(weights=b"newer")
+    assert ledger.audit() == []
+
+
+def test_stop_tells_the_next_keeper_if_the_first_loses_charge(run, keepers):
+    first, second = keepers
+
+    def lose_charge(_):
+        first.active, second.active = False, True
+
+    first.on_stop = lose_charge
+    headrace.stop(run.directory, patience_s=7, wait=False)
+    assert second.stops == [7] and second.book.phase is Phase.DRAINING
+    second.on_stop = lambda _: second.book.turn(Phase.CLOSED)
+    headrace.stop(run.directory)
+    assert second.book.phase is Phase.CLOSED
+
+
+def test_stopping_a_run_that_is_down_succeeds_only_if_it_closed(run, monkeypatch):
+    monkeypatch.setattr(client, "GIVE_UP_S", 0.2)
+    book = Book()
+    book.store(run.keeper_directory(0))
+    with pytest.raises(HeadraceError, match="has not closed"):
+        headrace.stop(run.directory)
+    book.turn(Phase.CLOSED).store(run.keeper_directory(1))
+    headrace.stop(run.directory)
+
+
+def test_the_newest_head_counts_with_any_good_copy_of_each_file(run):
+    book = Book()
+    book.store(run.keeper_directory(0))
+    book.update(span(0, 6)).commit().turn(Phase.CLOSED)
+    book.store(run.keeper_directory(1))
+    book.store(run.keeper_directory(2))
+    (run.keeper_directory(2) / "head.json").write_text("{")
+    for path in (run.keeper_directory(1) / "segment").iterdir():
+        path.write_bytes(b"rot")
+    status = headrace.status(run.directory)
+    assert [status[key] for key in ("live", "phase", "version", "committed", "loss")] == [
+        False,
+        "closed",
+        1,
+        1,
+        0.25,
+    ]
+    assert status["samples"]["used"] == 6 and Ledger.open(run.directory).audit() == []
+
+    shutil.rmtree(run.keeper_directory(2))
+    with pytest.raises(HeadraceError, match="no good copy of segment"):
+        Ledger.open(run.directory)
+
+
+def test_weights_come_from_the_latest_checkpoint_or_not_at_all(run):
+    model, other = (torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2)) for _ in range(2))
+    saved = TorchReplica(model, torch.optim.Adam(model.parameters())).save()
+    book = Book(weights=saved).update().commit(weights=saved)
+    book.store(run.keeper_directory(0))
+    other.load_state_dict(Ledger.open(run.directory).state_dict())
+    torch.testing.assert_close(other.state_dict(), model.state_dict())
+
+    (run.keeper_directory(0) / "checkpoint" / book.committed.file.name).write_bytes(saved[:-1])
+    assert [violation.promise for violation in Ledger.open(run.directory).audit()] == ["P4"]
+    with pytest.raises(HeadraceError, match="no good copy of checkpoint 1"):
+        Ledger.open(run.directory).state_dict()
+    with pytest.raises(HeadraceError, match="makes no sense"):
+        Book().read().state_dict()
+
+
+def test_missing_empty_and_damaged_directories_get_one_clear_error(run):
+    for read in (Ledger.open, headrace.status, headrace.stop):
+        with pytest.raises(HeadraceError, match="headrace init"):
+            read(run.directory / "nowhere")
+    with pytest.raises(HeadraceError, match="holds no records"):
+        Ledger.open(run.directory)
+    assert headrace.status(run.directory)["version"] == -1
+    run.keeper_directory(0).mkdir()
+    (run.keeper_directory(0) / "head.json").write_bytes(b"\xff")
+    for read in (Ledger.open, headrace.status, headrace.stop):
+        with pytest.raises(HeadraceError, match=r"head\.json"):
+            read(run.directory)
+
+
+def test_reading_a_ledger_does_not_import_pytorch(run):
+    Book().store(run.keeper_directory(0))
+    script = "import headrace, sys; headrace.Ledger.open(sys.argv[1]).audit(); print('torch' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script, run.directory], text=True) == "False\n"
+
+
+def test_nonsense_behind_a_good_digest_is_refused_or_audited_but_never_crashes():
+    draw, refused, flagged = random.Random(1), 0, 0
+    entries = Book().update(span(0, 3)).commit().update(span(3, 4)).restore(1).entries
+
+    def mutate(data):
+        at = draw.randrange(len(data))
+        return data[:at] + draw.randbytes(draw.choice([0, 1, 1, 1, 2])) + data[at + 1 :]
+
+    def garble_rows(page):
+        rows = msgspec.msgpack.encode(unpack_rows(page.rows))
+        return msgspec.structs.replace(page, rows=pack_rows(msgspec.Raw(mutate(rows))))
+
+    for trial in range(4000):
+        chosen = draw.choice([entry for entry in entries if isinstance(entry, Page)]) if trial % 2 else None
+        data = msgspec.msgpack.encode(
+            Segment(1, None, 0.0, [garble_rows(e) if e is chosen else e for e in entries])
+        )
+        try:
+            segment = decode_segment(FileRef("segment", 1, 0, 0), data if chosen else mutate(data))
+            ledger = Ledger([segment], Config(), lambda _: b"")
+        except HeadraceError:
+            refused += 1
+            continue
+        flagged += bool(ledger.audit())
+        assert ledger.totals()["offered"] == sum(lot.count for lot in ledger.lots())
+        ledger.versions(), ledger.open_ranges(), ledger.bias()
+    assert refused > 1000 and flagged > 10
