@@ -1,4 +1,4 @@
-"""How fast a rank offers bytes. Output comes in bursts, so the unit of measure is the step, not the second."""
+"""How fast a rank offers bytes. Output comes in bursts, so it is measured by the step, not the second."""
 
 from collections import defaultdict
 

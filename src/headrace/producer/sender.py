@@ -154,7 +154,7 @@ class Sender(Receiver):
         )
 
     def _rotate(self, owed: dict[int, float]) -> None:
-        """Dial the groups that are owed most, making room by retiring links to those that are owed nothing."""
+        """Dial the groups that are owed most, and make room by retiring links to those owed nothing."""
         feeding = {
             lane.link: self._group_of[lane.stager] for lane in self._lanes.values() if not lane.retired
         }

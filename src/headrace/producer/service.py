@@ -49,7 +49,7 @@ class FeederService:
         except OSError:
             self._listener.close()
             raise HeadraceError(
-                f"The node {node_name(node)!r} has a feeder already: stop it, or give this one another --node."
+                f"The node {node_name(node)!r} has a feeder already: stop it, or choose another --node."
             ) from None
         self._listener.setblocking(False)
         self._listener.listen(socket.SOMAXCONN)

@@ -1,0 +1,178 @@
+"""Real feeders on the real wire, between a stand-in keeper and stand-in stagers that note what they get."""
+
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+
+import msgspec
+import numpy as np
+
+from headrace.core.columns import LENGTH, Columns, parse_schema
+from headrace.core.host import Receiver
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import Adopt, Bulletin, Hello, Taken
+from headrace.core.records import Doubted, Dropped, Held, Phase, unpack_rows
+from headrace.core.relay import Children
+from headrace.core.tickets import Lottery
+from headrace.producer.producer import Producer
+from headrace.producer.service import FeederService
+from headrace.wire.host import RealHost
+from headrace.wire.run import Run, create_secret
+
+FEEDER = (
+    "import sys; from headrace.wire.run import Run; from headrace.producer.service import run_feeder as f; "
+)
+FEEDER += "f(Run.open(sys.argv[1]), 'node', '127.0.0.1')"
+
+
+class Keeper(Receiver):
+    def __init__(self, host, every_s):
+        self.host, self.children = host, Children(host, 16, self._on_reports)
+        self.bulletin = Bulletin(1, [], every_s, Phase.RUNNING, 1.0, None, [], 8, [], {})
+        self.rows, self.counts, self.reports, self.last_page = [], Counter(), {}, {}
+        self.confirming = True
+        self.address = host.listen("127.0.0.1:0", self, limit=64)
+        self._beat()
+
+    def of(self, kind):
+        return [row for row in self.rows if isinstance(row, kind)]
+
+    def on_message(self, link, message, payload):
+        assert isinstance(message, Adopt)
+        self.children.adopt(link, message)
+
+    def _on_reports(self, reports):
+        for report in reports:
+            self.reports[report.feeder] = report
+            for page in report.pages:
+                if page.number == self.last_page.setdefault(page.writer, report.durable) + 1:
+                    self.last_page[page.writer] += 1
+                    self.rows += unpack_rows(page.rows)
+                    self.counts.update(page.counts)
+
+    def _beat(self):
+        durable = dict(self.last_page) if self.confirming else {}
+        self.children.broadcast(msgspec.structs.replace(self.bulletin, durable=durable))
+        self.host.after(self.bulletin.every_s, self._beat)
+
+
+class Stager(Receiver):
+    def __init__(self, host, number):
+        self.blocks, self.links = [], {}
+        self.answering = True  # blocks; a Hello is always answered
+        self.member = Member(number, f"stager-{number}", "", host.listen("127.0.0.1:0", self, limit=24))
+
+    def on_message(self, link, message, payload):
+        if isinstance(message, Hello):
+            assert (message.to, message.lane) == (self.member.id, "samples")
+            self.links[link] = 0
+        else:
+            assert message.hop == 1
+            self.blocks.append((message, payload))
+            self.links[link] += 1
+        if self.answering or not self.links[link]:
+            link.send(Taken(self.links[link]))
+
+    def on_down(self, link):
+        self.links.pop(link, None)
+
+    def catch_up(self):
+        self.answering = True
+        for link, blocks in self.links.items():
+            link.send(Taken(blocks))
+
+
+class World:
+    def __init__(self, directory, settings="", groups=2, members=2, every_s=0.05):
+        self.directory = directory
+        create_secret(directory)
+        (directory / "run.toml").write_text("")
+        self.host = RealHost(Run.open(directory))
+        self.keeper = Keeper(self.host, every_s)
+        (directory / "run.toml").write_text(f'[run]\nkeepers = ["{self.keeper.address}"]\n{settings}')
+        self.run = Run.open(directory)
+        self.groups = [
+            [Stager(self.host, 1 + g * members + m) for m in range(members)] for g in range(groups)
+        ]
+        self.stagers = [stager for group in self.groups for stager in group]
+        self.publish(self.groups)
+        self.feeders, self.processes, self.closed = {}, [], set()
+
+    def publish(self, groups):
+        layout = Layout(1, tuple(tuple(stager.member for stager in group) for group in groups))
+        self.keeper.bulletin.layout = msgspec.msgpack.encode(layout)
+        self.keeper.bulletin.appetites = [1.0] * len(groups)
+
+    def feeder(self, node="node"):
+        host = RealHost(self.run, self.host.loop)
+        service = FeederService(host, self.run, node, "127.0.0.1", lambda: self.closed.add(node))
+        self.feeders[node] = (service, host)
+        return service.feeder
+
+    def spawn(self, code=FEEDER):
+        self.processes.append(subprocess.Popen([sys.executable, "-c", code, str(self.directory)]))
+        return self.processes[-1]
+
+    def producer(self, rank=0, node="node"):
+        return Producer(self.directory, rank=rank, node=node)
+
+    def run_for(self, seconds):
+        self.host.after(seconds, self.host.stop)
+        self.host.run()
+
+    def until(self, condition, timeout_s=60):
+        give_up_at = time.monotonic() + timeout_s
+        while not condition():
+            assert time.monotonic() < give_up_at, "it never happened"
+            self.run_for(0.01)
+
+    def delivered(self, receipt):
+        """{index: {field: bytes}} of what the stagers got of a put. Nothing may have come twice."""
+        samples = {}
+        for block, payload in (pair for stager in self.stagers for pair in stager.blocks):
+            if _same(block.span.lot, receipt):
+                indices = Lottery(0, block.span.lot).indices(block.span.lo, block.span.hi)
+                for index, sample in zip(indices.tolist(), _samples(block, payload), strict=True):
+                    assert index not in samples
+                    samples[index] = sample
+        return samples
+
+    def fates(self, receipt):
+        """{what: indices} by the rows: "staged", "doubted", a reason, or the feeder that holds them."""
+        fates = defaultdict(set)
+        for row in self.keeper.of(Held | Doubted | Dropped):
+            if _same(row.span.lot, receipt):
+                if isinstance(row, Held):
+                    what = "staged" if row.hop else row.process
+                else:
+                    what = "doubted" if isinstance(row, Doubted) else str(row.reason)
+                fates[what].update(Lottery(0, row.span.lot).indices(row.span.lo, row.span.hi).tolist())
+        return fates
+
+    def close(self):
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        for service, host in self.feeders.values():
+            service.close()
+            host.close()
+        self.host.close()
+
+
+def _same(lot, receipt):
+    return (lot.incarnation, lot.step, lot.kind) == (receipt.incarnation, receipt.step, receipt.kind)
+
+
+def _samples(block, payload):
+    fields = parse_schema(block.schema)
+    columns = Columns(block.schema, len(block.span), payload)
+    ragged = [field for field in fields if field.ragged]
+    for position in range(len(block.span)):
+        parts = columns.cut(position, position + 1)
+        sample = {
+            field.name: part.tobytes() for field, part in zip(fields, parts[len(ragged) :], strict=True)
+        }
+        for field, length in zip(ragged, parts, strict=False):
+            sample[f"{field.name}.rows"] = int(np.frombuffer(length, LENGTH)[0])
+        yield sample

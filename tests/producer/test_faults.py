@@ -1,0 +1,151 @@
+"""Feeders, ranks and stagers that are late, paused or killed."""
+
+import signal
+import socket
+
+import numpy as np
+import pytest
+
+from headrace import HeadraceError
+from headrace.core.records import RankClosed, RankOpened, Superseded
+from headrace.producer.handover import create_ring_file, socket_address
+from headrace.producer.ring import Geometry
+from headrace.producer.writer import RingWriter
+
+TILES = np.arange(400 * 16384, dtype="f4").reshape(400, -1)  # 25 MB
+EVERY = set(range(400))
+
+
+def test_a_feeder_that_starts_late_gets_what_fitted_and_hears_of_the_rest(make_world):
+    world = make_world("[simulation]\nring_mb = 10")
+    out = world.producer()
+    receipt = out.put(0, x=TILES)
+    assert (receipt.kept, receipt.dropped) == (160, {"ring_full": 240})
+    world.feeder()
+    world.until(lambda: receipt.staged)
+    assert world.fates(receipt)["ring_full"] == set(receipt.indices("ring_full"))
+    assert set(world.delivered(receipt)) == set(receipt.indices())
+    assert out.put(1, x=TILES).kept == 160
+
+
+def test_a_paused_feeder_gets_the_ring_of_a_rank_that_has_long_gone(world):
+    feeder = world.spawn()
+    world.until(lambda: world.keeper.reports)
+    feeder.send_signal(signal.SIGSTOP)
+    with world.producer() as out:
+        receipts = [out.put(step, x=np.ones(3)) for step in range(2000)]  # more rings than the socket holds
+    feeder.send_signal(signal.SIGCONT)
+    world.until(lambda: all(receipt.staged for receipt in receipts))
+    assert world.keeper.of(RankClosed) == [RankClosed(0, out.incarnation, "finished")]
+    assert world.keeper.counts["staged"] == 6000
+
+
+@pytest.mark.parametrize("durable", [True, False])
+def test_a_new_feeder_never_resends_what_the_dead_one_may_have_sent(world, durable):
+    world.keeper.confirming = durable
+    world.publish([world.stagers[:1]])
+    world.stagers[0].answering = False
+    process = world.spawn()
+    out = world.producer()
+    world.until(lambda: world.keeper.reports)
+    (old,) = world.keeper.reports
+    receipt = out.put(0, x=TILES)
+    world.until(lambda: world.stagers[0].blocks and world.keeper.counts["offered"])
+    world.until(lambda: not durable or world.keeper.reports[old].durable == world.keeper.last_page[old])
+    process.kill()
+    process.wait()
+    world.until(lambda: not world.stagers[0].links)
+    arrived = set(world.delivered(receipt))
+    if not durable:
+        world.keeper.rows.clear()
+        world.keeper.counts.clear()
+
+    world.keeper.confirming = world.stagers[0].answering = True
+    new = world.feeder().id
+    following = out.put(1, x=TILES[:5])
+    world.until(lambda: following.staged and world.fates(receipt)["staged"] == world.fates(receipt)[new])
+    fates = world.fates(receipt)
+    assert world.keeper.of(Superseded) == [Superseded(old)]
+    assert arrived <= EVERY - fates[new] <= fates[old] and fates[new]
+    assert set(world.delivered(receipt)) == arrived | fates[new]
+    assert world.keeper.counts["offered"] == 405 and not receipt.staged
+
+
+def test_a_killed_rank_is_recorded_and_its_samples_still_arrive(world):
+    world.feeder()
+    code = (
+        "import os, sys, time, numpy, headrace\n"
+        "out = headrace.Producer(sys.argv[1], rank=7, node='node'); out.put(0, x=numpy.ones(9))\n"
+        "if not os.fork(): time.sleep(1); os._exit(0)\n"
+        "os.kill(os.getpid(), 9)"
+    )
+    world.spawn(code)
+    world.until(lambda: world.keeper.of(RankClosed) and world.keeper.counts["staged"] == 9)
+    assert [(row.rank, row.how) for row in world.keeper.of(RankClosed)] == [(7, "died")]
+
+
+def test_a_frozen_stager_holds_up_only_its_own_blocks(make_world):
+    world = make_world("[simulation]\nring_mb = 48\n[staging]\nfeeder_links = 1", groups=2, members=1)
+    frozen = world.stagers[0]
+    frozen.answering = False
+    world.feeder()
+    out = world.producer()
+    receipts = [out.put(0, x=TILES)]
+    world.until(lambda: len(world.delivered(receipts[0])) == 400)
+    world.run_for(0.3)
+    for step in range(1, 4):  # twice round the ring
+        receipts.append(out.put(step, x=TILES[:300]))
+        assert not receipts[-1].dropped
+        world.until(lambda: receipts[-1].staged)
+    assert frozen.blocks and not receipts[0].staged
+    frozen.catch_up()
+    world.until(lambda: receipts[0].staged)
+    assert world.fates(receipts[0])["staged"] == EVERY and not world.fates(receipts[0])["doubted"]
+
+
+@pytest.mark.parametrize("how", ["link breaks", "leaves the layout"])
+def test_unanswered_blocks_are_doubted_and_not_sent_again(world, how):
+    lost, *others = world.stagers
+    world.publish([[lost], others])
+    lost.answering = False
+    world.feeder()
+    receipt = world.producer().put(0, x=TILES)
+    world.until(lambda: len(world.delivered(receipt)) == 400)
+    if how == "link breaks":
+        for link in lost.links:
+            link.close()
+    else:
+        world.publish([others])
+    world.until(lambda: world.fates(receipt)["doubted"] | world.fates(receipt)["staged"] == EVERY)
+    assert len(world.fates(receipt)["doubted"]) == sum(len(block.span) for block, _ in lost.blocks) > 0
+    assert len(world.delivered(receipt)) == 400 and not receipt.staged
+
+
+def test_quiet_and_unreachable_stagers_are_passed_over(world):
+    quiet, deaf, *_ = world.stagers
+    world.keeper.bulletin.quiet = [quiet.member.id]
+    deaf.on_message = lambda *_: None
+    world.feeder()
+    receipt = world.producer().put(0, x=TILES)
+    world.until(lambda: receipt.staged)
+    assert not quiet.blocks and set(world.delivered(receipt)) == EVERY
+
+
+def test_a_ring_without_the_secret_is_refused(world):
+    world.feeder()
+    geometry = Geometry(16, 64)
+    fd, memory = create_ring_file(geometry.data_at, geometry.data_at)
+    RingWriter(memory, geometry, rank=1, incarnation=1)
+    with socket.socket(socket.AF_UNIX) as stranger, open(fd):
+        stranger.connect(socket_address(world.run, "node"))
+        socket.send_fds(stranger, [bytes(32)], [fd])
+        receipt = world.producer(rank=2).put(0, x=np.ones(1))
+        world.until(lambda: receipt.staged)
+        assert stranger.recv(1) == b""
+    assert [row.rank for row in world.keeper.of(RankOpened)] == [2]
+
+
+def test_a_node_has_one_feeder(world):
+    world.feeder()
+    with pytest.raises(HeadraceError, match="has a feeder already"):
+        world.feeder()

@@ -1,0 +1,152 @@
+"""The rank and its reader over a plain bytearray, with a clock that ticks each time that it is read."""
+
+from itertools import count
+from random import Random
+
+import numpy as np
+import pytest
+
+from headrace.core.config import Config, DropSettings
+from headrace.core.diary import Diary
+from headrace.core.records import Dropped, Held, Offered, RankClosed, Reason, Unrecorded, unpack_rows
+from headrace.producer import ring
+from headrace.producer.backlog import Backlog
+from headrace.producer.custody import block_samples
+from headrace.producer.demand import Demand
+from headrace.producer.rank import Rank
+from headrace.producer.reader import RingReader
+from headrace.producer.source import Source
+
+MB = 1 << 20
+
+
+def make_rank(data_bytes, slots=256, tick_s=0.0):
+    geometry = ring.Geometry(slots, 512)
+    buffer = bytearray(geometry.data_at + data_bytes)
+    ticks = count()
+    return Rank(Config(), 0, buffer, geometry, lambda: next(ticks) * tick_s, Random(0)), buffer
+
+
+class Drain:
+    """A feeder whose stagers and keeper answer at once."""
+
+    def __init__(self, buffer):
+        self.diary, self.backlog = Diary(9), Backlog()
+        self.source = Source(RingReader(buffer), self.diary, self.backlog, DropSettings())
+
+    def __call__(self):
+        while self.source.read():
+            pass
+        while self.backlog.load:
+            if parcel := self.backlog.cut(0.5, 4):
+                parcel.lot.answered(parcel, 5, taken=True)
+        rows = [row for page in self.diary.pages_to_send(0) for row in unpack_rows(page.rows)]
+        self.diary.confirm(self.diary.open_page, 0)
+        self.source.confirm()
+        return rows
+
+
+def test_the_deadline_cuts_the_worst_tickets_and_kinds_share_it():
+    rank, buffer = make_rank(128 * MB, tick_s=0.03)
+    drain = Drain(buffer)
+    tiles = np.zeros((1024, 65536), "u1")
+    for step in range(3):
+        first, second = (rank.put(step, kind, {"x": tiles}) for kind in "ab")
+        assert rank.budget.spent_s <= 0.5
+        cut = [row for row in drain() if isinstance(row, Dropped)]
+        assert [(row.span.lo, row.span.hi, row.reason) for row in cut] == [
+            (receipt.kept, 1024, Reason.DEADLINE) for receipt in (first, second)
+        ]
+    assert 0 < first.kept <= 2 * second.kept <= 4 * first.kept
+    assert np.ptp(np.bincount(first.indices() // 256)) <= 8  # from all over the rank's space
+
+
+def test_a_sample_that_cannot_be_copied_in_time_is_given_up():
+    rank, _ = make_rank(64 * MB, tick_s=0.05)
+    assert rank.put(0, "a", {"x": np.zeros((1, 60 * MB), "u1")}).dropped == {"deadline": 1}
+    assert rank.budget.spent_s <= 0.5 and rank.writer.extents.in_use == 0
+
+
+@pytest.mark.parametrize("rank_dies", [False, True])
+def test_a_full_table_still_counts_every_sample(rank_dies):
+    rank, buffer = make_rank(MB, slots=16)
+    receipts = [rank.put(step, "a", {"x": np.ones(10)}) for step in range(40)]
+    assert receipts[-1].dropped == {"ring_full": 10}
+    drain = Drain(buffer)
+    drain.source.hung_up = rank_dies
+    rows = drain()
+    if not rank_dies:
+        assert rank.put(40, "a", {"x": np.ones(10)}).kept == 10
+        rows += drain()
+    offered = [row.lot.step for row in rows if isinstance(row, Offered) and row.lot.step < 40]
+    assert offered == list(range(len(offered)))
+    assert [row for row in rows if isinstance(row, Unrecorded)] == [
+        Unrecorded(0, rank.incarnation, len(offered), 39, 10 * (40 - len(offered)))
+    ]
+
+
+def test_slots_and_data_are_reused_for_ever():
+    rank, buffer = make_rank(MB, slots=16)
+    drain = Drain(buffer)
+    receipts = []
+    for step in range(200):
+        receipts.append(rank.put(step % 70, "a", {"x": np.ones((100, 1000))}))
+        assert not receipts[-1].dropped and not receipts[-1].staged
+        drain()
+    assert all(receipt.staged for receipt in receipts)
+
+
+def test_a_scribbled_ring_never_crashes_the_feeder_or_yields_a_false_record():
+    rank, pristine = make_rank(8192, slots=16)
+    lists = [np.ones(n, "u1") for n in range(20)]
+    receipts = [rank.put(step, "a", {"x": lists}) for step in range(4)]
+    rank.close("finished")
+    geometry, corrupt = ring.Geometry(16, 512), 0
+    targets = [(2, 12), (16, 20), (512, geometry.names_at // 8 + 10)]
+    targets.append((geometry.data_at // 8, geometry.data_at // 8 + 160))
+    for seed in range(2000):
+        random, buffer = Random(seed), bytearray(pristine)
+        words = memoryview(buffer).cast("q")
+        for _ in range(random.randint(1, 12)):
+            value = random.choice([-1, 0, 1, random.randrange(40), random.getrandbits(64) - (1 << 63)])
+            words[random.randrange(*random.choices(targets, [1, 1, 20, 4])[0])] = value
+        try:
+            drain = Drain(buffer)
+        except ValueError:
+            continue  # not a ring at all
+        drain.source.hung_up = True
+        rows = drain()
+        lots = [row.lot for row in rows if isinstance(row, Offered)]
+        for lot in lots:
+            assert (lot.incarnation, lot.kind, lot.count) == (receipts[lot.step].incarnation, "a", 20)
+            spans = [row.span for row in rows if isinstance(row, Held | Dropped) and row.span.lot == lot]
+            assert {ticket for span in spans for ticket in range(span.lo, span.hi)} == set(range(20))
+        header = memoryview(pristine).cast("q")
+        if words[ring.PUBLISHED] == header[ring.PUBLISHED] and not drain.source._predecessor:
+            assert len(lots) == 4 or not any(isinstance(row, RankClosed) for row in rows)
+        corrupt += any(isinstance(row, Dropped) and row.reason == Reason.CORRUPT for row in rows)
+    assert corrupt > 100
+
+
+@pytest.mark.parametrize(
+    ("kept", "sample_bytes", "trainers", "samples"),
+    [
+        (22000, 65536, 512, 16),
+        (256, 1024, 512, 16),
+        (64, 65536, 16, 4),
+        (3, 10 * MB, 1, 1),
+        (400, 4096, 8, 50),
+    ],
+)
+def test_block_size(kept, sample_bytes, trainers, samples):
+    assert block_samples(kept, kept * sample_bytes, trainers) == samples
+
+
+def test_demand_follows_whole_steps_and_fades():
+    demand = Demand()
+    for step in range(5):
+        demand.note(1, step, 20.0 * step, 1000, weight=1)
+        demand.note(1, step, 20.0 * step + 1, 100, weight=10)
+    assert demand.rate(81, keep_rate=0.05) == demand.rate(99, keep_rate=0.05) == pytest.approx(100)
+    assert demand.rate(81, keep_rate=0.5) == pytest.approx(60)  # the favoured kind is all kept already
+    assert demand.rate(480, keep_rate=0.05) == pytest.approx(10)
