@@ -36,6 +36,8 @@ def run(tmp_path):
 
 
 class Keeper(Receiver):
+    declines_left = -1  # it takes charge once it has turned this many questions down
+
     def __init__(self, book, active):
         self.book, self.active, self.stops = book, active, []
 
@@ -49,6 +51,8 @@ class Keeper(Receiver):
             link.send(Answer(self.book.head(), {"phase": self.book.phase, "keeper": 1}))
         else:
             link.send(Unavailable())
+            self.declines_left -= 1
+            self.active = self.active or self.declines_left == 0
 
     def on_stop(self, stop):
         self.stops.append(stop.patience_s)
@@ -99,9 +103,9 @@ def test_stop_tells_the_next_keeper_if_the_first_loses_charge(run, keepers):
     first, second = keepers
 
     def lose_charge(_):
-        first.active, second.active = False, True
+        first.active = False
 
-    first.on_stop = lose_charge
+    first.on_stop, second.declines_left = lose_charge, 2
     headrace.stop(run.directory, patience_s=7, wait=False)
     assert second.stops == [7] and second.book.phase is Phase.DRAINING
     second.on_stop = lambda _: second.book.turn(Phase.CLOSED)
