@@ -42,7 +42,17 @@ class Claims:
 
     @classmethod
     def read(cls, run: Path) -> "Claims":
-        ledger = headrace.Ledger.open(run)
+        """A ledger that cannot be read claims nothing, and fails its audit."""
+        try:
+            return cls._copy(headrace.Ledger.open(run))
+        except headrace.HeadraceError as error:
+            totals = dict.fromkeys(("offered", "used", "in_flight", "open", "unaccounted"), 0)
+            return cls(
+                False, -1, {}, {}, {**totals, "dropped": {}}, [], [], [], set(), [str(error)], None, None
+            )
+
+    @classmethod
+    def _copy(cls, ledger) -> "Claims":
         counts, fates = {}, {}
         for lot in ledger.lots():
             rank, incarnation, step, kind, count = lot

@@ -1,11 +1,13 @@
 """Each promise is broken on purpose in a real run, and the observer must say so."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
 import psutil
 import pytest
 
+import headrace
 from observer import records
 from observer.run import ObservedRun
 from observer.workload import Workload
@@ -55,26 +57,39 @@ def test_a_planted_bug_is_caught(tmp_path, plant, promise, words, may_also_break
     assert found.keys() <= {promise, *may_also_break}
 
 
+def crash_after_more_commits(run: ObservedRun) -> None:
+    with run.launched():
+        commits = len(run.progress.commits - {-1})
+        run.until("three more commits", lambda: len(run.progress.commits - {-1}) >= commits + 3)
+        run.recorder.write(records.Fault("crash everything"))
+        for name, pid in run.local.pids().items():
+            run.local.hold(name)
+            for process in [psutil.Process(pid), *psutil.Process(pid).children()]:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.kill()
+
+
 def test_a_commit_that_the_disk_forgot_is_caught(tmp_path):
     run = small_run(tmp_path)
     disk, old = run.directory / "keeper-0", tmp_path / "old"
-
-    def crash_after_more_commits() -> None:
-        with run.launched():
-            commits = len(run.progress.commits)
-            run.until("two more commits", lambda: len(run.progress.commits) >= commits + 2)
-            run.recorder.write(records.Fault("crash everything"))
-            for name, pid in run.local.pids().items():
-                run.local.hold(name)
-                for process in [*psutil.Process(pid).children(), psutil.Process(pid)]:
-                    process.kill()
-
-    crash_after_more_commits()
+    crash_after_more_commits(run)
     shutil.copytree(disk, old)
-    crash_after_more_commits()
+    crash_after_more_commits(run)
     shutil.rmtree(disk)
     shutil.copytree(old, disk)
     with run.launched():
         run.settle()
         run.finish()
     assert any("which is gone" in text for text in run.verdict().violations["P4"])
+
+
+def test_a_commit_with_no_good_copy_stops_the_run_loudly(tmp_path):
+    run = small_run(tmp_path)
+    crash_after_more_commits(run)
+    for path in run.directory.glob("keeper-0/checkpoint/*"):
+        path.write_bytes(path.read_bytes()[::-1])
+    version = run.progress.version
+    with pytest.raises(headrace.HeadraceError, match="checkpoint"), run.launched():
+        run.local.wait()
+    assert run.progress.version <= version + 1  # one may have been recorded as the crash came
+    assert any("cannot be read" in text for text in run.verdict().violations["P4"])

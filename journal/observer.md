@@ -1,0 +1,63 @@
+# Checking the promises from outside
+
+**The problem.** The ledger, the outcomes and `headrace audit` are all written by the system, so they agree with each
+other even when they are wrong. `observer/` was written from the promises and the public documents, without reading
+`src/`. It supplies the simulation, the model and the optimizer, and treats every report as a claim.
+
+## What is promised, and how it is checked
+
+| Promise | Check |
+|---|---|
+| P1 at most 500 ms a step, opening and closing too | A stopwatch round the calls, less run-queue time and freezes. The raw figure is reported as well. |
+| P1 nothing raises into the simulation | Any exception in a rank is a violation. |
+| P1 the arrays may be reused at once | They are overwritten as `put` returns, and every delivered sample is verified. |
+| P1 offered = used + dropped, with true reasons | Each receipt lists each index once; the ledger has every lot and no other, and gives the receipt's reason. Also read after a crash of everything, before the resume. |
+| P1 a light load drops nothing | A run at 0.2 of the trainers' capacity. |
+| P1 open ranges | None without a fault, and never over a sample that was marked staged. |
+| P2 used means in a surviving gradient | The used set is worked out from the witnesses, and must equal the ledger's, version by version. A replayed sample counts as used. |
+| P2 exactly one state | Fates cover each lot once; nothing is fresh twice in the surviving history; totals add up; nothing is in flight or unaccounted at the end. |
+| P2 dropped is not the remainder | A loss names a process, and needs a fault. `rolled_back` needs a version that was rolled back. |
+| P3 one bit pattern a version | Our own hashes of weights, buffers, optimizer and scheduler, after each move and before each forward pass, and of each applied gradient. Two sides that both advanced would differ here. |
+| P3 +1, or a recorded load | Each process's moves, against `trainer.version` and `trainer_events()`. The ledger's numbers have no gap. |
+| P3 a corrupted replica is never summed or saved | A trainer changes its own weights; its pattern must be in no version, and it must contribute again. |
+| P4 a commit that was seen survives | Each is in the ledger and in the surviving history. Keepers' disks are ext4 images that lose unsynced writes. |
+| P4 resuming is exact | A restore has the hashes of the version that it names; the final checkpoint has those of its version. |
+| P4 forward only, at the interval | Each trainer's view never goes back; calm stretches have at least a third of the commits due. |
+| P4 stop loudly | Every copy is spoilt: the run must fail, and make no version. |
+| P5 whole, rightly weighted, at most once | Each coefficient, in every coordinate, is 0 or the batch's share to 1e-4, and only in the version after its base. |
+| P5 the trainer is told | Each outcome, and the ledger's contributors, against the coefficients. NaN must be refused, and nothing sound may be. |
+| Intact | Every byte of every delivered sample follows from its identity: Fortran order, strides, ragged, empty. |
+| No disk | Each sample carries a marker, which is searched for in the run directory; feeders and stagers may write no file elsewhere. |
+| Few sockets, bounded | Peaks from `/proc`, twice a second, against fixed limits; no process and nothing in `/dev/shm` is left. |
+| Unbiased | The used share by position in a put, always; by rank and kind, without faults. |
+| No straggler tail | The longest gap between versions is reported for each fault. A trainer half as fast must contribute. |
+| It recovers | After each fault new versions must come, and in the end every trainer must contribute. |
+
+Not checked here: how sockets and bytes grow with scale (eleven nodes can only show a leak), held-out loss, each trainer's
+mix over short windows, wrong arguments, and the refusal of an optimizer that is not reproducible.
+
+## Decisions
+
+- **A periodic witness.** Keeping a few thousand coordinates of each version would cost about 12 KB a version and trainer,
+  and would miss a fault in the others. Instead 120,000 coordinates repeat a pattern of 251: the trainer checks that the
+  mean is still periodic, and records one period (1 KB), plus the worst one if it is not. One wrong coordinate shows.
+- **No clocks in the checks.** "Resumes from the latest commit" seems to need an order between processes. It does not: a
+  commit that was skipped is missing from the surviving history. So records from skewed machines can simply be pooled.
+- **Intent, then result.** A put or a step with no result may have happened or not. A version that every trainer died
+  too soon to record is taken from the ledger, if its contributions were really offered on the version before.
+- **Moments by standing still.** A signal from outside cannot aim at a put that lasts a millisecond. The script stops at
+  the moment (by a timer signal, inside `put` and `step`), tells the injector, and goes on once the fault has struck. A
+  fault whose moment did not come is labelled `any`; one that did not land (no packet dropped, no process stopped, no
+  sync delayed) is not counted.
+- **One doomed keeper a run.** Only the loss of one node's data is promised, and repair cannot be seen from outside, so
+  all emptied, old and corrupted disks of a run are the same keeper's.
+- **A slow disk is `strace`'s delay on `fsync`**, since etcd makes its system calls without libc, out of a shim's reach.
+  For the same reason etcd's wall clock is never skewed; its monotonic clock is, by a time namespace.
+
+## On separate machines
+
+Start `python -m observer.simulation` and `python -m observer.training` as ranks and trainers, with Headrace's variables,
+`OBSERVER_RECORDS` (a directory) and the same `OBSERVER_WORKLOAD` (see `observer/workload.py`) everywhere. Set
+`OBSERVER_SYNC=1` if that directory can lose power. `touch $OBSERVER_RECORDS/orders/finish` ends a machine's ranks. Then
+gather the records, and run `python -m observer check RECORDS... --run RUN_DIR`, and on each machine
+`python -m observer scan DIRS...`. Copy a machine's records before destroying it, and name it with `--truncated HOST`.
