@@ -1,0 +1,59 @@
+# The ring between a rank and its feeder
+
+**Problem.** A rank must get rid of 1.46 GB within 500 ms whatever the rest of the run is doing, and every drop must
+reach the ledger, also when the feeder dies. `docs/ring.md` has the format.
+
+## Options
+
+| Option | Numbers | |
+|---|---|---|
+| A send queue in the rank, as in ADIOS2 SST | Measured before the design: a reader paused for 2 s blocked the writer for 1.9 s, even under `Discard` | No |
+| An I/O thread in the rank | Measured before the design: 0.15 GB/s beside pure Python, against 2.95 GB/s in its own process | No |
+| Fresh shared memory for each step | Measured before the design: 1.2-2.4 s for 1.46 GB, against 90-128 ms when pre-faulted | No |
+| A file that grows and is mapped again | Measured before the design: 650-760 ms into memory that is resident but newly mapped | No |
+| One sparse memfd of the greatest size, mapped once | Below | Chosen |
+
+Capacity is then only a number in the rank's allocator: three times its largest step, from 64 MB to `ring_mb`.
+
+A true circular buffer was rejected on paper: one block waiting on a frozen stager would dam everything behind it. Data
+comes back by the chunk and slots by the put, in any order. Slots are kept until their rows are durable, which makes the
+ring the feeder's write-ahead log at no extra cost.
+
+## Measured
+
+One rank puts 1.46 GB with no feeder, on a shared 32-core EPYC virtual machine with a load of about 6. The deadline is
+400 ms. A plain copy beside each put took 132-179 ms, and once 320 ms.
+
+| Samples | Reserved | Put, ms | Kept |
+|---|---|---|---|
+| 64 KB | yes | 322, 335, 324 | all |
+| Ragged, 4,096 rows of 16 bytes | yes | 376 | all |
+| 1 KB | yes | 400, 400 | 0.81, 0.76 |
+| 64 KB | no | 399, 398 | 0.39, 0.41 |
+| Ragged, 8 rows of 16 bytes | no | 398 | 0.15 |
+| 64 KB, Fortran order | no | 392 | 0.07 |
+| One sample | no | 401 | none |
+
+The deadline holds, but **the aim of 1.5 times a plain copy is missed: it is 2.4.** The first guess was the permuted
+order of reading. That is the smaller part (ms, two or three runs each):
+
+| Copy into the ring | glibc's defaults | Streaming stores from 32 KB |
+|---|---|---|
+| One `memcpy` | 124, 122 | 131, 131 |
+| 4 MB at a time, in order | 238, 234 | 132, 134 |
+| 64 KB at a time, in order | 243, 240 | 155, 156 |
+| 64 KB at a time, in ticket order | 311, 291, 313 | 160, 160, 159 |
+
+glibc bypasses the cache only for very large copies, so any copy that stops to look at the clock costs double. The right
+column is the same code under
+`GLIBC_TUNABLES=glibc.cpu.x86_non_temporal_threshold=0x8000:glibc.cpu.x86_rep_movsb_threshold=0x8000`, and is 1.2 times a
+plain copy. That setting changes the simulation's own copies too, so the library does not ask for it. This is the profile
+that would justify a small native gather with streaming stores. Touching each page after `MADV_POPULATE_WRITE` gained
+little (284, 291).
+
+## Known limits
+
+- `close` does not unmap, because that could take longer than the deadline. The feeder empties a finished ring instead.
+- If two feeders in a row die within one chunk, all that may have been sent of it is put in the second one's name.
+- A rank that rewinds more than a hundred times while its table is full has the later steps tallied under the last
+  incarnation that found a slot.
