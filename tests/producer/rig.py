@@ -40,6 +40,7 @@ class Keeper(Receiver):
 
     def on_message(self, link, message, payload):
         assert isinstance(message, Adopt)
+        self._broadcast()  # or the child would be greeted with settings that the test has since changed
         self.children.adopt(link, message)
 
     def _on_reports(self, reports):
@@ -51,9 +52,12 @@ class Keeper(Receiver):
                     self.rows += unpack_rows(page.rows)
                     self.counts.update(page.counts)
 
-    def _beat(self):
+    def _broadcast(self):
         durable = dict(self.last_page) if self.confirming else {}
         self.children.broadcast(msgspec.structs.replace(self.bulletin, durable=durable))
+
+    def _beat(self):
+        self._broadcast()
         self.host.after(self.bulletin.every_s, self._beat)
 
 
