@@ -21,7 +21,6 @@ class Section(Struct, frozen=True, forbid_unknown_fields=True):
 class RunSettings(Section, frozen=True):
     keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
-    shared_filesystem: bool = False
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
 
     def __post_init__(self) -> None:

@@ -8,6 +8,7 @@ node sends about twice the model's size.
 
 import math
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Literal
 
 import numpy as np
@@ -109,3 +110,17 @@ class Routes:
         turn, column = divmod(piece, self._width)
         group = (turn + column) % len(self._rows)
         return group if self.present[group] else self.groups[piece % len(self.groups)]
+
+    def root(self, piece: int) -> int:
+        return self.owner(self.root_group(piece), piece)
+
+    def owned_by(self, group: int, member: int) -> list[int]:
+        if member not in self.present[group]:
+            return []
+        return [piece for piece in range(self.slices) if self.owner(group, piece) == member]
+
+    @cached_property
+    def owners(self) -> set[int]:
+        if self.slices >= self._width:
+            return {member for row in self.present for member in row}
+        return {self.owner(group, piece) for group in self.groups for piece in range(self.slices)}

@@ -29,13 +29,16 @@ def all_messages() -> list[type[Message]]:
 
 # Samples: feeder to stager, and stager to stager.
 
+# Each kind of traffic has links of its own, so that none queues behind another.
+Lane = Literal["samples", "gradients", "catch_up", "orders", "reports"]
+
 
 class Hello(Message):
     """Opens a link to a stager, which hangs up unless it is `to`. A keeper is sender 0."""
 
     sender: int
     to: int
-    lane: Literal["samples", "gradients", "catch_up", "orders", "reports"]
+    lane: Lane
 
 
 class Block(Cargo):
@@ -104,7 +107,7 @@ class Knock(Message):
     """From a stager that hears no orders. If it is welcome, orders follow by way of a head."""
 
     member: Member
-    admitted: bool  # it has been in a layout under this id
+    term: int  # of the last order that it had, or 0 if it has never been in a layout
 
 
 class Expelled(Message):
@@ -131,7 +134,10 @@ class Order(Message):
 
     term: int
     serial: int
+    beat: int  # a stager answers each new beat with its status
     beat_s: float
+    first_head: int  # the other head is a spare, and reports at leisure
+    error: str  # why training cannot go on
     patience_s: float  # how long a healthy process may take to answer
     epoch: int
     phase: Phase
@@ -142,7 +148,7 @@ class Order(Message):
     quiet: list[int]
     plan: Plan | None
     used: list[int]  # each member's bundles in the last version that had any of them
-    verdicts: dict[int, tuple[int, int]]  # for each orphan asked about: its last applied (offer, version)
+    verdicts: dict[int, tuple[int, int]]  # for each orphan asked about: (offer, its version or 0)
     durable: dict[int, int]
     appetites: dict[int, float]  # where to deal samples: the members, or an outsider if none has a trainer
     update_donors: dict[int, int]  # 0 if nobody has the update that the member lacks
@@ -155,7 +161,7 @@ class Status(Message):
 
     stager: int
     term: int
-    serial: int  # of the last order seen
+    beat: int
     number: int  # counts its statuses
     version: int
     # Its trainers.
@@ -163,13 +169,14 @@ class Status(Message):
     trainers: int
     active: int  # not stalled
     blank: int  # in need of a snapshot
-    replicas: int  # active, sound and at most one version behind
+    replicas: int  # active, and at this version or about to be
+    leaving: int  # the version that a departing trainer wants committed, or -1
     votes: dict[int, int]  # digests of this version, and how many trainers hold each
     working: int  # expected to offer, and not in a bundle yet
     compute_s: float
     plea_s: float  # how long a trainer that keeps missing rounds needs for this one
     bundles: list[Bundle]
-    orphans: list[int]  # trainers whose last offer went to a stager that died
+    orphans: dict[int, int]  # trainers whose last offer went to a stager that died, and that offer
     # Its part in the sum.
     attempt: int
     update: int  # the digest of that attempt's result, once it has all of it
@@ -299,10 +306,11 @@ class Update(Message):
 
 
 class Reached(Message):
-    """Answers an Update or a Snapshot. Version -1, at any time, says that the replica has gone wrong."""
+    """What the replica holds: version -1 if it has gone wrong. Each Update, Snapshot and Keep gets one."""
 
     version: int
     state: int
+    answers: bool
 
 
 class Keep(Message):
@@ -310,6 +318,10 @@ class Keep(Message):
 
     version: int
     state: int
+
+
+class Leave(Message):
+    """The trainer will go once the version that it holds is committed."""
 
 
 class Committed(Message):
@@ -329,7 +341,7 @@ class Pulse(Message):
     keeper: int
     active: bool
     head: Head
-    noted: int  # the serial of the head that it has on its disk
+    noted: int  # the number of the last segment that the head on its disk names
 
 
 class FileChunk(Cargo):

@@ -106,10 +106,13 @@ class Superseded(Record):
     process: int
 
 
+TrainerNews = Literal["attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused"]
+
+
 class TrainerEvent(Record):
     trainer: int
     name: str
-    what: Literal["attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused"]
+    what: TrainerNews
     version: int
     state: int = 0  # for "loaded", the digest of the snapshot
 

@@ -14,6 +14,8 @@ Contents = tuple[int, dict[str, bytes]]  # the revision at which HEAD_KEY last c
 class Store(Protocol):
     """etcd. Every call ends within a few seconds, with None if there was no answer."""
 
+    leader: int | None  # the keeper whose member leads, as far as is known
+
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
         """One linearizable view of the keys with this prefix, which is "" or HEAD_KEY."""
 

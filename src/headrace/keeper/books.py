@@ -1,0 +1,127 @@
+"""What the active keeper must remember of the ledger so far. It is stored in etcd with each segment, so a
+keeper that takes charge reads no files.
+"""
+
+from collections import Counter
+
+from msgspec import Struct, field
+from pyroaring import BitMap
+
+from headrace.core.layout import Layout
+from headrace.core.records import Commit, Entry, Joined, Lost, Page, Phase, PhaseChange, Reason, Version
+
+FORGET_AFTER_SEGMENTS = 2000
+MAX_TRAINERS_REMEMBERED = 8192
+
+
+class Account(Struct, array_like=True, gc=False):
+    """One feeder's or stager's."""
+
+    is_stager: bool
+    page: int = 0  # the last that was filed
+    holding: int = 0
+    lost: bool = False
+    signed_off: bool = False
+    ended_at: int = 0  # the segment
+    used: list[int] = field(default_factory=list)  # its bundles in the last version that had any
+
+    @property
+    def live(self) -> bool:
+        return not self.lost and not self.signed_off
+
+
+class Books(Struct):
+    segments: int = 0
+    layout: Layout = field(default_factory=Layout)
+    accounts: dict[int, Account] = field(default_factory=dict)
+    counts: dict[str, int] = field(default_factory=dict)  # as Page.counts, with "used" and "used_bytes"
+    last_applied: dict[int, tuple[int, int]] = field(default_factory=dict)  # by trainer: (offer, version)
+    uncommitted: list[tuple[int, int]] = field(default_factory=list)  # (version, fresh samples), coarsely
+    opened_ranks: bytes = BitMap().serialize()
+    finished_ranks: bytes = BitMap().serialize()
+    restored_at: int = 0  # the latest version that is a restore
+    phase: Phase = Phase.RUNNING  # as entered; the head has it once it is durable
+    keep_rate: float = 1.0
+    stop_patience_s: float | None = None
+
+    @property
+    def closed(self) -> bool:
+        return self.phase is Phase.CLOSED
+
+    def count_ranks(self) -> tuple[int, int]:
+        """How many have ever opened, and how many of those have finished."""
+        return len(BitMap.deserialize(self.opened_ranks)), len(BitMap.deserialize(self.finished_ranks))
+
+    def enter(self, entry: Entry) -> None:
+        match entry:
+            case Page():
+                self._enter_page(entry)
+            case Joined(process, role, _):
+                account = self.accounts.setdefault(process, Account(role == "stager"))
+                if account.lost:
+                    self._add({f"dropped/{Reason.LOST}": -max(0, account.holding)})
+                account.lost = False
+            case Lost(process):
+                account = self.accounts[process]
+                account.lost, account.ended_at = True, self.segments
+                self._add({f"dropped/{Reason.LOST}": max(0, account.holding)})
+            case Version():
+                self._enter_version(entry)
+            case Commit(file):
+                self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
+            case PhaseChange(phase):
+                self.phase = phase
+                if phase is Phase.RUNNING:
+                    self.opened_ranks = self.finished_ranks = BitMap().serialize()
+                    self.keep_rate, self.stop_patience_s = 1.0, None
+
+    def forget_the_long_gone(self) -> None:
+        horizon = self.segments - FORGET_AFTER_SEGMENTS
+        members = {member.id for member in self.layout.members()}
+        for process, account in list(self.accounts.items()):
+            if not account.live and account.ended_at < horizon and process not in members:
+                del self.accounts[process]
+
+    def _enter_page(self, page: Page) -> None:
+        account = self.accounts[page.writer]
+        account.page = page.number
+        account.holding += page.counts.get("holding", 0)
+        if page.last:
+            account.signed_off, account.ended_at = True, self.segments
+        self._add(page.counts)
+        if page.opened_ranks or page.finished_ranks:
+            opened, finished = BitMap(page.opened_ranks), BitMap(page.finished_ranks)
+            self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
+            self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _enter_version(self, version: Version) -> None:
+        number = version.decision.version
+        if version.decision.restores is not None:
+            undone = sum(samples for _, samples in self.uncommitted)
+            self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            self.uncommitted, self.restored_at = [], number
+            return
+        counts: Counter[str] = Counter()
+        used: dict[int, list[int]] = {}
+        for bundle in version.bundles:
+            used.setdefault(bundle.stager, []).append(bundle.id)
+            counts["used"] += bundle.fresh
+            counts["used_bytes"] += bundle.fresh_bytes
+            self.accounts[bundle.stager].holding -= bundle.fresh
+            for contribution in bundle.contributions:
+                self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
+                self.last_applied[contribution.trainer] = contribution.number, number
+        for stager, bundles in used.items():
+            self.accounts[stager].used = bundles
+        while len(self.last_applied) > MAX_TRAINERS_REMEMBERED:
+            del self.last_applied[next(iter(self.last_applied))]
+        self._add(counts)
+        self.uncommitted.append((number, counts["used"]))
+        if len(self.uncommitted) > 256:  # a checkpoint is always of a recent version
+            (_, first), (later, second), *rest = self.uncommitted
+            self.uncommitted = [(later, first + second), *rest]
+
+    def _add(self, counts: dict[str, int]) -> None:
+        for key, count in counts.items():
+            if count and key != "holding":
+                self.counts[key] = self.counts.get(key, 0) + count

@@ -1,0 +1,124 @@
+"""The root of the relay tree: feeders' pages come in, and the layout and the keep rate go out."""
+
+import logging
+import statistics
+from collections.abc import Callable
+
+import msgspec
+
+from headrace.core.config import MB, Config
+from headrace.core.host import Host
+from headrace.core.messages import Bulletin, FeederReport
+from headrace.core.records import Joined, Lost, Phase
+from headrace.core.relay import Children
+from headrace.keeper.rounds import Rounds
+from headrace.keeper.scribe import Scribe
+from headrace.keeper.throttle import Throttle
+
+log = logging.getLogger(__name__)
+
+FANOUT = 16
+MIN_EVERY_S = 0.25
+REPORTS_PER_S = 4096
+
+
+class Feeders:
+    def __init__(
+        self, host: Host, scribe: Scribe, rounds: Rounds, config: Config, clock: Callable[[], float]
+    ):
+        self._scribe, self._rounds, self._config, self._clock = scribe, rounds, config, clock
+        self.children = Children(host, FANOUT, self._on_reports)
+        self.throttle = Throttle(scribe.books.keep_rate)
+        self.reports: dict[int, FeederReport] = {}
+        self.blocked_ms = 0.0
+        live = [
+            feeder
+            for feeder, account in scribe.books.accounts.items()
+            if account.live and not account.is_stager
+        ]
+        self._heard_at = dict.fromkeys(live, clock() + 1.0)  # they have yet to find this keeper
+        self._layout = (-1, b"")
+
+    @property
+    def every_s(self) -> float:
+        return max(MIN_EVERY_S, len(self._heard_at) / REPORTS_PER_S)
+
+    @property
+    def drained(self) -> bool:
+        return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
+
+    @property
+    def open_ranks(self) -> int:
+        return sum(report.open_ranks for report in self.reports.values())
+
+    def tick(self) -> None:
+        """Call every `every_s`."""
+        horizon = self._clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
+        for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
+            del self._heard_at[feeder]
+            report = self.reports.pop(feeder, None)
+            if (
+                (account := self._scribe.books.accounts.get(feeder))
+                and account.live
+                and not self._scribe.books.closed
+            ):
+                log.warning("Feeder %s is lost", report.name if report else f"{feeder:x}")
+                self._scribe.enter(Lost(feeder))
+        self._steer()
+        self.broadcast()
+
+    def broadcast(self) -> None:
+        rounds, published = self._rounds, self._scribe.published
+        assert published is not None
+        if self._layout[0] != rounds.layout.epoch:
+            self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
+        statuses = {status.stager: status for status in rounds.statuses()}
+        appetites = [
+            sum(statuses[m.id].appetite for m in group if m.id in statuses) for group in rounds.layout.groups
+        ]
+        pages = published.pages
+        self.children.broadcast(
+            Bulletin(
+                term=self._scribe.head.term,
+                path=[],
+                every_s=self.every_s,
+                phase=published.head.phase,
+                keep_rate=self.throttle.rate,
+                layout=self._layout[1],
+                appetites=appetites,
+                trainers=max(len(statuses), sum(status.active for status in statuses.values())),
+                quiet=sorted(rounds.quiet),
+                durable={
+                    f: pages[f] for f, report in self.reports.items() if pages.get(f, 0) > report.durable
+                },
+            )
+        )
+
+    def _on_reports(self, reports: list[FeederReport]) -> None:
+        scribe, now = self._scribe, self._clock()
+        if scribe.books.closed:
+            return
+        for report in reports:
+            account = scribe.books.accounts.get(report.feeder)
+            if account is None or account.lost:
+                scribe.enter(Joined(report.feeder, "feeder", report.name))
+            scribe.file_pages(report.feeder, report.durable, report.pages)
+            report.pages = []
+            self.reports[report.feeder], self._heard_at[report.feeder] = report, now
+            self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
+
+    def _steer(self) -> None:
+        statuses, books = self._rounds.statuses(), self._scribe.books
+        if not (fed := [status for status in statuses if status.active] or statuses):
+            return
+        steps_s = [report.step_s for report in self.reports.values() if report.step_s]
+        if self._scribe.head.phase is Phase.RUNNING:
+            self.throttle.update(
+                self._clock(),
+                used_bytes=books.counts.get("used_bytes", 0),
+                fill=statistics.fmean(status.fill for status in fed),
+                capacity=len(fed) * self._config.staging.unseen_mb * MB,
+                demand=sum(report.demand for report in self.reports.values()),
+                step_s=statistics.median(steps_s or [0.0]),
+            )
+            books.keep_rate = self.throttle.rate

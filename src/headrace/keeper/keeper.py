@@ -1,0 +1,92 @@
+"""A keeper: always a store of files and a standby, and for some terms the one in charge."""
+
+import logging
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.config import Config
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile
+from headrace.core.records import Phase
+from headrace.keeper.election import Election
+from headrace.keeper.peers import Peers
+from headrace.keeper.ports import Contents, Disk, Store
+from headrace.keeper.repair import Repair
+from headrace.keeper.term import TICK_S, Term, turn_away
+from headrace.keeper.vault import Vault
+
+log = logging.getLogger(__name__)
+
+LINGER_S = 1.5  # after the run has closed, to tell everybody
+LONGEST_LINGER_S = 10.0
+
+
+class Keeper(Receiver):
+    """Listen with it at the keeper's address. `on_closed` is called once the run is over."""
+
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        disk: Disk,
+        config: Config,
+        index: int,
+        resume: bool,
+        on_closed: Callable[[], None],
+    ) -> None:
+        self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
+        self._resume = resume  # until the run has been seen open
+        self._peers = Peers(host, disk, config.run.keepers, index)
+        self._vault = Vault(host, disk, self._peers)
+        self._repair = Repair(host, disk, self._peers, self._vault)
+        self._election = Election(host, store, self._peers, self._take_charge)
+        self.term: Term | None = None
+        self._open_at = self._peers.clock()
+        self._tick()
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        match message:
+            case Pulse():
+                link.receiver = self._peers
+                self._peers.on_message(link, message, payload)
+            case WantFile() | FileChunk():
+                self._vault.serve(link, message, payload)
+            case Knock() | Adopt() | Ask() | Stop():
+                if self.term and not self.term.ended:
+                    self.term.on_request(link, message)
+                else:
+                    turn_away(link, message)
+            case _:
+                link.close()
+
+    def _take_charge(self, contents: Contents) -> None:
+        log.info("In charge, for term %d", self._peers.head.term)
+        self._peers.active = True
+        self.term = Term(
+            self._host,
+            self._store,
+            self._peers,
+            self._vault,
+            self._repair,
+            self._config,
+            contents,
+            self._resume,
+        )
+
+    def _tick(self) -> None:
+        peers = self._peers
+        if self.term and (self.term.ended or peers.head.term > self.term.scribe.head.term):
+            log.info("No longer in charge")
+            self.term.end()
+            self.term, peers.active = None, False
+        if self.term is None:
+            self._election.consider()
+        if peers.confirmed and peers.head.phase is not Phase.CLOSED:
+            self._resume = False
+        if self._resume or peers.head.phase is not Phase.CLOSED:
+            self._open_at = peers.clock()
+        done = peers.confirmed and self._repair.caught_up
+        if peers.clock() - self._open_at > (LINGER_S if done else LONGEST_LINGER_S):
+            self._on_closed()
+        else:
+            self._host.after(TICK_S, self._tick)

@@ -1,0 +1,139 @@
+"""The keeper's end of the control tree: two heads in each group, and what each group is told."""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.layout import Member
+from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
+from headrace.keeper.donors import Donors
+from headrace.keeper.roster import Roster
+from headrace.keeper.rounds import Rounds
+from headrace.keeper.scribe import Scribe
+
+HEADS = 2
+MAX_BACKLOG_BYTES = 1 << 20
+
+
+class Orders(Receiver):
+    def __init__(
+        self, host: Host, scribe: Scribe, roster: Roster, rounds: Rounds, clock: Callable[[], float]
+    ) -> None:
+        self._host, self._scribe, self._roster, self._rounds, self._clock = (
+            host,
+            scribe,
+            roster,
+            rounds,
+            clock,
+        )
+        self.links: dict[int, Link] = {}  # to the heads
+        self._epochs: dict[Link, int] = {}
+        self._tried_at: dict[int, float] = {}
+        self._serial = 0
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, GroupReport):
+            self._rounds.on_statuses([status for status in message.statuses if self._roster.hear(status)])
+        elif isinstance(message, Pages) and self._roster.is_member(message.writer):
+            self._scribe.file_pages(message.writer, message.durable, message.pages)
+
+    def on_down(self, link: Link) -> None:
+        self.links = {head: other for head, other in self.links.items() if other is not link}
+        self._epochs.pop(link, None)
+
+    def close(self) -> None:
+        for link in self.links.values():
+            link.close()
+
+    def broadcast(self, last_samples: bool, error: str) -> None:
+        scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
+        assert published is not None
+        self._serial += 1
+        statuses = {status.stager: status for status in rounds.statuses()}
+        silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(statuses, scribe.head)
+        commit = published.head.commit
+        heads = []
+        for g, group in enumerate(rounds.layout.groups):
+            chosen = self._choose_heads(group, silent)
+            heads += chosen
+            members = [member.id for member in group]
+            own = [statuses[member] for member in members if member in statuses]
+            order = Order(
+                term=scribe.head.term,
+                serial=self._serial,
+                beat=roster.beat,
+                beat_s=roster.beat_s,
+                first_head=chosen[0] if chosen else 0,
+                error=error,
+                patience_s=roster.patience_s,
+                epoch=rounds.layout.epoch,
+                phase=published.head.phase,
+                last_samples=last_samples,
+                decision=scribe.head.decision if rounds.layout.model else None,
+                state=scribe.head.state if rounds.layout.model else 0,
+                committed=commit.file.number if commit else -1,
+                quiet=quiet,
+                plan=rounds.planned.plans[g] if rounds.planned else None,
+                used=[bundle for member in members for bundle in scribe.books.accounts[member].used],
+                verdicts=self._verdicts(own),
+                durable={member: published.pages.get(member, 0) for member in members},
+                appetites=self._appetites(g, own, statuses),
+                update_donors={
+                    s.stager: d for s in own if s.lacks and (d := donors.of_update(s, own)) is not None
+                },
+                snapshot_donors={
+                    s.stager: d for s in own if s.blank and (d := donors.of_snapshot(s, own)) is not None
+                },
+                checkpoint=commit.file if commit and any(status.blank for status in own) else None,
+            )
+            for head in chosen:
+                self._send(self.links[head], order)
+        for head in self.links.keys() - set(heads):
+            link = self.links[head]
+            link.close()
+            self.on_down(link)
+
+    def _send(self, link: Link, order: Order) -> None:
+        if link.backlog < MAX_BACKLOG_BYTES:
+            if self._epochs.get(link) != order.epoch:
+                self._epochs[link] = order.epoch
+                link.send(NewLayout(self._rounds.layout))
+            link.send(order)
+
+    def _choose_heads(self, group: tuple[Member, ...], silent: set[int]) -> list[int]:
+        """Keep the heads that answer. Take others from the end of the row, where there is least summing."""
+        now, trial_s = self._clock(), 2 * (self._roster.patience_s + self._roster.beat_s)
+        row = [member.id for member in reversed(group)]
+
+        def tried_at(member: int) -> float:
+            return self._tried_at.get(member, float("-inf"))
+
+        heads = sorted((m for m in row if m in self.links), key=lambda m: m in silent)
+        good = [head for head in heads if head not in silent or now - tried_at(head) < trial_s][:HEADS]
+        if len(good) >= min(HEADS, len(row)):
+            return good
+        # A group that is all silent may only be cut off from its heads, so its members are tried in turn.
+        spares = [m for m in row if m not in heads and now - tried_at(m) > self._roster.beat_s * 2]
+        for spare in sorted(spares, key=lambda m: (m in silent, tried_at(m)))[: HEADS - len(good)]:
+            link = self.links[spare] = self._host.dial(self._roster.seen[spare].member.address, self)
+            link.send(Hello(0, spare, "orders"))
+            self._tried_at[spare] = now
+            good.append(spare)
+        if len(self._tried_at) > 2 * len(self._roster.seen):
+            self._tried_at = {m: at for m, at in self._tried_at.items() if m in self._roster.seen}
+        return (good + [head for head in heads if head not in good])[:HEADS]
+
+    def _verdicts(self, own: list[Status]) -> dict[int, tuple[int, int]]:
+        return {
+            trainer: (offer, version)
+            for status in own
+            for trainer, offer in status.orphans.items()
+            if (version := self._rounds.verdict(trainer, offer)) is not None
+        }
+
+    def _appetites(self, group: int, own: list[Status], statuses: dict[int, Status]) -> dict[int, float]:
+        appetites = {status.stager: status.appetite for status in own}
+        if not any(status.active for status in own) and (fed := [s for s in statuses.values() if s.active]):
+            outsider = fed[group * 7919 % len(fed)]
+            appetites[outsider.stager] = outsider.appetite
+        return appetites

@@ -1,0 +1,134 @@
+"""Who is in the grid, and who is answering.
+
+Each beat goes out with the orders and comes back in the statuses. A stager that has not answered a recent
+beat is *quiet*: rounds go on without it, and it loses nothing. One that stays quiet for long is *lost*:
+the ledger writes off its samples, and it can come back only under a new id.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from headrace.core.config import Config
+from headrace.core.layout import Layout, Member, ModelSpec, arrange
+from headrace.core.messages import Status
+from headrace.core.records import Joined, Lost
+from headrace.keeper.scribe import Scribe
+
+log = logging.getLogger(__name__)
+
+MIN_BEAT_S, MIN_PATIENCE_S, MAX_PATIENCE_S = 0.04, 0.08, 2.0
+STATUSES_PER_S = 3200  # the beat slows down so that the keeper hears no more than this from each head's side
+BUSY_BYTES_PER_S = 1e9  # a healthy stager may be deaf for as long as one pass over the model takes
+
+
+@dataclass(slots=True)
+class Seen:
+    member: Member
+    answered_at: float  # when the last beat that it answered was sent
+    status: Status | None = None
+    shunned_until: float = 0.0
+    shunnings: int = 0
+
+
+class Roster:
+    def __init__(self, scribe: Scribe, config: Config, clock: Callable[[], float]) -> None:
+        self._scribe, self._config, self._clock = scribe, config, clock
+        self.seen: dict[int, Seen] = {}
+        self.beat = 0
+        self.beat_s, self.patience_s, self.answer_s = MIN_BEAT_S, MIN_PATIENCE_S, 0.0
+        self._members = {member.id: member for member in scribe.books.layout.members()}
+        self._beat_times: dict[int, float] = {}
+        self._answers_s: deque[float] = deque(maxlen=256)
+
+    def follow(self, layout: Layout) -> None:
+        """Orders now go to this layout."""
+        now = self._clock()
+        self.seen = {m.id: self.seen.get(m.id) or Seen(m, now) for m in layout.members()}
+        self._answers_s = deque(self._answers_s, maxlen=max(256, 2 * len(self.seen)))
+
+    def next_beat(self) -> None:
+        self.beat += 1
+        self._beat_times[self.beat] = self._clock()
+        self._beat_times.pop(self.beat - 256, None)
+        if self._answers_s:
+            self.answer_s = sorted(self._answers_s)[len(self._answers_s) * 9 // 10]
+        model = self._scribe.books.layout.model
+        self.patience_s = min(max(MIN_PATIENCE_S, 4 * self.answer_s), MAX_PATIENCE_S)
+        self.beat_s = max(MIN_BEAT_S, len(self.seen) / STATUSES_PER_S, self.patience_s / 2)
+        self.patience_s += model.nbytes / BUSY_BYTES_PER_S if model else 0.0
+
+    def hear(self, status: Status) -> bool:
+        """False if it is old news: both heads pass on every status."""
+        seen = self.seen.get(status.stager)
+        if seen is None or status.term != self._scribe.head.term or status.stager not in self._members:
+            return False
+        if seen.status and status.number <= seen.status.number:
+            return False
+        if (seen.status is None or status.beat > seen.status.beat) and status.beat in self._beat_times:
+            seen.answered_at = max(seen.answered_at, self._beat_times[status.beat])
+            self._answers_s.append(self._clock() - self._beat_times[status.beat])
+        seen.status = status
+        return True
+
+    def silent(self) -> set[int]:
+        """The stagers that have left a beat unanswered for too long."""
+        horizon = self._clock() - self.patience_s
+        overdue = next((at for at in reversed(self._beat_times.values()) if at < horizon), float("-inf"))
+        return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
+
+    def quiet(self) -> set[int]:
+        now = self._clock()
+        return self.silent() | {
+            stager
+            for stager, seen in self.seen.items()
+            if seen.status is None or seen.shunned_until > now or stager not in self._members
+        }
+
+    def shun(self, stager: int) -> None:
+        """Leave out, for a time, one that answers us but cannot exchange slices with its peers."""
+        if seen := self.seen.get(stager):
+            now = self._clock()
+            seen.shunnings = seen.shunnings + 1 if now - seen.shunned_until < 10 else 1
+            seen.shunned_until = now + min(2 ** (seen.shunnings - 1), 8)
+            log.warning("Slices to or from %s are not arriving; going on without it", seen.member.name)
+
+    def is_member(self, stager: int) -> bool:
+        return stager in self._members
+
+    def admit(self, member: Member, busy: Callable[[int], bool]) -> None:
+        """A restarted stager takes the place of its silent namesake at once."""
+        if member.id in self._members:
+            return
+        namesakes = [old.id for old in self._members.values() if old.name == member.name]
+        for old in self.silent().intersection(namesakes) if namesakes else ():
+            if not busy(old):
+                self._expel(old)
+        log.info("Stager %s joins", member.name)
+        self._members[member.id] = member
+        self._scribe.enter(Joined(member.id, "stager", member.name))
+        self.rearrange()
+
+    def expel_the_lost(self, busy: Callable[[int], bool]) -> None:
+        horizon = self._clock() - max(self._config.run.lost_after_s, 4 * self.patience_s)
+        lost = [s for s, seen in self.seen.items() if seen.answered_at < horizon and s in self._members]
+        if lost := [stager for stager in lost if not busy(stager)]:
+            for stager in lost:
+                self._expel(stager)
+            self.rearrange()
+
+    def dismiss_all(self) -> None:
+        self._members = {}
+        self.rearrange()
+
+    def rearrange(self, model: ModelSpec | None = None) -> None:
+        """The new layout takes effect when the segment that explains it is published."""
+        books = self._scribe.books
+        groups = arrange(books.layout.groups, self._members.values(), self._config.staging.group_size)
+        books.layout = Layout(books.layout.epoch + 1, groups, model or books.layout.model)
+        self._scribe.file_segment()
+
+    def _expel(self, stager: int) -> None:
+        log.warning("Stager %s is lost", self._members.pop(stager).name)
+        self._scribe.enter(Lost(stager))

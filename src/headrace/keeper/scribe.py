@@ -1,0 +1,263 @@
+"""The active keeper's only way to make anything durable: one swap of the head at a time.
+
+A version goes into etcd whole, receipts included, in the swap that decides it. Everything else waits for
+the next segment, which is synced on two keepers and then named in a swap; that swap also deletes the
+versions that the segment has archived. What a segment holds is *published* once two keepers have noted
+the new head on their own disks, so that it can be found even when etcd is down.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from headrace.core.columns import checksum
+from headrace.core.host import Host
+from headrace.core.layout import Layout
+from headrace.core.records import Commit, Decision, Entry, FileRef, Head, Page, PhaseChange, Segment, Version
+from headrace.keeper.books import Books
+from headrace.keeper.peers import Peers
+from headrace.keeper.ports import HEAD_KEY, Contents, Store
+from headrace.keeper.vault import Vault
+
+log = logging.getLogger(__name__)
+
+BOOKS_KEY, VERSION_PREFIX = "books", "version/"
+MAX_UNARCHIVED_VERSIONS = 256
+MAX_UNFILED_BYTES = 128 << 20
+GIVE_UP_AFTER_S = 3.0
+
+encode = msgspec.msgpack.encode
+
+
+@dataclass
+class Change:
+    edit: Callable[[Head], Head]
+    done: Callable[[], None]
+    puts: dict[str, bytes] = field(default_factory=dict)
+    deletes: list[str] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Published:
+    head: Head
+    layout: Layout
+    pages: dict[int, int]  # each writer's last durable page
+
+
+class Scribe:
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        vault: Vault,
+        peers: Peers,
+        contents: Contents,
+        on_published: Callable[[], None],
+        resign: Callable[[], None],
+    ) -> None:
+        self._host, self._store, self._vault, self._peers = host, store, vault, peers
+        self._on_published, self._resign = on_published, resign
+        self._revision, keys = contents
+        self.head = msgspec.msgpack.decode(keys[HEAD_KEY], type=Head)
+        self.books = msgspec.msgpack.decode(keys[BOOKS_KEY], type=Books) if BOOKS_KEY in keys else Books()
+        self.published: Published | None = None
+        self.swapped_at = host.now()
+        self.stopped = False
+        self._entries: list[Entry] = []
+        self._unfiled_bytes = 0
+        self._unarchived = 0
+        self._changes: list[Change] = []
+        self._swapping = self._file_again = False
+        self._filing = True
+        self._publish(self._snapshot())
+        for key in sorted(key for key in keys if key.startswith(VERSION_PREFIX)):
+            self._archive(msgspec.msgpack.decode(keys[key], type=Version))
+
+    @property
+    def congested(self) -> bool:
+        """Segments are not getting written, so nothing more should pile up in etcd."""
+        return self._unarchived >= MAX_UNARCHIVED_VERSIONS
+
+    def enter(self, entry: Entry) -> None:
+        self._entries.append(entry)
+        self.books.enter(entry)
+
+    def file_pages(self, writer: int, durable: int, pages: list[Page]) -> None:
+        """Takes each page once and in order. The writer repeats what is not confirmed."""
+        account = self.books.accounts[writer]
+        if self.books.closed:
+            return
+        account.page = max(account.page, durable)
+        for page in pages:
+            if (page.writer, page.number) == (
+                writer,
+                account.page + 1,
+            ) and self._unfiled_bytes < MAX_UNFILED_BYTES:
+                self._unfiled_bytes += len(page.rows)
+                self.enter(page)
+
+    def decide(self, version: Version, state: int, done: Callable[[], None]) -> None:
+        def decided() -> None:
+            self._archive(version)
+            done()
+
+        edit = partial(replace, decision=version.decision, state=state)
+        self._change(Change(edit, decided, {_version_key(version): encode(version)}))
+
+    def record_state(self, version: int, state: int, done: Callable[[], None]) -> None:
+        self._change(Change(partial(_with_state, version=version, state=state), done))
+
+    def confirm(self, done: Callable[[], None]) -> None:
+        """Calls back only if this keeper is still in charge."""
+        self._change(Change(lambda head: head, done))
+
+    def file_segment(self) -> None:
+        """File what has been entered: now, or as soon as the segment before is published."""
+        self._file_again = self._filing
+        if self._filing or not self._entries or self.stopped:
+            return
+        self._filing = True
+        entries, self._entries, self._unfiled_bytes = self._entries, [], 0
+        self.books.segments += 1
+        if self.books.segments % 100 == 0:
+            self.books.forget_the_long_gone()
+        data = encode(Segment(self.books.segments, self.head.segment, self._host.wall(), entries))
+        file = FileRef("segment", self.books.segments, checksum(data), len(data))
+        # Version 0 is made by its commit, and never has a key.
+        archived = [
+            _version_key(entry) for entry in entries if isinstance(entry, Version) and entry.decision.version
+        ]
+        snapshot = self._snapshot()
+
+        def named() -> None:
+            self._unarchived -= len(archived)
+            self._publish(snapshot)
+
+        change = Change(
+            partial(_with_segment, file, entries), named, {BOOKS_KEY: encode(self.books)}, archived
+        )
+        self._vault.put(
+            file, np.frombuffer(data, np.uint8), lambda: self._change(change), lambda: self.stopped
+        )
+
+    def _archive(self, version: Version) -> None:
+        self._unarchived += 1
+        self.enter(version)
+        if self._unarchived == MAX_UNARCHIVED_VERSIONS // 4:
+            self.file_segment()
+
+    def _snapshot(self) -> Published:
+        pages = {writer: account.page for writer, account in self.books.accounts.items()}
+        return Published(self.head, self.books.layout, pages)
+
+    def _publish(self, snapshot: Published) -> None:
+        published = Published(self.head, snapshot.layout, snapshot.pages)
+
+        def noted() -> None:
+            if not self.stopped:
+                self.published, self._filing = published, False
+                self._on_published()
+                if self._file_again:
+                    self.file_segment()
+
+        self._peers.when_noted(self.head, noted)
+
+    def _change(self, change: Change) -> None:
+        self._changes.append(change)
+        self._swap()
+
+    def _swap(self) -> None:
+        if self._swapping or not self._changes or self.stopped:
+            return
+        self._swapping, changes, self._changes = True, self._changes, []
+        head = replace(self.head, serial=self.head.serial + 1)
+        for change in changes:
+            head = change.edit(head)
+        puts = {key: value for change in changes for key, value in change.puts.items()} | {
+            HEAD_KEY: encode(head)
+        }
+        deletes = [key for change in changes for key in change.deletes]
+
+        def swapped(revision: int) -> None:
+            if self.stopped:
+                return
+            if not revision:
+                return self._resign()
+            self.head, self._revision, self.swapped_at = head, revision, self._host.now()
+            self._peers.learn(head)
+            for change in changes:
+                change.done()
+            self._swapping = False
+            self._swap()
+
+        Swap(self._host, self._store, self._revision, puts, deletes, swapped)
+
+
+class Swap:
+    """One swap, pressed until its outcome is known. `done` gets the new revision, or 0 to give up.
+
+    A swap that got no answer may have happened, or may yet. Repeating it is safe, since only one copy
+    can find the old revision; and if a repeat is refused, the head itself says whether ours got in.
+    """
+
+    def __init__(
+        self,
+        host: Host,
+        store: Store,
+        revision: int,
+        puts: dict[str, bytes],
+        deletes: list[str],
+        done: Callable[[int], None],
+    ) -> None:
+        self._host, self._store, self._head, self._done = host, store, puts[HEAD_KEY], done
+        self._send = partial(store.swap, revision, puts, deletes, self._on_answer)
+        self._doubted_at: float | None = None
+        self._send()
+
+    def _on_answer(self, revision: int | None) -> None:
+        if revision is None:
+            self._retry(self._send)
+        elif revision or self._doubted_at is None:
+            self._done(revision)
+        else:
+            self._read()
+
+    def _read(self) -> None:
+        self._store.read(HEAD_KEY, self._on_read)
+
+    def _on_read(self, contents: Contents | None) -> None:
+        if contents is None:
+            self._retry(self._read)
+        else:
+            self._done(contents[0] if contents[1].get(HEAD_KEY) == self._head else 0)
+
+    def _retry(self, action: Callable[[], None]) -> None:
+        if self._doubted_at is None:
+            self._doubted_at = self._host.now()
+        if self._host.now() - self._doubted_at > GIVE_UP_AFTER_S:
+            self._done(0)
+        else:
+            action()
+
+
+def _version_key(version: Version) -> str:
+    return f"{VERSION_PREFIX}{version.decision.version:012d}"
+
+
+def _with_state(head: Head, version: int, state: int) -> Head:
+    return replace(head, state=state) if head.decision and head.decision.version == version else head
+
+
+def _with_segment(file: FileRef, entries: list[Entry], head: Head) -> Head:
+    for entry in entries:
+        if isinstance(entry, Commit):
+            head = replace(head, commit=entry, decision=head.decision or Decision(0, restores=0))
+            head = _with_state(head, entry.file.number, entry.state)
+        elif isinstance(entry, PhaseChange):
+            head = replace(head, phase=entry.phase)
+    return replace(head, segment=file)

@@ -1,0 +1,30 @@
+"""The keeper's process, with its etcd member beside it."""
+
+from headrace.core.errors import HeadraceError
+from headrace.keeper.disk import FileDisk
+from headrace.keeper.etcd.gateway import Gateway
+from headrace.keeper.etcd.member import Member
+from headrace.keeper.feeders import FANOUT
+from headrace.keeper.keeper import Keeper
+from headrace.wire.host import RealHost
+from headrace.wire.logs import start_logging
+from headrace.wire.run import Run
+
+# The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
+MAX_LINKS = FANOUT + 24
+
+
+def run_keeper(run: Run, index: int, resume: bool) -> None:
+    keepers = run.config.run.keepers
+    if not 0 <= index < len(keepers):
+        raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
+    start_logging("keeper", f"keeper-{index}")
+    world, member = RealHost(run), Member(run, index)
+    disk = FileDisk(run.keeper_directory(index), world)
+    keeper = Keeper(world, Gateway(run, index, world), disk, run.config, index, resume, world.stop)
+    world.listen(keepers[index], keeper, limit=MAX_LINKS)
+    member.start()
+    try:
+        world.run()
+    finally:
+        member.stop()

@@ -1,0 +1,34 @@
+"""The keep rate: the one number that sheds overload at its source.
+
+The ranks should keep what training uses, plus a correction that holds the buffers' peak at a set level.
+It moves slowly, over whole steps of the simulation, because a rate that swings favours some times over
+others. It stays at 1 until the buffers are nearly full, so that a light load loses nothing.
+"""
+
+from collections import deque
+
+TARGET_FILL, START_FILL = 0.7, 0.9
+MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
+MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
+
+
+class Throttle:
+    def __init__(self, rate: float) -> None:
+        self.rate = rate
+        self._history: deque[tuple[float, int, float]] = deque(maxlen=4096)
+
+    def update(
+        self, now: float, used_bytes: int, fill: float, capacity: float, demand: float, step_s: float
+    ) -> None:
+        """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate."""
+        history = self._history
+        history.append((now, used_bytes, fill))
+        while len(history) > 2 and now - history[1][0] >= max(MIN_WINDOW_S, 2 * step_s):
+            history.popleft()
+        peak = max(earlier for at, _, earlier in history if now - at <= 1.1 * step_s)
+        elapsed_s = now - history[0][0]
+        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and peak < START_FILL):
+            return
+        intake = (used_bytes - history[0][1]) / elapsed_s
+        gain = max(capacity / max(MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
+        self.rate = min(1.0, max(0.0, (intake + (TARGET_FILL - min(peak, 1.5)) * gain) / demand))

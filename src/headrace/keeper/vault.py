@@ -1,0 +1,124 @@
+"""Immutable files on the keepers' disks: stored on two before anything names them, and read from any."""
+
+from collections.abc import Callable
+from functools import partial
+
+from headrace.core.columns import Bytes
+from headrace.core.files import Assembly, Download, send_file, transfer_time_s
+from headrace.core.host import Host, Link, Receiver
+from headrace.core.messages import FileChunk, Message, Stored, Unavailable, WantFile
+from headrace.core.records import FileRef
+from headrace.keeper.peers import Peers
+from headrace.keeper.ports import Disk
+
+RETRY_S = 0.1
+MAX_FILE_BYTES = 1 << 37
+
+
+class Vault:
+    def __init__(self, host: Host, disk: Disk, peers: Peers) -> None:
+        self._host, self._disk, self._peers = host, disk, peers
+
+    def put(
+        self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
+    ) -> None:
+        """Tries every keeper, again and again, until enough have synced the file. Ours need not be one."""
+        holders: set[int] = set()
+        trying: set[int] = set()
+
+        def attempt() -> None:
+            if len(holders) >= self._peers.copies or abandoned():
+                return
+            self._host.after(RETRY_S, attempt)
+            for keeper, address in [(self._peers.index, ""), *self._peers.fresh().items()]:
+                if keeper in holders or keeper in trying:
+                    continue
+                trying.add(keeper)
+                if address:
+                    Upload(self._host, address, file, data, partial(finished, keeper))
+                else:
+                    self._disk.write(file, data, partial(finished, keeper))
+
+        def finished(keeper: int, ok: bool) -> None:
+            trying.remove(keeper)
+            if ok:
+                holders.add(keeper)
+                if len(holders) == self._peers.copies and not abandoned():
+                    done()
+
+        attempt()
+
+    def get(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
+        """Our own copy, or else a peer's, which then replaces ours.
+
+        With None comes whether every keeper has said that it has no good copy.
+        """
+        untried = list(self._peers.fresh().values())
+        denials = [True]
+
+        def ask_next() -> None:
+            if untried:
+                Download(self._host, untried.pop(), file, downloaded)
+            else:
+                done(None, sum(denials) > len(self._peers.others))
+
+        def downloaded(data: Bytes | None, denied: bool) -> None:
+            if data is None:
+                denials.append(denied)
+                ask_next()
+            else:
+                self._disk.write(file, data, lambda ok: done(data, False))
+
+        self._disk.read(file, lambda data: ask_next() if data is None else done(data, False))
+
+    def serve(self, link: Link, message: Message, payload: Bytes) -> None:
+        link.receiver = FileServer(self._host, self._disk)
+        link.receiver.on_message(link, message, payload)
+
+
+class FileServer(Receiver):
+    """Serves one link on which files are asked for or handed in."""
+
+    def __init__(self, host: Host, disk: Disk) -> None:
+        self._host, self._disk = host, disk
+        self._assembly: Assembly | None = None
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, WantFile):
+            return self._disk.read(message.file, partial(self._hand_out, link, message.file))
+        if not isinstance(message, FileChunk) or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
+            return link.close()
+        try:
+            assembly = self._assembly = self._assembly or Assembly(message.file)
+            whole = assembly.add(message, payload)
+        except (ValueError, MemoryError):
+            return link.close()
+        if whole:
+            self._assembly, file = None, message.file
+            self._disk.write(file, assembly.data, lambda ok: link.send(Stored(file) if ok else Unavailable()))
+
+    def _hand_out(self, link: Link, file: FileRef, data: Bytes | None) -> None:
+        if data is None:
+            link.send(Unavailable())
+        else:
+            send_file(self._host, link, file, data)
+
+
+class Upload(Receiver):
+    def __init__(self, host: Host, address: str, file: FileRef, data: Bytes, done: Callable[[bool], None]):
+        self._done: Callable[[bool], None] | None = done
+        self._link = host.dial(address, self)
+        send_file(host, self._link, file, data)
+        host.after(transfer_time_s(file.nbytes), lambda: self._end(False))
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        self._end(isinstance(message, Stored))
+
+    def on_down(self, link: Link) -> None:
+        self._end(False)
+
+    def _end(self, ok: bool) -> None:
+        done, self._done = self._done, None
+        if done:
+            self._link.close()
+            done(ok)

@@ -1,0 +1,252 @@
+"""The second hop of the shuffle: blocks from feeders are dealt along the row, by appetite.
+
+A block is passed on whole, with the checksum that its feeder gave it, and is never sent twice: if the
+link breaks before the answer, the diary says that it is in doubt.
+"""
+
+import logging
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from headrace.core.columns import Bytes, Columns, checksum
+from headrace.core.config import MB
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Block, Message, Taken
+from headrace.core.records import Doubted, Held, Reason
+from headrace.core.tickets import Span
+from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.view import View
+
+log = logging.getLogger(__name__)
+
+WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
+MAX_CREDIT_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
+REDIAL_S = 0.2
+HUNGRY = 0.25  # the appetite of one trainer whose buffer is half full
+
+
+class Inlet(Receiver):
+    """A link on which blocks arrive. Each is answered once it is dealt, which paces the sender."""
+
+    def __init__(self, dealer: "Dealer", view: View, link: Link) -> None:
+        self._dealer, self._view, self.link = dealer, view, link
+        self._taken = self._answered = 0
+        link.receiver = self
+        link.send(Taken(0))
+
+    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        return self._view.memory.take(nbytes)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Block) or self._view.closing:
+            return link.close()
+        try:
+            if not 0 <= message.span.lo < message.span.hi <= message.span.lot.count:
+                raise ValueError("its tickets are out of range")
+            columns = Columns(message.schema, len(message.span), payload)
+        except ValueError as error:
+            log.warning("Refused a block: %s", error)
+            return link.close()
+        self._dealer.receive(Arrival(message, columns, self._view.host.now() - message.age_s, self))
+
+    def take(self) -> None:
+        if self._taken == self._answered:
+            self._view.host.after(0, self._answer)
+        self._taken += 1
+
+    def _answer(self) -> None:
+        self._answered = self._taken
+        self.link.send(Taken(self._taken))
+
+
+@dataclass(slots=True)
+class Arrival:
+    block: Block
+    columns: Columns
+    born: float
+    inlet: Inlet
+
+
+class Outlet(Receiver):
+    """A link on which we send blocks to another stager."""
+
+    def __init__(self, view: View, peer: int, on_room: Callable[[], None]) -> None:
+        self._view, self._peer, self._on_room = view, peer, on_room
+        self._link: Link | None = view.dial(peer, "samples", self)
+        self._answered = -1
+        self._unanswered_bytes = 0
+        self.unanswered: deque[tuple[Span, int, int]] = deque()  # with the hop and the bytes
+        self.waiting_since = view.clock()
+
+    @property
+    def down(self) -> bool:
+        return self._link is None
+
+    @property
+    def has_room(self) -> bool:
+        within = self._unanswered_bytes < WINDOW_BYTES and len(self.unanswered) < WINDOW_BLOCKS
+        return within and self._answered >= 0 and not self.down
+
+    def send(self, block: Block, *payload: Bytes) -> None:
+        assert self._link is not None
+        if not self.unanswered:
+            self.waiting_since = self._view.clock()
+        nbytes = sum(map(len, payload))
+        self.unanswered.append((block.span, block.hop, nbytes))
+        self._unanswered_bytes += nbytes
+        self._link.send(block, *payload)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Taken):
+            return self.close()
+        for _ in range(min(message.blocks - max(self._answered, 0), len(self.unanswered))):
+            span, hop, nbytes = self.unanswered.popleft()
+            self._unanswered_bytes -= nbytes
+            self._view.diary.write(Held(span, hop, self._peer))
+        self._answered, self.waiting_since = message.blocks, self._view.clock()
+        self._on_room()
+
+    def on_down(self, link: Link) -> None:
+        self.close()
+
+    def close(self) -> None:
+        if self._link is not None:
+            self._link.close()
+            self._link, self.waiting_since = None, self._view.clock()
+        while self.unanswered:
+            span, hop, _ = self.unanswered.popleft()
+            self._view.diary.write(Doubted(span, hop, self._peer))
+
+
+class Dealer:
+    def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
+        self._view, self._on_samples = view, on_samples
+        self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
+        self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
+        self._outlets: dict[int, Outlet] = {}
+        self._credit: dict[int, float] = {}  # bytes that each member is owed
+        self._retry_due = False
+
+    @property
+    def in_custody(self) -> int:
+        passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
+        return self.buffer.ready + self.buffer.dealt + passing + sum(a.columns.count for a in self._queue)
+
+    def accept(self, link: Link) -> None:
+        if self._view.closing:
+            link.close()
+        else:
+            Inlet(self, self._view, link)
+
+    def receive(self, arrival: Arrival) -> None:
+        if arrival.block.hop > 1:
+            self._keep(arrival)
+        else:
+            self._queue.append(arrival)
+            self._deal()
+
+    def tick(self, idle: bool) -> None:
+        """`idle` says that no trainer here is taking samples."""
+        view = self._view
+        appetites = view.order.appetites if view.order else {}
+        for peer, outlet in list(self._outlets.items()):
+            rested = outlet.down and view.clock() - outlet.waiting_since > REDIAL_S
+            if rested or peer not in view.members or (peer not in appetites and not outlet.unanswered):
+                self._outlets.pop(peer).close()
+                self._credit.pop(peer, None)
+        if max_age_s := view.config.drops.max_age_s:
+            self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
+        self._deal()
+        if idle and not view.diary.full:
+            self._hand_on([peer for peer, appetite in appetites.items() if appetite >= HUNGRY])
+
+    def close(self) -> None:
+        """The run is over: drop everything."""
+        while self._queue:
+            self._keep(self._queue.popleft())
+        self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
+        while self._outlets:
+            self._outlets.popitem()[1].close()
+
+    def _deal(self) -> None:
+        view = self._view
+        while self._queue and not view.diary.full:
+            arrival = self._queue[0]
+            peer = self._choose(len(arrival.columns.data) + 1)
+            if peer is None:
+                if not self._retry_due:
+                    self._retry_due = True
+                    view.host.after(view.patience_s / 4, self._retry)
+                return
+            self._queue.popleft()
+            if peer == view.me:
+                self._keep(arrival)
+                continue
+            block = arrival.block
+            onward = Block(block.check, block.span, block.schema, 2, view.host.now() - arrival.born)
+            self._outlets[peer].send(onward, arrival.columns.data)
+            arrival.inlet.take()
+
+    def _retry(self) -> None:
+        self._retry_due = False
+        self._deal()
+
+    def _choose(self, nbytes: int) -> int | None:
+        """Whoever is owed most, passing over those that have stalled; None if it is only busy."""
+        view, credit = self._view, self._credit
+        if view.order is None or not view.order.appetites:
+            return view.me
+        appetites, random = view.order.appetites, view.host.random.random
+        stalled_before = view.clock() - view.patience_s / 2
+        chosen, most = view.me, float("-inf")
+        for peer in appetites:
+            if peer != view.me:
+                outlet = self._outlet(peer)
+                if outlet.down or (not outlet.has_room and outlet.waiting_since < stalled_before):
+                    continue
+            # The jitter keeps a regular pattern of blocks from always falling to the same members.
+            if (owed := credit.get(peer, 0.0) + nbytes * random()) > most:
+                chosen, most = peer, owed
+        if chosen != view.me and not self._outlets[chosen].has_room:
+            return None
+        share, limit = nbytes / sum(appetites.values()), MAX_CREDIT_BLOCKS * max(nbytes, MB)
+        for peer, appetite in appetites.items():
+            credit[peer] = min(limit, credit.get(peer, 0.0) + share * appetite)
+        credit[chosen] = max(-limit, credit.get(chosen, 0.0) - nbytes)
+        return chosen
+
+    def _outlet(self, peer: int) -> Outlet:
+        if peer not in self._outlets:
+            self._outlets[peer] = Outlet(self._view, peer, self._deal)
+        return self._outlets[peer]
+
+    def _keep(self, arrival: Arrival) -> None:
+        block, diary = arrival.block, self._view.diary
+        diary.write(Held(block.span, block.hop, self._view.me))
+        diary.counts["holding"] += len(block.span)
+        self.buffer.add(block.span, arrival.columns, block.hop, arrival.born)
+        arrival.inlet.take()
+        self._on_samples()
+
+    def _hand_on(self, hungry: list[int]) -> None:
+        """Pass unseen samples to stagers whose trainers want them, a little at a time."""
+        view = self._view
+        until_fill = self.buffer.fill - 0.25 / len(view.members or [0]) ** 0.5
+        peers = [peer for peer in hungry if peer != view.me]
+        while self.buffer.ready and self.buffer.fill > until_fill:
+            if not (outlets := [outlet for outlet in map(self._outlet, peers) if outlet.has_room]):
+                return
+            outlet = view.host.random.choice(outlets)
+            for draw in self.buffer.surrender():
+                stock = draw.stock
+                parts = stock.columns.cut(draw.lo, draw.hi)
+                age_s = view.host.now() - stock.born
+                outlet.send(
+                    Block(checksum(*parts), draw.span, stock.columns.schema, stock.hop + 1, age_s), *parts
+                )
+                view.diary.counts["holding"] -= draw.hi - draw.lo
+
+    def _drop(self, draw: Draw, reason: Reason) -> None:
+        self._view.diary.drop(draw.span, draw.nbytes, reason)
+        self._view.diary.counts["holding"] -= draw.hi - draw.lo

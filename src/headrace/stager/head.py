@@ -1,0 +1,119 @@
+"""A group's branch of the control tree: orders fan out through it, and statuses are gathered.
+
+The keeper makes a stager a head by dialling it, and always has two in each group. A head decides
+nothing and stores nothing that matters, so when one pauses the other has already done its work.
+"""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
+from headrace.stager.view import View
+
+MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
+REDIAL_S = 0.1
+
+
+class Head(Receiver):
+    def __init__(self, view: View, keeper: Link, obey: Callable[[Order, Layout], None]) -> None:
+        self._view, self.keeper, self._obey = view, keeper, obey
+        self.order: Order | None = None
+        self.closed = False
+        self._layout = Layout()
+        self._mates: dict[int, Member] = {}
+        self._links: dict[int, Link] = {}
+        self._epochs: dict[Link, int] = {}  # the layout that each mate has been sent
+        self._dialled_at: dict[int, float] = {}
+        self._latest: dict[int, Status] = {}
+        self._unsent: dict[int, Status] = {}
+        self._flush_at = float("inf")
+        keeper.receiver = self
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        match message:
+            case NewLayout(layout) if link is self.keeper:
+                self._regroup(layout)
+            case Order() if link is self.keeper and message.epoch == self._layout.epoch:
+                self._pass_down(message)
+            case Status() | Pages():
+                self.pass_up(message)
+
+    def on_down(self, link: Link) -> None:
+        if link is self.keeper:
+            return self.close()
+        self._epochs.pop(link, None)
+        self._links = {mate: other for mate, other in self._links.items() if other is not link}
+
+    def close(self) -> None:
+        self.closed = True
+        self.keeper.close()
+        for link in self._links.values():
+            link.finish()
+
+    def pass_up(self, message: Status | Pages) -> None:
+        if isinstance(message, Pages):
+            if self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+                self.keeper.send(message)
+            return
+        order = self.order
+        if order is None or message.term != order.term:
+            return
+        before = self._latest.get(message.stager)
+        self._latest[message.stager] = self._unsent[message.stager] = message
+        if order.first_head != self._view.me:
+            delay_s = order.beat_s / 4
+        else:
+            delay_s = 0 if before and self._is_urgent(before, message, order) else order.beat_s / 16
+        if (due := self._view.host.now() + delay_s) < self._flush_at:
+            self._flush_at = due
+            self._view.host.after(delay_s, self._flush)
+
+    def _is_urgent(self, before: Status, status: Status, order: Order) -> bool:
+        """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
+        statuses = [other for mate, other in self._latest.items() if mate not in order.quiet]
+        if status.update and status.update != before.update:
+            return sum(other.update == status.update for other in statuses) <= 2
+        finished = len(status.bundles) > len(before.bundles) or (
+            status.bundles and status.version > before.version
+        )
+        return bool(finished) and not any(other.working for other in statuses)
+
+    def _flush(self) -> None:
+        if self._unsent and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
+            self.keeper.send(GroupReport(list(self._unsent.values())))
+            self._unsent = {}
+        self._flush_at = float("inf")
+
+    def _regroup(self, layout: Layout) -> None:
+        me = self._view.me
+        group = next((group for group in layout.groups if any(member.id == me for member in group)), ())
+        self._layout, self._mates = layout, {member.id: member for member in group if member.id != me}
+        for mate in [mate for mate in self._links if mate not in self._mates]:
+            link = self._links.pop(mate)
+            self._epochs.pop(link, None)
+            link.close()
+        self._latest = {mate: status for mate, status in self._latest.items() if mate in self._mates}
+        self._dialled_at = {}
+
+    def _pass_down(self, order: Order) -> None:
+        self.order = order
+        for mate, member in self._mates.items():
+            link = self._links.get(mate) or self._dial(member)
+            if link is None or link.backlog > MAX_BACKLOG_BYTES:
+                continue
+            if self._epochs.get(link) != order.epoch:
+                self._epochs[link] = order.epoch
+                link.send(NewLayout(self._layout))
+            link.send(order)
+        self._obey(order, self._layout)
+
+    def _dial(self, member: Member) -> Link | None:
+        view = self._view
+        if view.host.now() - self._dialled_at.get(member.id, float("-inf")) < REDIAL_S:
+            return None
+        self._dialled_at[member.id] = view.host.now()
+        link = self._links[member.id] = view.host.dial(member.address, self)
+        link.send(Hello(view.me, member.id, "reports"))
+        return link

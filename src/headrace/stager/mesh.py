@@ -1,0 +1,89 @@
+"""The links that carry gradients: made when needed, one for each pair of stagers, closed when idle.
+
+A link is retired by a Bye each way, so nothing in flight is lost. Any other end may have lost
+something, and is reported so that it can be sent again.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Bye, Message, Slice
+from headrace.stager.view import View
+
+IDLE_S = 30.0
+MAX_BACKLOG_MODELS = 4
+
+
+class Mesh(Receiver):
+    def __init__(
+        self,
+        view: View,
+        place: Callable[[Slice, int], Bytes],
+        on_slice: Callable[[Slice, Bytes], None],
+        on_broken: Callable[[int], None],
+    ) -> None:
+        self._view, self._place, self._on_slice, self._on_broken = view, place, on_slice, on_broken
+        self._current: dict[int, Link] = {}
+        self._peers: dict[Link, int] = {}  # retired links too
+        self._dialled: set[Link] = set()
+        self._busy: set[int] = set()
+        self._swept_at = 0.0
+
+    def send(self, peer: int, message: Slice, payload: Any) -> None:
+        if peer not in self._current:
+            if peer not in self._view.members:
+                return
+            link = self._current[peer] = self._view.dial(peer, "gradients", self)
+            self._peers[link] = peer
+            self._dialled.add(link)
+        self._busy.add(peer)
+        self._current[peer].send(message, payload)
+
+    def accept(self, link: Link, peer: int) -> None:
+        link.receiver = self
+        self._peers[link] = peer
+        rival = self._current.get(peer)
+        if rival in self._dialled and self._view.me < peer:  # both dialled at once: the lower id's stays
+            return link.send(Bye())
+        if rival is not None:
+            rival.send(Bye())
+        self._current[peer] = link
+
+    def tick(self) -> None:
+        view = self._view
+        limit = MAX_BACKLOG_MODELS * (view.layout.model.nbytes if view.layout.model else 0) + (1 << 20)
+        for link, peer in list(self._peers.items()):
+            if link.backlog > limit or (link in self._dialled and peer not in view.members):
+                link.close()
+                self.on_down(link)
+        if view.clock() - self._swept_at > IDLE_S:
+            for peer in [peer for peer in self._current if peer not in self._busy]:
+                self._current.pop(peer).send(Bye())
+            self._busy, self._swept_at = set(), view.clock()
+
+    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        if isinstance(message, Slice):
+            return self._place(message, nbytes)
+        return super().place(link, message, nbytes)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        peer = self._peers[link]
+        if isinstance(message, Slice):
+            self._busy.add(peer)
+            return self._on_slice(message, payload)
+        if self._current.get(peer) is link:
+            link.send(Bye())
+        link.finish()
+        self._forget(link)
+
+    def on_down(self, link: Link) -> None:
+        self._on_broken(self._forget(link))
+
+    def _forget(self, link: Link) -> int:
+        peer = self._peers.pop(link)
+        self._dialled.discard(link)
+        if self._current.get(peer) is link:
+            del self._current[peer]
+        return peer

@@ -1,0 +1,75 @@
+"""What a stager knows about one of its trainers, and the memory that it holds still for it."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link
+from headrace.core.layout import ModelSpec
+from headrace.stager.attempt import Vector
+from headrace.stager.buffer import Draw
+
+MIN_SCALE = 1 / 16
+MIN_BATCH = 4
+PLEA_AFTER_MISSES = 3
+
+
+@dataclass(slots=True)
+class Dealt:
+    draws: list[Draw]
+    gradient: Bytes
+    dealt_at: float
+    revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
+
+
+@dataclass(eq=False)
+class Seat:
+    link: Link
+    trainer: int
+    name: str
+    model: ModelSpec
+    version: int  # what it last said that it holds; -1 for nothing
+    state: int
+    sent: int  # what it will hold once it has read its messages
+    heard_at: float
+    orphaned_offer: int
+    owed: deque[Vector | None] = field(default_factory=deque)  # an update, or None for a snapshot, unanswered
+    saving: bool = False
+    leaving: int = -1
+    dismissed: bool = False
+
+    wants: int = 0
+    wanted_at: float = 0.0
+    batches: dict[int, Dealt] = field(default_factory=dict)
+    base: int = -1  # of the batch that it is computing; -1 between batches
+    offered_on: int = -1
+    began_on_time: bool = False
+
+    turnaround_s: float = 0.0  # from having a version and a batch to offering, smoothed
+    compute_s: float = 0.0  # its last batch's
+    scale: float = 1.0
+    misses: int = 0  # in a row
+    hits: int = 8  # since the last miss
+
+    @property
+    def obliged(self) -> bool:
+        return bool(self.owed) or self.saving or self.base >= 0
+
+    @property
+    def batch_size(self) -> int:
+        return max(min(self.wants, MIN_BATCH), round(self.wants * self.scale))
+
+    @property
+    def pleads(self) -> bool:
+        return self.misses >= PLEA_AFTER_MISSES
+
+    def note_hit(self) -> None:
+        self.scale, self.misses, self.hits = min(1.0, self.scale * 1.05), 0, self.hits + 1
+
+    def note_miss(self) -> None:
+        """One miss is an accident, and a late start an excuse. Otherwise the batches are too large."""
+        if self.began_on_time:
+            if self.hits < 8:
+                self.scale = max(MIN_SCALE, self.scale * 0.7)
+            self.hits = 0
+        self.misses += 1

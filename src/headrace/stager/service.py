@@ -1,0 +1,46 @@
+"""The stager's process."""
+
+import logging
+import os
+import sys
+
+from headrace.stager.stager import Stager
+from headrace.wire.host import RealHost, own_address
+from headrace.wire.logs import start_logging
+from headrace.wire.memory import Arena
+from headrace.wire.run import Run, node_name
+
+log = logging.getLogger(__name__)
+
+MAX_FEEDER_LINKS = 24
+MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
+MAX_TRAINERS = 256
+
+
+def serve(run: Run, node: str | None, host: str | None) -> bool:
+    """One incarnation of a stager. True if it ended by being declared lost."""
+    world, arena, endings = RealHost(run), Arena(), []
+
+    def end(expelled: bool) -> None:
+        endings.append(expelled)
+        world.stop()
+
+    stager = Stager(world, arena, run.config, end)
+    ip = own_address(run, host)
+    world.listen(run.local_address("stager", node), stager.trainers, limit=MAX_TRAINERS, share_fd=arena.fd)
+    address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)
+    intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
+    log.info("Stager %x is listening at %s", stager.view.me, address)
+    stager.start(node_name(node), address, intake)
+    world.run()
+    return endings[0]
+
+
+def run_stager(run: Run, node: str | None, host: str | None) -> None:
+    start_logging("stager", node_name(node))
+    if serve(run, node, host):
+        # The ledger has written off its samples. A new image of the process is the surest way to forget
+        # them, and leaves the old memory untouched for trainers that are still reading it.
+        log.warning("This stager was declared lost; starting again as a new one")
+        options = ["--node", node_name(node), *(["--host", host] if host else [])]
+        os.execv(sys.executable, [sys.executable, "-m", "headrace", "stager", str(run.directory), *options])

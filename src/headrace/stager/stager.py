@@ -1,0 +1,163 @@
+"""A stager's parts, wired together: links are sorted into lanes, orders are obeyed, a status goes back."""
+
+from collections import Counter
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.config import MB, Config
+from headrace.core.host import Host, Link, Memory, Receiver, new_id
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import Hello, Message, Order, Status
+from headrace.core.records import Phase
+from headrace.stager.dealer import Dealer
+from headrace.stager.offers import Offers
+from headrace.stager.reducer import Reducer
+from headrace.stager.snapshots import Donor, Joiner
+from headrace.stager.trainers import Trainers
+from headrace.stager.updates import UpdateLog
+from headrace.stager.uplink import Uplink
+from headrace.stager.view import TICK_S, View
+
+PAGE_EVERY_S = 0.25
+FAREWELL_S = 0.3  # for a head to pass the last order on
+
+
+class Stager(Receiver):
+    """Listens for feeders, stagers and keepers; `trainers` listens for trainers. Then call `start`.
+
+    `on_end` is called once: with True if the stager was declared lost, when the process must start afresh
+    with new memory and a new id, and with False when the run has closed.
+    """
+
+    def __init__(self, host: Host, memory: Memory, config: Config, on_end: Callable[[bool], None]) -> None:
+        self.view = view = View(host, memory, config, new_id(host.random), self._changed)
+        self._on_end = on_end
+        self._dealer = Dealer(view, lambda: self.trainers.deal())
+        self._log = UpdateLog(view, lambda: self.trainers.send_updates())
+        self._reducer = Reducer(view, self._log.add)
+        self._offers = Offers(view, self._dealer.buffer, self._on_bundle)
+        self.trainers: Trainers = Trainers(
+            view, self._dealer.buffer, self._offers, self._log, lambda *saved: self._donor.on_saved(*saved)
+        )
+        self._donor: Donor = Donor(view, self.trainers, self._log)
+        self._joiner = Joiner(view, self.trainers, self._log)
+        self._statuses = 0
+        self._status_due = self._ended = False
+        self._page_at = 0.0
+        self._peak_fill = self._overflow = 0.0
+
+    def start(self, name: str, address: str, intake: str) -> None:
+        self._uplink = Uplink(self.view, Member(self.view.me, name, address, intake), self._obey, self._end)
+        self._tick()
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if not isinstance(message, Hello) or message.to != self.view.me:
+            return link.close()
+        match message.lane:
+            case "samples":
+                self._dealer.accept(link)
+            case "gradients":
+                self._reducer.mesh.accept(link, message.sender)
+            case "catch_up":
+                link.receiver = self._donor
+            case "orders":
+                self._uplink.accept_keeper(link)
+            case "reports":
+                self._uplink.accept_head(link)
+
+    def _obey(self, order: Order, layout: Layout) -> None:
+        view, before = self.view, self.view.order
+        version = view.version
+        view.adopt(order, layout)
+        if view.version != version and order.decision and order.decision.restores is not None:
+            self._log.clear()
+        view.diary.confirm(order.durable.get(view.me, 0), view.clock())
+        self._offers.on_order()
+        self._reducer.on_order()
+        self.trainers.on_order()
+        self._donor.on_order()
+        self._log.fetch(self._lacks())
+        self._joiner.fetch()
+        if view.closing and not view.diary.signed_off:
+            self._dealer.close()
+            view.diary.sign_off()
+        if order.phase is Phase.CLOSED:
+            view.host.after(FAREWELL_S, lambda: self._end(False))
+        if before is None or (order.term, order.beat) != (before.term, before.beat):
+            self._changed()
+
+    def _on_bundle(self, bundle: int, vector: Bytes) -> None:
+        self._send_status()  # first, so that the plan is made while the slices travel
+        self._reducer.add_bundle(bundle, vector)
+
+    def _tick(self) -> None:
+        view, buffer = self.view, self._dealer.buffer
+        view.host.after(TICK_S, self._tick)
+        self._uplink.tick()
+        self._reducer.mesh.tick()
+        self.trainers.tick()
+        if not view.closing:
+            self._dealer.tick(idle=not self.trainers.active())
+        self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / (view.config.staging.unseen_mb * MB)
+        self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
+        if view.clock() >= self._page_at:
+            self._page_at = view.clock() + PAGE_EVERY_S
+            self._uplink.send_pages()
+
+    def _lacks(self) -> int:
+        """The newest update is not lacking while its slices are still arriving."""
+        lacks = self.trainers.lacks()
+        return 0 if lacks == self.view.version and not self._reducer.stalled else lacks
+
+    def _changed(self) -> None:
+        if not self._status_due:
+            self._status_due = True
+            self.view.host.after(0, lambda: self._send_status() if self._status_due else None)
+
+    def _send_status(self) -> None:
+        view, order, trainers = self.view, self.view.order, self.trainers
+        self._status_due = False
+        if order is None:
+            return
+        active, working, version = trainers.active(), trainers.working(), view.version
+        fill = self._dealer.buffer.fill
+        self._peak_fill = max(self._peak_fill, fill)
+        room = max(0.0, 1 - fill)
+        attempt, update = self._reducer.holding
+        self._statuses += 1
+        status = Status(
+            stager=view.me,
+            term=order.term,
+            beat=order.beat,
+            number=self._statuses,
+            version=version,
+            model=active[0].model if active and version < 0 else None,
+            trainers=len(trainers.seats),
+            active=len(active),
+            blank=len(trainers.wanting_snapshot()),
+            replicas=sum(seat.sent >= max(version, 0) for seat in active),
+            leaving=max((seat.leaving for seat in active), default=-1),
+            votes=dict(Counter(seat.state for seat in active if seat.version == version >= 0)),
+            working=len(working) + len(self._offers.loose),
+            compute_s=max((seat.turnaround_s for seat in active), default=0.0),
+            plea_s=max((1.5 * seat.compute_s for seat in working if seat.pleads), default=0.0),
+            bundles=self._offers.bundles.copy(),
+            orphans={seat.trainer: seat.orphaned_offer for seat in active if seat.orphaned_offer},
+            attempt=attempt,
+            update=update,
+            pieces=self._reducer.pieces,
+            waiting=self._reducer.waiting(),
+            log=self._log.newest_run,
+            lacks=self._lacks(),
+            unseen=self._dealer.in_custody if order.phase is Phase.DRAINING else self._dealer.buffer.ready,
+            fill=self._peak_fill + self._overflow,
+            # A stager with no trainer takes a little: that is all the room there is before trainers come.
+            appetite=sum(seat.scale for seat in active) * room**2 + 0.01 * room + 1e-4,
+        )
+        self._uplink.send_status(status)
+        self._log.fetch(status.lacks)
+
+    def _end(self, expelled: bool) -> None:
+        if not self._ended:
+            self._ended = True
+            self._on_end(expelled)

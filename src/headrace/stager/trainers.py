@@ -1,0 +1,309 @@
+"""Serving this node's trainers: batches out, gradients in, updates out.
+
+Nothing here waits for a trainer. One that is paused holds only its own two batches and a bounded run of
+updates, and is left out of the counts that the keeper waits on.
+"""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import (
+    Abandon,
+    Attach,
+    Begin,
+    Committed,
+    Deal,
+    Dismiss,
+    Keep,
+    Leave,
+    Message,
+    Offer,
+    Part,
+    Reached,
+    Snapshot,
+    Update,
+    Verdict,
+    WantBatch,
+)
+from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
+from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.offers import Offers
+from headrace.stager.seat import Dealt, Seat
+from headrace.stager.updates import JOINING_UPDATES, UpdateLog
+from headrace.stager.view import View
+
+SHORT_BATCH_AFTER_S = 1.0
+WRONG_MODEL = (
+    "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
+    "use the same code, settings, PyTorch build and kind of processor as its first trainer, "
+    "or a new run directory."
+)
+
+
+class Trainers(Receiver):
+    def __init__(
+        self,
+        view: View,
+        buffer: ReplayBuffer,
+        offers: Offers,
+        log: UpdateLog,
+        on_saved: Callable[[Snapshot, Bytes], None],
+    ) -> None:
+        self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
+        self._on_saved = on_saved
+        self.seats: dict[Link, Seat] = {}
+        self._batches = 0
+        self._committed = -1
+        self._empty_at = 0.0  # when the buffer was last seen with nothing to deal
+
+    def active(self) -> list[Seat]:
+        """The trainers that have not been silent for long while they owed us something."""
+        now, least_s = self._view.clock(), self._view.config.run.lost_after_s
+        return [
+            seat
+            for seat in self.seats.values()
+            if not seat.dismissed
+            and not (seat.obliged and now - seat.heard_at > max(least_s, 3 * seat.compute_s))
+        ]
+
+    def working(self) -> list[Seat]:
+        """The trainers that this round has reason to wait for."""
+        version = self._view.version
+        return [
+            seat
+            for seat in self.active()
+            if seat.offered_on < version
+            and (
+                seat.base == version
+                or (
+                    seat.base < 0 and seat.batches and not seat.misses and seat.version >= max(0, version - 1)
+                )
+            )
+        ]
+
+    def lacks(self) -> int:
+        """The oldest update that a trainer is ready for and the log does not have, or 0."""
+        ready = [seat.sent + 1 for seat in self.active() if self._can_take_update(seat)]
+        return min(ready, default=0)
+
+    def wanting_snapshot(self) -> list[Seat]:
+        view = self._view
+        stranded = view.order is not None and view.order.update_donors.get(view.me) == 0
+        lacks = self.lacks() if stranded else 0
+        return [seat for seat in self.active() if not seat.owed and seat.sent in (-1, lacks - 1)]
+
+    def load(self, snapshot: Snapshot, data: Bytes) -> None:
+        for seat in self.wanting_snapshot():
+            if snapshot.version > seat.sent:
+                self._move(seat, snapshot.version, snapshot, data)
+                self._write(seat, "loaded", snapshot.version, snapshot.state)
+        self.send_updates()
+
+    def oblige(self, seat: Seat) -> None:
+        """Start the clock on a trainer that is about to owe us an answer."""
+        if not seat.obliged:
+            seat.heard_at = self._view.clock()
+
+    def on_order(self) -> None:
+        view, order = self._view, self._view.order
+        assert order is not None
+        news, self._committed = order.committed > self._committed, max(self._committed, order.committed)
+        for seat in self.seats.values():
+            if news:
+                seat.link.send(Committed(self._committed))
+            if seat.orphaned_offer and order.verdicts.get(seat.trainer, (0, 0))[0] == seat.orphaned_offer:
+                seat.link.send(Verdict(*order.verdicts[seat.trainer]))
+                seat.orphaned_offer = 0
+            self._examine(seat)
+        self.send_updates()
+        self.deal()
+        if view.closing:
+            self._close()
+
+    def tick(self) -> None:
+        self.deal()
+        if self._view.order and self._view.order.phase is Phase.DRAINING:
+            active = self.active()
+            for seat in self.seats.values():
+                if seat not in active:
+                    self._revoke(seat)
+
+    def send_updates(self) -> None:
+        view = self._view
+        decided_at = view.host.now() - (view.clock() - view.opened_at)
+        for seat in self.seats.values():
+            while self._can_take_update(seat) and seat.sent + 1 in self._log.entries:
+                decision, vector = self._log.entries[seat.sent + 1]
+                self.oblige(seat)
+                seat.sent += 1
+                seat.owed.append(vector)
+                seat.link.send(Update(decision, view.memory.locate(vector), view.version, decided_at))
+
+    def deal(self) -> None:
+        view, buffer = self._view, self._buffer
+        if not buffer.ready:
+            self._empty_at = view.clock()
+        if not buffer.ready or view.order is None or view.closing or view.diary.full:
+            return
+        hungry = [
+            s for s in self.seats.values() if s.wants and 0 <= s.sent <= view.version and not s.dismissed
+        ]
+        for seat in sorted(hungry, key=lambda seat: seat.wanted_at):
+            if buffer.ready < buffer.fresh_in(seat.batch_size):
+                waited = view.clock() - max(seat.wanted_at, self._empty_at) > SHORT_BATCH_AFTER_S
+                if not buffer.ready or not (waited or view.order.last_samples or buffer.fill > 0.5):
+                    return
+            self._deal_to(seat)
+
+    def _deal_to(self, seat: Seat) -> None:
+        view = self._view
+        dealt = Dealt(self._buffer.draw(seat.batch_size), view.memory.take(seat.model.nbytes), view.clock())
+        schemas, parts = dict(self._buffer.schemas), []
+        for draw in dealt.draws:
+            columns = draw.stock.columns
+            at = view.memory.locate(columns.data) if len(columns.data) else 0
+            extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
+            parts.append(Part(draw.span, draw.fresh, extents))
+            schemas[draw.stock.span.lot.kind] = columns.schema
+        self._batches += 1
+        seat.batches[self._batches], seat.wants = dealt, 0
+        seat.link.send(Deal(self._batches, parts, schemas, view.memory.locate(dealt.gradient)))
+        if seat.offered_on < view.version:
+            view.changed()
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        view, seat = self._view, self.seats.get(link)
+        if seat is None:
+            return self._attach(link, message) if isinstance(message, Attach) else link.close()
+        seat.heard_at = view.clock()
+        match message:
+            case WantBatch(size) if size > 0:
+                seat.wants, seat.wanted_at = size, seat.heard_at
+                return self.deal()
+            case Begin(_, base):
+                seat.base = base
+                late_s = seat.heard_at - view.opened_at
+                seat.began_on_time = base == view.version and late_s < 0.5 * seat.turnaround_s
+            case Offer(batch=batch) if batch in seat.batches:
+                self._on_offer(seat, message)
+            case Abandon(batch, why) if batch in seat.batches:
+                self._on_abandon(seat, seat.batches.pop(batch), why)
+            case Reached():
+                self._on_reached(seat, message)
+            case Snapshot():
+                seat.saving = False
+                self._on_saved(message, payload)
+            case Leave():
+                seat.leaving, seat.wants = seat.version, 0
+        view.changed()
+
+    def on_down(self, link: Link) -> None:
+        if seat := self.seats.pop(link, None):
+            self._revoke(seat)
+            self._write(seat, "left", seat.version)
+            self._view.changed()
+
+    def _attach(self, link: Link, message: Attach) -> None:
+        seat = self.seats[link] = Seat(
+            link,
+            message.trainer,
+            message.name,
+            message.model,
+            message.version,
+            message.state,
+            sent=message.version,
+            heard_at=self._view.clock(),
+            orphaned_offer=message.orphaned_offer,
+        )
+        self._write(seat, "attached", seat.version)
+        link.send(Committed(self._committed))
+        if self._view.order:
+            self.on_order()
+        self._view.changed()
+
+    def _on_offer(self, seat: Seat, offer: Offer) -> None:
+        view, dealt = self._view, seat.batches.pop(offer.batch)
+        took_s = offer.compute_s
+        if offer.base == view.version:
+            took_s = max(took_s, seat.heard_at - max(view.opened_at, dealt.dealt_at))
+        # A pause must not pass for a slow trainer, or the others would be made to wait for it.
+        usual_s = seat.turnaround_s or took_s
+        seat.turnaround_s = min(took_s, 1.25 * usual_s) if took_s > usual_s else (usual_s + took_s) / 2
+        seat.base, seat.offered_on, seat.compute_s = -1, offer.base, offer.compute_s
+        self._offers.add(seat, dealt, offer, more_expected=bool(self.working()))
+
+    def _on_abandon(self, seat: Seat, dealt: Dealt, why: str) -> None:
+        seat.base = -1
+        if why == "non_finite":
+            self._write(seat, "non_finite", seat.version)
+        if dealt.revoked:
+            return
+        if why == "unused":
+            self._buffer.give_back(dealt.draws)
+        else:  # retrying could go on for ever, if the samples themselves are the trouble
+            self._buffer.discard(dealt.draws, Reason(why))
+
+    def _on_reached(self, seat: Seat, reached: Reached) -> None:
+        if reached.answers and seat.owed:
+            seat.owed.popleft()
+        if reached.version < 0 <= seat.version:
+            self._write(seat, "diverged", seat.version)
+        if reached.version < 0 and all(update is not None for update in seat.owed):
+            seat.sent = -1
+        seat.version, seat.state = reached.version, reached.state
+        self._examine(seat)
+        self.send_updates()
+
+    def _examine(self, seat: Seat) -> None:
+        view, order = self._view, self._view.order
+        if order is None or seat.dismissed:
+            return
+        if order.error or (view.layout.model and seat.model != view.layout.model):
+            self._write(seat, "refused", seat.version)
+            self._dismiss(seat, order.error or WRONG_MODEL)
+        elif seat.owed or not order.state:
+            return
+        elif seat.state == order.state and (seat.sent < 0 or self._restored_past(seat)):
+            self._move(seat, view.version, Keep(view.version, order.state))
+            self._write(seat, "loaded", view.version, order.state)
+        elif seat.sent == view.version and seat.state != order.state:
+            self._move(seat, view.version, Keep(view.version, order.state))  # it will answer that it is wrong
+
+    def _restored_past(self, seat: Seat) -> bool:
+        decision = self._view.order.decision if self._view.order else None
+        return decision is not None and decision.restores is not None and seat.sent < decision.version
+
+    def _can_take_update(self, seat: Seat) -> bool:
+        room = len(seat.owed) < max(self._log.capacity, JOINING_UPDATES)
+        return room and 0 <= seat.sent < self._view.version and not seat.dismissed
+
+    def _move(self, seat: Seat, version: int, message: Message, *payload: Bytes) -> None:
+        self.oblige(seat)
+        seat.sent = version
+        seat.owed.append(None)
+        seat.link.send(message, *payload)
+
+    def _revoke(self, seat: Seat) -> None:
+        for dealt in seat.batches.values():
+            if not dealt.revoked:
+                dealt.revoked = True
+                self._buffer.give_back(dealt.draws)
+
+    def _dismiss(self, seat: Seat, error: str = "") -> None:
+        seat.dismissed = True
+        seat.link.send(Dismiss(error))
+        self._revoke(seat)
+
+    def _close(self) -> None:
+        """A trainer is let go once it has been sent the last version, or the run has closed without that."""
+        view = self._view
+        closed = view.order is not None and view.order.phase is Phase.CLOSED
+        for seat in self.seats.values():
+            self._revoke(seat)
+            if not seat.dismissed and (closed or (seat.sent == view.version and not seat.orphaned_offer)):
+                self._dismiss(seat)
+
+    def _write(self, seat: Seat, what: TrainerNews, version: int, state: int = 0) -> None:
+        if not self._view.diary.signed_off:
+            self._view.diary.write(TrainerEvent(seat.trainer, seat.name, what, version, state))

@@ -1,0 +1,93 @@
+"""The log of recent updates, for trainers that fall behind, and fetching the ones that it lacks."""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.config import MB
+from headrace.core.files import transfer_time_s
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import LoggedUpdate, Message, Unavailable, WantUpdates
+from headrace.core.records import Decision
+from headrace.stager.attempt import Vector
+from headrace.stager.view import View
+
+MAX_UPDATES = 256
+JOINING_UPDATES = 16  # however large they are, a joiner needs those made while its snapshot travels
+FETCH_BYTES = 32 * MB
+
+
+class UpdateLog(Receiver):
+    def __init__(self, view: View, on_update: Callable[[], None]) -> None:
+        self._view, self._on_update = view, on_update
+        self.entries: dict[int, tuple[Decision, Vector]] = {}
+        self.newest_run = (1, 0)
+        self.joining = False
+        self._fetch: Link | None = None
+        self._donor = 0
+        self._give_up_at = self._retry_at = 0.0
+
+    @property
+    def capacity(self) -> int:
+        model = self._view.layout.model
+        affordable = int(self._view.config.training.update_log_mb * MB / model.nbytes) if model else 0
+        return min(MAX_UPDATES, max(affordable, JOINING_UPDATES if self.joining else 2))
+
+    def add(self, decision: Decision, vector: Vector) -> None:
+        self.entries.setdefault(decision.version, (decision, vector))
+        self._on_update()  # first, so that a trainer gets an old update before it is trimmed
+        while len(self.entries) > self.capacity:
+            del self.entries[min(self.entries)]
+        first, last = self.newest_run
+        if decision.version > last:
+            first, last = (first if decision.version == last + 1 else decision.version), decision.version
+        first = max(first, min(self.entries))
+        while first - 1 in self.entries:
+            first -= 1
+        self.newest_run = first, last
+
+    def clear(self) -> None:
+        self.entries, self.newest_run = {}, (1, 0)
+
+    def serve(self, link: Link, wanted: WantUpdates) -> None:
+        version, nbytes = wanted.first, 0
+        while version in self.entries and version <= wanted.last and nbytes < FETCH_BYTES:
+            decision, vector = self.entries[version]
+            link.send(LoggedUpdate(checksum(vector), decision), vector)
+            version, nbytes = version + 1, nbytes + vector.nbytes
+        link.send(Unavailable())
+
+    def fetch(self, lacks: int) -> None:
+        """Ask the donor that the keeper names for this version and those after it; 0 if none is lacking."""
+        view, order, model = self._view, self._view.order, self._view.layout.model
+        if order is None or model is None:
+            return
+        if self._fetch and (self._donor in order.quiet or view.clock() > self._give_up_at):
+            self._end_fetch()
+        donor = order.update_donors.get(view.me, 0)
+        if self._fetch or not lacks or donor not in view.members or view.clock() < self._retry_at:
+            return
+        last = min((version for version in self.entries if version > lacks), default=view.version + 1) - 1
+        self._fetch, self._donor = view.dial(donor, "catch_up", self), donor
+        self._fetch.send(WantUpdates(lacks, last))
+        self._give_up_at = view.clock() + transfer_time_s(max(model.nbytes, FETCH_BYTES))
+        self._retry_at = view.clock() + order.beat_s
+
+    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
+        return self._view.memory.take(nbytes)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        model = self._view.layout.model
+        if isinstance(message, LoggedUpdate) and model and len(payload) == model.nbytes:
+            self._retry_at = 0.0
+            self.add(message.decision, payload.view(model.dtype))
+        else:
+            self._end_fetch()
+
+    def on_down(self, link: Link) -> None:
+        self._end_fetch()
+
+    def _end_fetch(self) -> None:
+        if self._fetch:
+            self._fetch.close()
+            self._fetch = None
+            self._view.changed()

@@ -1,0 +1,105 @@
+"""How a stager hears orders and answers them. It never needs to know which keeper is active.
+
+Orders arrive from the group's heads, twice over. A stager that hears none knocks on the keepers in turn.
+"""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.layout import Layout, Member
+from headrace.core.messages import Dismiss, Expelled, Knock, Message, NewLayout, Order, Pages, Status
+from headrace.stager.head import MAX_BACKLOG_BYTES, Head
+from headrace.stager.view import View
+
+SILENCE_S = 1.0
+LAST_KNOCK_GAP_S = 1.0
+KNOCK_TIMEOUT_S = 3.0
+STALE_LINK_S = 10.0
+
+
+class Uplink(Receiver):
+    def __init__(
+        self,
+        view: View,
+        member: Member,
+        on_order: Callable[[Order, Layout], None],
+        on_end: Callable[[bool], None],
+    ) -> None:
+        """`on_end` is told whether the stager was expelled, or else found the run closed."""
+        self._view, self._member, self._on_order, self._on_end = view, member, on_order, on_end
+        self._heads: list[Head] = []  # our own duty as a head, for each keeper that has dialled us
+        self._layouts: dict[Link, Layout] = {}  # for each link from a head, the last that came on it
+        self._used_at: dict[Link, float] = {}
+        self._quickest: Link | Head | None = None
+        self._knocks: dict[Link, float] = {}
+        self._knock_at, self._knock_gap_s = 0.0, 0.05
+        self._keeper = view.host.random.randrange(len(view.config.run.keepers))
+
+    def accept_keeper(self, link: Link) -> None:
+        head: Head = Head(self._view, link, lambda order, layout: self._obey(head, order, layout))
+        self._heads.append(head)
+
+    def accept_head(self, link: Link) -> None:
+        link.receiver = self
+        self._layouts[link], self._used_at[link] = Layout(), self._view.clock()
+
+    def send_status(self, status: Status) -> None:
+        for link in self._layouts:
+            if link.backlog < MAX_BACKLOG_BYTES:
+                link.send(status)
+        for head in self._heads:
+            head.pass_up(status)
+
+    def send_pages(self) -> None:
+        diary, way = self._view.diary, self._quickest
+        if way and (pages := diary.pages_to_send(self._view.clock())):
+            send = way.pass_up if isinstance(way, Head) else way.send
+            if isinstance(way, Head) or way.backlog < MAX_BACKLOG_BYTES:
+                send(Pages(diary.writer, diary.durable, pages))
+
+    def tick(self) -> None:
+        view, now = self._view, self._view.clock()
+        term = view.order.term if view.order else 0
+        for head in self._heads:
+            if head.order and head.order.term < term:
+                head.close()
+        self._heads = [head for head in self._heads if not head.closed]
+        stale = [link for link, at in self._used_at.items() if now - at > STALE_LINK_S]
+        for link in stale + [link for link, at in self._knocks.items() if now - at > KNOCK_TIMEOUT_S]:
+            link.close()
+            self.on_down(link)
+        if now >= self._knock_at:
+            keepers = view.config.run.keepers
+            self._keeper = (self._keeper + 1) % len(keepers)
+            link = view.host.dial(keepers[self._keeper], self)
+            link.send(Knock(self._member, term))
+            self._knocks[link] = now
+            self._knock_gap_s = min(1.3 * self._knock_gap_s, LAST_KNOCK_GAP_S / len(keepers))
+            self._knock_at = now + self._knock_gap_s * view.host.random.uniform(0.5, 1.5)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        match message:
+            case NewLayout(layout) if link in self._layouts:
+                self._layouts[link] = layout
+            case Order() if link in self._layouts and message.epoch == self._layouts[link].epoch:
+                self._used_at[link] = self._view.clock()
+                self._obey(link, message, self._layouts[link])
+            case Expelled(stager) if stager == self._view.me:
+                self._on_end(True)
+            case Dismiss():
+                self._on_end(False)
+
+    def on_down(self, link: Link) -> None:
+        for table in (self._layouts, self._used_at, self._knocks):
+            table.pop(link, None)
+
+    def _obey(self, way: Link | Head, order: Order, layout: Layout) -> None:
+        view, before = self._view, self._view.order
+        if before and (order.term, order.serial) <= (before.term, before.serial):
+            return
+        if before and order.term != before.term:
+            view.diary.resend(view.clock())
+        self._quickest = way
+        self._knock_at, self._knock_gap_s = view.clock() + SILENCE_S + 4 * order.beat_s, 0.05
+        self._on_order(order, layout)

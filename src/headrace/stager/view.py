@@ -1,0 +1,52 @@
+"""What a stager has been told about the run. All of its parts read this, and only `adopt` changes it."""
+
+from collections.abc import Callable
+
+from headrace.core.config import Config
+from headrace.core.diary import Diary
+from headrace.core.host import AwakeClock, Host, Link, Memory, Receiver
+from headrace.core.layout import Layout, Member, Routes
+from headrace.core.messages import Hello, Lane, Order
+from headrace.core.records import Phase
+
+TICK_S = 0.1
+
+
+class View:
+    def __init__(self, host: Host, memory: Memory, config: Config, me: int, changed: Callable[[], None]):
+        self.host, self.memory, self.config, self.me = host, memory, config, me
+        self.changed = changed  # call it when the keeper should hear of something before the next beat
+        self.clock = AwakeClock(host, 2 * TICK_S)
+        self.diary = Diary(me)
+        self.order: Order | None = None
+        self.version = -1
+        self.opened_at = 0.0  # when this stager learnt of that version
+        self.layout = Layout()
+        self.members: dict[int, Member] = {}
+        self.group = -1
+        self.routes: Routes | None = None
+
+    @property
+    def patience_s(self) -> float:
+        return self.order.patience_s if self.order else 0.1
+
+    @property
+    def closing(self) -> bool:
+        return self.order is not None and self.order.phase in (Phase.CLOSING, Phase.CLOSED)
+
+    def adopt(self, order: Order, layout: Layout) -> None:
+        moved = layout.epoch != self.layout.epoch
+        if moved:
+            self.layout = layout
+            self.members = {member.id: member for member in layout.members()}
+            self.group = next(g for g, group in enumerate(layout.groups) if self.members[self.me] in group)
+        if layout.model and (moved or self.order is None or order.quiet != self.order.quiet):
+            self.routes = Routes(layout, order.quiet)
+        if order.decision and order.decision.version != self.version:
+            self.version, self.opened_at = order.decision.version, self.clock()
+        self.order = order
+
+    def dial(self, peer: int, lane: Lane, receiver: Receiver) -> Link:
+        link = self.host.dial(self.members[peer].address, receiver)
+        link.send(Hello(self.me, peer, lane))
+        return link

@@ -1,0 +1,235 @@
+"""The trainer's side of the protocol: a replica that follows its stager's messages, in order.
+
+It moves by one version for each Update, and otherwise only by a Snapshot or a Keep. Whenever user code
+has run, it checks that the replica is still what it was before anything of it is offered, saved or
+built on. A replica that fails the check holds no version until it is given a snapshot.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Generic, Literal, TypeVar
+
+from numpy.typing import NDArray
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.errors import HeadraceError
+from headrace.core.host import NOTHING
+from headrace.core.messages import (
+    Abandon,
+    Attach,
+    Begin,
+    Committed,
+    Deal,
+    Dismiss,
+    Keep,
+    Leave,
+    Message,
+    Offer,
+    Reached,
+    Snapshot,
+    Update,
+    Verdict,
+    WantBatch,
+    WantSnapshot,
+)
+from headrace.trainer.ports import Replica
+
+BatchT = TypeVar("BatchT")
+MAX_CHANGES_IN_A_ROW = 5
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """What became of a gradient."""
+
+    status: Literal["applied", "missed", "refused"]
+    number: int
+    version: int | None = None
+
+    @property
+    def applied(self) -> bool:
+        return self.status == "applied"
+
+
+class Follower(Generic[BatchT]):
+    def __init__(
+        self,
+        trainer: int,
+        name: str,
+        replica: Replica,
+        now: Callable[[], float],
+        copy_batch: Callable[[Deal, Bytes], BatchT],
+        on_version: Callable[[int, str], None],
+    ) -> None:
+        self.id, self._name, self._replica, self._now = trainer, name, replica, now
+        self._copy_batch, self._on_version = copy_batch, on_version
+        self.version = self.committed = -1
+        self.dismissed = False
+        self.sit_out_until = 0.0
+        self._sound = False
+        self._state = replica.digest()
+        self._unchecked = False  # user code has run since the digest was taken
+        self._changes = 0
+        self._send: Callable[..., None] = lambda *_: None
+        self._memory = NOTHING
+        self._newest = -1
+        self._size = 0
+        self._asked = False
+        self._next: tuple[Deal, BatchT] | None = None
+        self._current: Deal | None = None  # None too if its stager has gone
+        self._began_at = self._compute_s = self._apply_s = 0.0
+        self._offers = 0
+        self._outcome: Outcome | None = None  # None while an offer awaits its verdict
+
+    @property
+    def outcome(self) -> Outcome | None:
+        """The last offer's fate, once it is known and, if it was applied, the replica has got that far."""
+        known = self._outcome
+        return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
+
+    def connected(self, send: Callable[..., None], memory: Bytes) -> None:
+        """To a new stager: whatever the old one dealt is gone with it."""
+        self._send, self._memory = send, memory
+        self._next, self._current, self._asked = None, None, False
+        orphaned = self._offers if self._outcome is None else 0
+        version = self.version if self._sound else -1
+        send(Attach(self.id, self._name, self._replica.spec, version, self._state, orphaned))
+        self.want(self._size)
+
+    def want(self, size: int) -> None:
+        """Keep one batch of this size on its way; with 0, none."""
+        if size != self._size and self._next:
+            self._send(Abandon(self._next[0].batch, "unused"))
+            self._next = None
+        self._size = size
+        if size and not self._asked and not self._next:
+            self._asked = True
+            self._send(WantBatch(size))
+
+    def begin(self) -> BatchT | None:
+        """The next batch, if it is time to start on one."""
+        if (
+            not self._next
+            or not self._sound
+            or self.version < self._newest
+            or self._now() < self.sit_out_until
+        ):
+            return None
+        (self._current, batch), self._next = self._next, None
+        self._send(Begin(self._current.batch, self.version))
+        self._began_at, self._unchecked = self._now(), True
+        return batch
+
+    def offer(self, loss: float) -> None:
+        self._offers += 1
+        self._compute_s = self._now() - self._began_at
+        deal, self._current, self._unchecked = self._current, None, True
+        self._outcome = Outcome("missed" if deal is None else "refused", self._offers)
+        if deal is not None:
+            samples = sum(len(part.span) for part in deal.parts)
+            if not self._check():
+                self._send(Abandon(deal.batch, "unused"))
+            elif not self._replica.write_gradient(self._vector(deal.gradient), samples):
+                self._send(Abandon(deal.batch, "non_finite"))
+            else:
+                self._outcome, self._changes = None, 0
+                self._send(Offer(deal.batch, self._offers, self.version, self._state, loss, self._compute_s))
+        self._replica.discard()
+        self.want(self._size)  # the next batch is copied while the sum is under way
+
+    def abandon(self, why: Literal["skipped", "unused"]) -> None:
+        if self._current:
+            self._send(Abandon(self._current.batch, why))
+            self._current = None
+        self._replica.discard()
+
+    def leave(self) -> None:
+        self.want(0)
+        self._send(Leave())
+
+    def user_code_ran(self) -> None:
+        self._unchecked = True
+
+    def on_message(self, message: Message, payload: Bytes) -> None:
+        match message:
+            case Deal():
+                self._asked = False
+                if sum(len(part.span) for part in message.parts) <= self._size:
+                    self._next = message, self._copy_batch(message, self._memory)
+                else:
+                    self._send(Abandon(message.batch, "unused"))
+                    self.want(self._size)
+            case Verdict(number, version) if number == self._offers and self._outcome is None:
+                self._outcome = Outcome("applied" if version else "missed", number, version or None)
+            case Update():
+                self._apply(message)
+            case Snapshot(_, version, state):
+                self._replica.load(payload)
+                if self._replica.digest() != state:
+                    raise HeadraceError(
+                        "A snapshot changed on being loaded: keep all of the model's, optimizer's and "
+                        "scheduler's state in their state_dict."
+                    )
+                self._arrive(version, state, "load")
+            case Keep(version, state):
+                self._state = self._replica.digest()
+                if self._state == state:
+                    self._arrive(version, state, "load")
+                else:
+                    self._go_blank()
+            case WantSnapshot(version):
+                self._save(untrained=version < 0)
+            case Committed(version):
+                self.committed = max(self.committed, version)
+            case Dismiss(error):
+                self.dismissed = True
+                if error:
+                    raise HeadraceError(error)
+
+    def _apply(self, update: Update) -> None:
+        decision = update.decision
+        if not self._check() or (decision.version, decision.base_state) != (self.version + 1, self._state):
+            return self._go_blank()
+        started = self._now()
+        self._replica.apply(self._vector(update.offset), decision.loss)
+        self._newest = update.newest
+        self._arrive(decision.version, self._replica.digest(), "update")
+        self._apply_s = self._now() - started
+        # Starting far into a round would miss it, and the next one too. Waiting for the next costs less.
+        in_step = self._outcome is None or self._outcome.version == decision.version
+        if not in_step and started - update.decided_at > 0.25 * self._compute_s + 0.005:
+            self.sit_out_until = update.decided_at + 2 * (self._compute_s + self._apply_s)
+
+    def _arrive(self, version: int, state: int, how: str) -> None:
+        self.version, self._state, self._sound, self._unchecked = version, state, True, False
+        self.sit_out_until = 0.0
+        self._send(Reached(version, state, answers=True))
+        self._on_version(version, how)
+
+    def _save(self, untrained: bool) -> None:
+        """Always answers, with no bytes if it has nothing fit to give."""
+        if untrained and not self._sound:
+            self._state = self._replica.digest()
+        data = self._replica.save() if (untrained and not self._sound) or self._check() else b""
+        self._send(Snapshot(checksum(data), self.version if self._sound else -1, self._state), data)
+
+    def _check(self) -> bool:
+        if self._sound and self._unchecked:
+            self._unchecked = False
+            if (state := self._replica.digest()) != self._state:
+                self._state, self._changes = state, self._changes + 1
+                self._go_blank(answers=False)
+                if self._changes >= MAX_CHANGES_IN_A_ROW:
+                    raise HeadraceError(
+                        "The training loop keeps changing the weights or the optimizer by itself: "
+                        "leave that to trainer.step, or do it in a scheduler or an optimizer's step hook."
+                    )
+        return self._sound
+
+    def _go_blank(self, answers: bool = True) -> None:
+        self._sound = False
+        self._send(Reached(-1, self._state, answers))
+
+    def _vector(self, offset: int) -> NDArray[Any]:
+        spec = self._replica.spec
+        return self._memory[offset : offset + spec.nbytes].view(spec.dtype)
