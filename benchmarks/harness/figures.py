@@ -126,7 +126,7 @@ def diagnostics(evidence: Evidence) -> dict[str, Any]:
             [1000 * (s.dealt - max(s.asked, evidence.opens_at)) for s in steps]
         ),
         "computing, ms": _spread([1000 * (s.offered - s.dealt) for s in steps]),
-        "  of it the harness's work": _spread([1000 * (s.worked - s.dealt) for s in steps]),
+        "  of it the harness's CPU": _spread([1000 * s.harness_cpu_s for s in steps]),
         "in step, ms": _spread([1000 * (s.ended - s.offered) for s in steps]),
         "batch size": _spread([offer.size for offer in offers]),
         "replayed share": round(len(replayed) / max(1, sum(offer.size for offer in offers)), 3),

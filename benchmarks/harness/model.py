@@ -23,6 +23,7 @@ class Learner:
         self.model = nn.Sequential(*(nn.Linear(width, width) for _ in range(LAYERS)))
         self.optimizer = torch.optim.Adam(self.model.parameters(), lr=1e-3)
         self._parameters = list(self.model.parameters())
+        self._gradients = [torch.zeros(parameter.numel()) for parameter in self._parameters]
         self._targets = torch.randn(width * width + TARGETS)
         self._random = random.Random(f"{seed} {name}")
 
@@ -30,9 +31,9 @@ class Learner:
     def backward(self) -> torch.Tensor:
         """Set each parameter's gradient, and return the loss."""
         loss = torch.zeros(())
-        for parameter in self._parameters:
+        for parameter, gradient in zip(self._parameters, self._gradients, strict=True):
             target = self._targets[self._random.randrange(TARGETS) :][: parameter.numel()]
-            gradient = parameter.view(-1) - target
+            torch.sub(parameter.view(-1), target, out=gradient)
             parameter.grad = gradient.view_as(parameter)
             loss += gradient @ gradient / 2
         return loss

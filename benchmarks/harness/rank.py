@@ -11,6 +11,8 @@ from benchmarks.harness.records import Call, Desk, Notebook, Put, Ready, sleep_u
 from benchmarks.harness.samples import Source, make_keys
 from headrace import Producer
 
+LINGER_S = 1.0
+
 
 class Stopwatch:
     """For the thread that made it."""
@@ -56,8 +58,8 @@ def simulate(desk: Desk, name: str) -> None:
             notebook.write(
                 Put(step, kind, count, make_keys(out.rank, step, kind, receipt.indices()).tobytes())
             )
-    # Closing tells the run to drain, and that must not begin inside the window.
-    sleep_until(opens_at + workload.seconds)
+    # Closing tells the run to drain, which must not begin inside the window or while its PSS is read.
+    sleep_until(opens_at + workload.seconds + LINGER_S)
     with stopwatch.timing(workload.steps):
         out.close()
 

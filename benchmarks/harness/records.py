@@ -57,10 +57,10 @@ class Stepped(Entry):
     number: int
     status: str
     version: int | None
-    # When the trainer asked for the batch, had it, was done with the harness's work, offered, and knew.
+    harness_cpu_s: float  # spent inside the compute time
+    # When the trainer asked for the batch, had it, offered its gradient, and knew the outcome.
     asked: float
     dealt: float
-    worked: float
     offered: float
     ended: float
 

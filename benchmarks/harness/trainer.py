@@ -61,7 +61,7 @@ def train(desk: Desk, name: str) -> None:
     asked = time.monotonic()
     for number, batch in enumerate(trainer.batches(training.batch), start=1):
         parts = unpack(batch, workload)
-        dealt = time.monotonic()
+        dealt, cpu_before_s = time.monotonic(), time.thread_time()
         notebook.write(
             Delivery(
                 number,
@@ -76,12 +76,12 @@ def train(desk: Desk, name: str) -> None:
                 notebook.write(Problem(text))
         note_weights()
         loss = learner.backward()
-        worked = time.monotonic()
+        cpu_s = time.thread_time() - cpu_before_s
         sleep_until(dealt + training.compute_ms / 1000 * len(batch) / training.batch)
         offered = time.monotonic()
         outcome = trainer.step(loss)
         ended = time.monotonic()
-        notebook.write(Stepped(number, outcome.status, outcome.version, asked, dealt, worked, offered, ended))
+        notebook.write(Stepped(number, outcome.status, outcome.version, cpu_s, asked, dealt, offered, ended))
         asked = ended
     note_weights()
 
