@@ -15,7 +15,7 @@ from rich.table import Table
 
 import headrace
 from headrace.cli import dashboard, report
-from headrace.cli.launch import LocalRun
+from headrace.cli.launch import THREAD_VARIABLES, LocalRun
 from headrace.cli.rundir import claim_directory
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
@@ -52,6 +52,7 @@ def demo(directory: Path, seconds: float, console: Console) -> bool:
             "staging": {"group_size": GROUP_SIZE, "unseen_mb": 1, "reservoir_mb": 16},
             "training": {"replay_share": REPLAY_SHARE, "checkpoint_every_s": 5},
         },
+        env=dict.fromkeys(THREAD_VARIABLES, "1"),  # the tensors are tiny
     ) as run:
         _watch_and_meddle(run, steps * SAMPLES_PER_STEP, console)
     console.rule("Audit")

@@ -182,8 +182,9 @@ class LocalRun:
         return [sys.executable, "-m", "headrace", verb, str(self.directory), *options]
 
     def _make(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
-        # Left alone, every process would start a thread for every core.
-        threads = 1 if is_role else len(os.sched_getaffinity(0)) // max(1, self._ranks + self._trainers)
+        # Left alone, every process would start a thread for every core, and idle ones spin.
+        everybody = self._ranks + self._trainers + self._feeders + self._stagers + 2 * self._keepers
+        threads = 1 if is_role else len(os.sched_getaffinity(0)) // everybody
         env = dict.fromkeys(THREAD_VARIABLES, str(max(1, threads))) | {"PYTHONUNBUFFERED": "1"} | os.environ
         for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME"):
             env.pop(inherited, None)
