@@ -1,0 +1,55 @@
+# Closing a round without its stragglers
+
+## The problem
+
+A synchronous all-reduce runs at the pace of its slowest member. Measured before the design: one 2 s pause stalls Gloo
+for 2 s, and in a model of 512 trainers that each pause 2 s every ten minutes, waiting for all yields 0.35 of the ideal
+where a quorum with grace yields 0.85. Yet every replica must apply the same bits, and each contribution must be in a
+version whole or not at all.
+
+## Options
+
+| Option | Evidence (measured before the design) | Verdict |
+|---|---|---|
+| Gloo's ring | 26 ms for 1 MB and 192 ms for 64 MB, 32 processes; stalls with any member | No |
+| torchft: a quorum each step, rebuilt on failure | 0.48 s gap on a pause, tuned; its lighthouse paused 2 s stalls all for 2 s | No |
+| A tree | 8.6 ms for 1 MB, but 765 ms for 64 MB; 9.2 ms for 128 KB at 512 | For small models |
+| A grid | 3.6 ms and 227 ms; but 77 ms for 128 KB at 512 | For large models |
+| A deadline tree with standby reducers and fixed timers | 85 to 164 ms gaps at 32 KB; no version at all at 1 MB, as its resends starved it | No fixed resends |
+| Each group seals its own contributors, then the keeper names the groups | Not built | See below |
+| The keeper names every bundle, in one plan | This | Yes |
+
+Tree and grid are one scheme with a different number of slices, so both are kept, in `core/layout.py`.
+
+Sealing in each group needs a leader for each group, and a way to replace it that is safe when it was only paused:
+a second agreement protocol beside etcd. With one plan from the keeper, a group's heads decide nothing. So there can
+simply be two at all times, and a paused head costs no failover at all. The price is that the keeper decodes every
+stager's status, in batches, a few times a round.
+
+## What makes it safe
+
+- The plan names the bundles, and an owner sums only when it has them all. So all slices have the same contributors.
+- Everything past the first stage is tagged with its attempt. Two attempts never mix, and nothing is applied until etcd
+  names the attempt and its digest. So the keeper may abandon an attempt at any time, on any suspicion.
+- Slices are sent before the plan exists, and kept until the decision. Waiting for stragglers overlaps with the first
+  stage, and a new attempt resends only the slices whose owner changed.
+
+## What makes it fast when something pauses
+
+Payloads are never resent on a timer. The keeper's beat is the probe: a stager that has not echoed a recent beat is
+quiet, and the plan is redone only if it needs that stager. Patience is four times the 90th percentile of recent echoes,
+at least 80 ms, so it stretches on a loaded machine. An echo counts from when its beat was *sent*: a stager that wakes
+and answers a queue of old beats is not mistaken for a prompt one.
+
+If everybody answers and yet no slice moves, a link between two stagers is cut. Each reports whom it is waiting for,
+and the keeper shuns the busiest end of the earliest gap for a second or more.
+
+## Trainers that are late
+
+Measured before the design, with a quarter of gradients late: held-out error 17.5 if they are discarded and their
+samples retried, 18.2 if applied one version late, against 17.2 with none late. So a gradient is good for one round.
+
+A trainer that missed tends to miss again, since it starts the next round late, and it costs everyone the grace each
+time. So it sits out the rest of a round that is well under way, and starts the next one on time. One that starts on
+time and still misses gets smaller batches. If that does not help either, because its cost does not depend on the
+batch, the keeper waits for it once in twelve rounds, so that it still contributes.

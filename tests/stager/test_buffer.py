@@ -1,0 +1,89 @@
+from collections import Counter
+from random import Random
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import Columns, encode_schema
+from headrace.core.config import MB, Config, StagingSettings
+from headrace.core.records import Reason
+from headrace.core.tickets import Lot, Span
+from headrace.stager.buffer import Draw, ReplayBuffer
+
+SAMPLE_BYTES = 1024
+
+
+class Shop:
+    """A buffer, and a record of what it drops."""
+
+    def __init__(self, unseen_mb: float = 64, reservoir_mb: float = 64) -> None:
+        config = Config(staging=StagingSettings(unseen_mb, reservoir_mb))
+        self.dropped: list[tuple[Draw, Reason]] = []
+        self.buffer = ReplayBuffer(config, Random(1), lambda *drop: self.dropped.append(drop))
+
+    def add(self, rank: int, step: int, count: int, block: int, width: int = SAMPLE_BYTES) -> None:
+        schema = encode_schema([("x", np.dtype("u1"), (width,), False)])
+        for lo in range(0, count, block):
+            columns = Columns(schema, block, np.empty(block * width, np.uint8))
+            self.buffer.add(Span(Lot(rank, 1, step, "k", count), lo, lo + block), columns, 1, born=step)
+
+
+def tickets(draws):
+    return [(d.span.lot.rank, d.span.lot.step, t) for d in draws for t in range(d.span.lo, d.span.hi)]
+
+
+def test_every_sample_is_used_or_dropped_once_whatever_becomes_of_its_batches():
+    shop, random, used = Shop(unseen_mb=0.5), Random(2), []
+    for step in range(200):
+        shop.add(0, step, 64, 16)
+        draws = shop.buffer.draw(48)
+        assert len(set(tickets(draws))) == len(tickets(draws)) <= 48
+        assert set(tickets(d for d in draws if not d.fresh)) <= set(used)
+        if random.random() < 0.3:
+            shop.buffer.give_back(draws)
+        else:
+            shop.buffer.mark_used(draws)
+            used += tickets(d for d in draws if d.fresh)
+        assert shop.buffer.fill <= 1
+    shop.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
+    assert {reason for _, reason in shop.dropped} == {Reason.BUFFER_FULL, Reason.RUN_ENDED}
+    assert sorted(used + tickets(d for d, _ in shop.dropped)) == [
+        (0, s, t) for s in range(200) for t in range(64)
+    ]
+    assert shop.buffer.ready == shop.buffer.dealt == 0
+
+
+def test_eviction_favours_neither_heavy_ranks_nor_early_arrivals():
+    shop = Shop(unseen_mb=32)
+    for step in range(3000):
+        shop.add(0, step, 16, 16)
+        if step % 20 == 0:
+            shop.add(1, step, 320, 16)
+    lost = Counter((rank, step < 1500) for rank, step, _ in tickets(d for d, _ in shop.dropped))
+    kept_share = 1 - lost.total() / 96000
+    assert kept_share == pytest.approx(32 * MB / (96000 * SAMPLE_BYTES), rel=0.1)
+    assert [1 - count / 24000 for count in lost.values()] == pytest.approx([kept_share] * 4, abs=0.04)
+
+
+def test_half_of_a_batch_is_replayed_from_the_whole_run():
+    shop = Shop(reservoir_mb=4)
+    for step in range(2000):
+        shop.add(0, step, 16, 16)
+        shop.buffer.mark_used(shop.buffer.draw(32))
+    quarters: Counter[int] = Counter()
+    for _ in range(200):
+        shop.add(0, 2000, 16, 16)
+        replayed = tickets(d for d in shop.buffer.draw(32) if not d.fresh)
+        assert len(replayed) == 16
+        quarters.update(step // 500 for _, step, _ in replayed)
+    assert [quarters[q] / 3200 for q in range(4)] == pytest.approx([0.25] * 4, abs=0.1)
+
+
+def test_ranks_that_disagree_about_a_shape_never_share_a_batch_and_both_drain():
+    shop = Shop()
+    shop.add(0, 0, 256, 8, width=8)
+    shop.add(1, 0, 256, 8, width=9)
+    while shop.buffer.ready:
+        draws = shop.buffer.draw(32)
+        assert len({d.span.lot.rank for d in draws}) == 1
+        shop.buffer.mark_used(draws)
