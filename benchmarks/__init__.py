@@ -1,1 +1,1 @@
-"""Measurements of Headrace from outside, through its public API alone. See README.md here."""
+"""Measurements of Headrace from outside, through its public API alone."""

@@ -59,7 +59,7 @@ Other ways to gain without being faster, and what stops each:
 | Copying lazily, during the sleep | The compute clock starts once every array has been fetched |
 | Stalling for good | The gap from the last version to the window's end is a gap |
 
-The test falsifies a real run's evidence in a dozen ways, and each must fail its check.
+The test falsifies a real run's evidence in thirteen ways, and each must fail its check.
 
 ## The guards
 
@@ -69,6 +69,22 @@ The test falsifies a real run's evidence in a dozen ways, and each must fail its
   take 0.02 ms. So the watcher adds anonymous pages to the blocks of each shared-memory file, and takes PSS once, after
   the window, as a check. The figure includes the ranks' own arrays and PyTorch; the diagnostics split it by role.
 - **Sockets** and memory are sampled four times a second from launch to exit. A shorter peak can be missed.
+
+## The first real runs
+
+Both were on a busy machine, where other work took 19 and 11 of the 32 cores. They test the harness; they are no baseline.
+
+| Default workload | Goodput, MB/s | Share | Longest block (raw), ms | Longest gap, ms | Promises |
+|---|---|---|---|---|---|
+| Cut to 20 s | 372 | 0.28 | 371 (415) | 975 | held |
+| In full | 587 | 0.44 | 122 (177) | 365 | held |
+
+- In the full run the ledger has 578,000 samples as used, and about 537,000 counted. Counting the drain would have added
+  nearly 8%, more than the 5% guessed above, because the ranks' rings hold samples too.
+- The small timings were too kind. With cold caches and shared cores the trainer's own work took 5.0 ms of CPU a batch,
+  not 1.8. With the watcher that is 51 of the run's 510 CPU-seconds, or under one core.
+- The counters' peak was 26,453 MB and PSS 26,444 MB. In the short run PSS had been 8 GB lower, when the ranks were free
+  to exit while it was being read. They now stay a second longer.
 
 Not checked here: that an update really is the mean of the gradients named in it. That needs marked gradients, and
 belongs to the tests of the promises.

@@ -93,7 +93,12 @@ def deliver_what_was_shed(evidence):
         rank.kept = rank.kept[:0]
 
 
+def find_a_wrong_byte(evidence):
+    evidence.trainers[0].problems.append("tiles.field has a wrong byte")
+
+
 FALSIFICATIONS = [
+    (find_a_wrong_byte, "has a wrong byte"),
     (lose_a_drop, "neither used nor dropped"),
     (drop_a_used_sample, "have two fates"),
     (swap_a_used_sample_for_a_dropped_one, "marked used, but were not applied"),
