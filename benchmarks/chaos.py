@@ -142,6 +142,9 @@ class Chaos:
         stage, run = self.stage, self.run
         run.until("the launcher to restart everything", lambda: all(map(run.local.pid, self.site.nodes)))
         run.until("half of the trainers to train", lambda: 2 * len(stage.training()) >= self.args.trainers)
+        stage.retire(
+            [name for name in stage.guests if name in stage.training()][:-2]
+        )  # or the overload fades
         run.recorder.write(records.Fault(draw.name))
         say(f"{draw.name}, for {draw.seconds} s, aimed at the moment '{draw.moment}'")
         landed = draw.fire(stage, draw)

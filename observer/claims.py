@@ -28,6 +28,7 @@ class Version:
 @dataclass
 class Claims:
     closed: bool
+    crashed: bool  # it has not closed, and no keeper answers
     committed: int
     counts: dict[Lot, int]
     fates: dict[Lot, list[tuple[Fate, list[int]]]]
@@ -44,15 +45,27 @@ class Claims:
     def read(cls, run: Path) -> "Claims":
         """A ledger that cannot be read claims nothing, and fails its audit."""
         try:
-            return cls._copy(headrace.Ledger.open(run))
+            return cls._copy(headrace.Ledger.open(run), headrace.status(run)["live"])
         except headrace.HeadraceError as error:
             totals = dict.fromkeys(("offered", "used", "in_flight", "open", "unaccounted"), 0)
             return cls(
-                False, -1, {}, {}, {**totals, "dropped": {}}, [], [], [], set(), [str(error)], None, None
+                False,
+                True,
+                -1,
+                {},
+                {},
+                {**totals, "dropped": {}},
+                [],
+                [],
+                [],
+                set(),
+                [str(error)],
+                None,
+                None,
             )
 
     @classmethod
-    def _copy(cls, ledger) -> "Claims":
+    def _copy(cls, ledger, live: bool) -> "Claims":
         counts, fates = {}, {}
         for lot in ledger.lots():
             rank, incarnation, step, kind, count = lot
@@ -72,6 +85,7 @@ class Claims:
         ]
         return cls(
             ledger.closed,
+            not (ledger.closed or live),
             ledger.committed,
             counts,
             fates,
@@ -79,8 +93,8 @@ class Claims:
             [tuple(span) for span in ledger.open_ranges()],
             versions,
             [commit.version for commit in ledger.commits()],
-            {(str(e.trainer), e.version) for e in ledger.trainer_events() if "load" in e.what},
-            [str(violation) for violation in ledger.audit()],
+            {(str(e.trainer), e.version) for e in ledger.trainer_events() if e.what == "loaded"},
+            [f"{promise}: {sentence}" for promise, sentence in ledger.audit()],
             *_saved_weights(ledger),
         )
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 from typing import TypeVar
 
@@ -68,11 +69,11 @@ class History:
     def in_role(self, role: str) -> list[Process]:
         return [process for process in self.processes if process.started.role == role]
 
-    @property
+    @cached_property
     def setup(self) -> records.Setup | None:
         return next((setup for _, setup in self.of(records.Setup)), None)
 
-    @property
+    @cached_property
     def faultless(self) -> bool:
         """Known to have had no fault. Of a run that was started by hand, that is never known."""
         return self.setup is not None and not any(self.of(records.Fault))

@@ -79,7 +79,9 @@ class Truth:
     def _trace(self, history: History, claims: Claims) -> None:
         restores = {v.version: v.restores for v in claims.versions if v.restores is not None}
         version = max((v.version for v in claims.versions), default=-1)
-        if not claims.closed:  # an open ledger lags
+        if claims.crashed:  # no replica is left
+            version = claims.committed
+        elif not claims.closed:  # an open ledger lags
             version = max([version, *history.states])
         while version >= 0:
             self.surviving.add(version)
