@@ -23,6 +23,7 @@ from headrace.examples.turbulence.surrogate import Surrogate
 
 MOST_RATIO = 1.15
 LEAST_CONTROL_RATIO = 1.3
+LEAST_OVERLOAD = 2.9  # what the buffers hold at the end is used too, which takes a little off 3
 # A stager's. All the unseen buffers together hold under 1% of the stream, so they cannot hide the overload.
 STAGING = {"unseen_mb": 0.5, "reservoir_mb": 16, "group_size": 4}
 
@@ -112,6 +113,7 @@ def main(argv: list[str]) -> dict:
     promises_held = all(run["promises_held"] for run in runs)
     passed = (
         promises_held
+        and medians["overload"] >= LEAST_OVERLOAD
         and medians["worst_region_loss_ratio"] <= MOST_RATIO
         and medians["control_loss_ratio"] >= LEAST_CONTROL_RATIO
     )

@@ -1,8 +1,8 @@
 """The ranks and trainers of the learning benchmark: the example's, with a set overload and stalls.
 
 How fast trainers go depends on the machine, so no fixed pace gives three times what they take. Instead
-each trainer counts the fresh samples that it has had applied, in a small shared file, and the ranks
-keep three times ahead of what the trainers would have taken from full batches.
+each trainer adds up, in a small shared file, the fresh samples that its applied batches had room for,
+and the ranks offer three times that.
 """
 
 import os
@@ -24,7 +24,7 @@ PATIENCE_S = 0.5  # a rank never waits longer for the trainers, who may be waiti
 @dataclass(frozen=True)
 class Experiment:
     seed: int = 0
-    steps: int = 600
+    steps: int = 450
     ranks: int = 4
     trainers: int = 8
     batch: int = 64
@@ -45,7 +45,7 @@ class Experiment:
     def rounds(self) -> int:
         """For the schedule: how many the run would take without the stalling trainers."""
         fresh = (self.trainers - self.stalling) * self.batch * (1 - self.replay_share)
-        return round(0.92 * self.offered / self.overload / fresh)
+        return round(self.offered / self.overload / fresh)
 
 
 def appetite(directory: Path, experiment: Experiment, mode: str = "r+") -> np.memmap:

@@ -36,6 +36,9 @@ waited for unless it does nothing for 20 s; the others are ended after 3 s.
   but a launcher that is slow or frozen would then block a rank in `print`. Lines written during a cut can be lost.
 - Keepers' ports lie below the ephemeral range. Otherwise any outgoing connection could take one while its keeper is
   restarting. Finding a port free does not hold it, so launchers also claim each triple by an abstract socket.
+- Cores were first shared among ranks and trainers alone, which gave each three threads in the demo on 32 cores. A 20 s
+  demo then took 414 CPU-seconds and reached an overload of 7.5; with one thread each, 59 and 3.7 (one run each, on a busy
+  machine). Idle threads spin, and rounds wait for stagers. Now every process counts in the share.
 
 ## Where the example lives
 

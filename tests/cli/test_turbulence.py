@@ -1,9 +1,9 @@
-"""The example's physics and model, and the learning benchmark's offline half."""
+"""The example's physics and model, and the learning benchmark that is made of them."""
 
 import numpy as np
 import pytest
 
-from benchmarks.learning import worst_ratio
+from benchmarks.learning import train_online, worst_ratio
 from benchmarks.learning_offline import TILES, Stream, fit, shuffled, tied_to_space
 from benchmarks.learning_roles import Experiment
 from headrace.examples.turbulence.evaluate import score
@@ -42,3 +42,10 @@ def test_the_surrogate_learns_both_kinds_and_worse_when_tied_to_space():
     assert worst_ratio(offline, untrained) < 0.25
     assert offline.temperature < 0.1 * untrained.temperature
     assert worst_ratio(control, offline) > 1.3
+
+
+def test_the_benchmark_overloads_the_real_system(tmp_path):
+    experiment = Experiment(steps=40, ranks=2, trainers=4, batch=128)
+    _, conditions = train_online(experiment, tmp_path / "run")
+    assert conditions["promises_held"]
+    assert conditions["overload"] > 1.5

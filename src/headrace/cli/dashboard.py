@@ -21,7 +21,7 @@ def table(status: Status) -> Table:
     grid = Table.grid(padding=(0, 2))
     grid.add_column(style="bold")
     if not status:
-        grid.add_row("Run", "starting")
+        grid.add_row("Run", "waiting for a keeper")
         return grid
     samples = status["samples"]
     source = (
@@ -57,13 +57,17 @@ def line(status: Status) -> str:
 
 def follow(run: LocalRun, console: Console) -> Iterator[Status]:
     """Shows and yields the run's status a few times a second, until it has closed."""
+    ending = False
     with _display(console) as show:
         while not run.closed:
             status = run.status()
             if status.get("live") and status.get("error"):
                 break
-            # What is on disk before a keeper answers may be the end of an earlier run.
-            show(status if status.get("live") else {})
+            if status.get("live"):
+                ending = status["phase"] != "running"
+                show(status)
+            elif not ending:
+                show({})  # what is on disk may be the end of an earlier run
             yield status
             time.sleep(REFRESH_S)
     run.wait()

@@ -125,7 +125,9 @@ def status(run_dir: RunDir, as_json: Annotated[bool, Option("--json", help="For 
 @app.command()
 def stop(
     run_dir: RunDir,
-    patience_s: Annotated[float, Option(min=0, help="How long training may go on with what is left.")] = 30,
+    patience_s: Annotated[
+        float, Option(min=0, help="Give up draining after this long with no new version.")
+    ] = 30,
     wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
 ) -> None:
     """Drain the stream, commit a checkpoint and close the ledger."""
