@@ -1,0 +1,169 @@
+"""One checker a promise: the closed run's ledger, read from the disks, against what really happened."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+import numpy as np
+
+from headrace.core.errors import HeadraceError
+from headrace.core.records import FileRef, Head, Phase
+from headrace.core.tickets import Lot, Lottery
+from headrace.ledger.ledger import Ledger
+from headrace.ledger.source import decode_segment
+from tests.simulator.model import digest_of
+from tests.simulator.site import Site
+from tests.simulator.world import Broken
+
+MAX_BLOCK_S = 0.5
+AT_THE_RANK = ("keep_rate", "deadline", "ring_full")
+NEED_A_FAULT = ("lost", "link_lost", "rolled_back")
+
+
+class Checks:
+    def __init__(self, site: Site) -> None:
+        self._site, self._truth, self._config = site, site.truth, site.scenario.config
+        heads = [platter.head or Head() for platter in site.platters]
+        self._head, segments = max(heads, key=lambda head: head.serial), []
+        file = self._head.segment
+        while file:
+            segments.append(decode_segment(file, self._read(file)))
+            file = segments[-1].previous
+        self.ledger = Ledger(segments[::-1], self._config, lambda commit: self._read(commit.file), down=True)
+        self._fates = {lot: self.ledger.fates(lot) for lot in self._truth.puts}
+        commit = self._head.commit
+        self._history = self._truth.lineage(digest_of(self._read(commit.file))) if commit else []
+
+    def violations(self) -> list[Broken]:
+        checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
+        found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
+        return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
+
+    def p1(self) -> Iterator[str]:
+        """The simulation is not blocked, and every drop is reported with its true reason."""
+        truth, ledger, calm = self._truth, self.ledger, self._site.scenario.calm
+        if truth.longest_block_s > MAX_BLOCK_S:
+            yield f"a step was blocked for {truth.longest_block_s:.3f} s"
+        known = {Lot(*lot) for lot in ledger.lots()}
+        for lot in known - truth.puts.keys():
+            yield f"the ledger has {lot}, which was never put"
+        heard = {(lot.rank, lot.incarnation) for lot in known}
+        open_from = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}
+        for lot, put in truth.puts.items():
+            for fate, indices in self._fates[lot]:
+                if fate.state == "open":
+                    life = lot.rank, lot.incarnation
+                    if life in heard and open_from.get(life, np.inf) > lot.step:
+                        yield f"{lot} is open, but in no open range"
+                    if not self._may_be_open(put.node, put.at):
+                        yield f"{lot} is open, though nothing kept its records from leaving"
+                elif fate.state not in ("used", "dropped"):
+                    yield f"{len(indices)} samples of {lot} end as {fate}"
+                elif fate.reason and not self._is_true_reason(lot, fate.reason, indices):
+                    yield f"{len(indices)} samples of {lot} are said to be {fate}, which is untrue"
+                elif calm and fate.reason and not (fate.reason == "run_ended" and self._site.stopping):
+                    yield f"a light load with no faults dropped {len(indices)} of {lot} as {fate.reason}"
+                if fate.state != "open" and fate.reason not in put.receipt.dropped:
+                    kept = np.isin(indices, put.receipt.indices())
+                    if lot in known and not kept.all():
+                        yield f"samples of {lot} that its rank dropped are said to be {fate}"
+
+    def _may_be_open(self, node: str, put_at: float) -> bool:
+        site = self._site
+        return node in site.unfed or site.scenario.ending == "amid_faults" or put_at > self._truth.closing_at
+
+    def _is_true_reason(self, lot: Lot, reason: str, indices: np.ndarray) -> bool:
+        receipt = self._truth.puts[lot].receipt
+        if reason in AT_THE_RANK:
+            return bool(np.isin(indices, receipt.indices(reason)).all())
+        if reason in ("non_finite", "skipped"):
+            lottery = Lottery(self._config.run.seed, lot)
+            return {lottery.ticket(index) for index in indices.tolist()} <= self._truth.excuses[reason, lot]
+        if reason == "too_old":
+            return bool(self._config.drops.max_age_s)
+        return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
+
+    def p2(self) -> Iterator[str]:
+        """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""
+        used: defaultdict[Lot, set[int]] = defaultdict(set)
+        fresh: Counter[tuple[Lot, int]] = Counter()
+        for step in self._history:
+            for part in (part for gradient in step.gradients for part in gradient.parts):
+                tickets = range(part.span.lo, part.span.hi)
+                used[part.span.lot].update(tickets)
+                fresh.update((part.span.lot, ticket) for ticket in tickets if part.fresh)
+        for (lot, ticket), times in fresh.items():
+            if times > 1:
+                yield f"ticket {ticket} of {lot} was trained on as fresh {times} times"
+        for lot, put in self._truth.puts.items():
+            order = Lottery(self._config.run.seed, lot).indices(0, lot.count).tolist()
+            trained = {order[ticket] for ticket in used[lot]}
+            for fate, indices in self._fates[lot]:
+                among = len(trained.intersection(indices.tolist()))
+                if among != (len(indices) if fate.state == "used" else 0):
+                    yield f"{among} of {len(indices)} samples of {lot} were trained on, yet all are {fate}"
+                if put.staged and fate.state not in ("used", "dropped"):
+                    yield f"{lot} was staged, yet ends as {fate}"
+                if fate.reason == "lost" and not fate.process:
+                    yield f"the loss of samples of {lot} names no process"
+
+    def p3(self) -> Iterator[str]:
+        """Versions are gapless, and each is the one state that trainers held and built on."""
+        truth, versions = self._truth, self.ledger.versions()
+        if [version.version for version in versions] != list(range(len(versions))):
+            yield "the ledger's versions have a gap or a repeat"
+        for number in {*truth.decided, *truth.states} - {version.version for version in versions}:
+            yield f"version {number} is not in the ledger"
+        for number, step in truth.updates.items():
+            if truth.states.setdefault(number - 1, step.before) != step.before:
+                yield f"version {number} was built on other weights than version {number - 1}"
+        for version in versions:
+            if version.state and truth.states.get(version.version, version.state) != version.state:
+                yield f"the ledger has other weights for version {version.version} than its trainers had"
+        surviving = [truth.updates.get(v.version) for v in versions if v.survives and v.restores is None]
+        if surviving != self._history[::-1]:
+            yield "the versions that are said to survive are not those that led to the final checkpoint"
+
+    def p4(self) -> Iterator[str]:
+        """Commits only move forward and hold their version's state; a restore is of the latest."""
+        truth, ledger = self._truth, self.ledger
+        if self._head.phase is not Phase.CLOSED or ledger.committed < truth.seen_commit:
+            yield f"the disks end at commit {ledger.committed}, {self._head.phase}"
+        for old, new in pairwise(truth.heads):
+            commit, decision = new.commit, new.decision
+            if old.commit != commit:
+                if commit is None or (old.commit and commit.file.number <= old.commit.file.number):
+                    yield f"commit {old.commit} was followed by {commit}"
+                elif truth.states.get(commit.file.number, commit.state) != commit.file.digest:
+                    yield f"checkpoint {commit.file.number} is not that version's state"
+            if decision and decision != old.decision and decision.restores is not None:
+                resumed = truth.states.get(decision.version, new.state)
+                if not commit or (decision.restores, resumed) != (commit.file.number, commit.state):
+                    yield f"version {decision.version} does not resume from the latest commit"
+
+    def p5(self) -> Iterator[str]:
+        """A gradient is in one version or none, and its trainer and the ledger say which."""
+        truth, versions = self._truth, self.ledger.versions()
+        listed = {(c.trainer, c.number): (v.version, c.samples) for v in versions for c in v.contributions}
+        for key in listed.keys() - truth.gradients.keys():
+            yield f"version {listed[key][0]} lists a gradient that nobody gave"
+        found: dict[tuple[int, int], int] = {}
+        for version, step in truth.updates.items():
+            for gradient in step.gradients:
+                if found.setdefault((gradient.trainer, gradient.number), version) != version:
+                    yield f"gradient {gradient.number} of {gradient.trainer} was applied twice"
+        for key, gradient in truth.gradients.items():
+            version, samples = listed.get(key, (0, gradient.samples))
+            # A version that no trainer lived to apply can only be taken on trust.
+            really = found.get(key, 0 if version in truth.updates else version)
+            name = f"gradient {gradient.number} of {gradient.trainer}"
+            if (version, samples) != (really, gradient.samples):
+                yield f"{name} is in version {really}, but listed in {version} with {samples} samples"
+            if gradient.told not in (None, really):
+                yield f"{name} is in version {really}, but its trainer was told {gradient.told}"
+
+    def _read(self, file: FileRef) -> bytes:
+        for platter in self._site.platters:
+            if platter.holds(file):
+                return platter.files[file]
+        raise HeadraceError(f"no disk has {file}")

@@ -1,0 +1,136 @@
+"""The size, speed and settings of a run, drawn from its seed.
+
+Models and samples are tiny, and the constants that cut them up are scaled down to match. So a vector of
+a hundred numbers is summed in many slices, and five feeders make a relay tree with several levels.
+"""
+
+from contextlib import ExitStack
+from dataclasses import dataclass
+from random import Random
+from unittest.mock import patch
+
+from headrace.core import files, layout
+from headrace.core.config import (
+    MB,
+    Config,
+    DropSettings,
+    RunSettings,
+    SimulationSettings,
+    StagingSettings,
+    TrainingSettings,
+)
+from headrace.keeper import feeders
+from headrace.producer import custody, rank, uplink
+
+LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
+
+
+@dataclass(frozen=True)
+class Scenario:
+    config: Config
+    calm: bool  # a light load and no faults
+    homes: tuple[int, ...]  # each trainer's stager
+    stagers: int
+    feeders: int
+    ranks: int
+    batch: int
+    compute_s: float
+    step_s: float
+    lot_samples: int
+    copy_s: float  # what a rank's clock moves by between two readings
+    ring_bytes: int
+    ring_slots: int
+    dtype: str
+    same_start: bool  # all trainers are built with the same weights
+    latency_s: float
+    slices: int
+    block_samples: int
+    fanout: int
+    faults_s: float
+    fault_gap_s: float
+    ending: str  # "stop", "finish" (of the ranks) or "amid_faults"
+
+    @property
+    def witnesses(self) -> int:
+        return 3 * len(self.homes) + 32
+
+    def scaled_down(self, model_bytes: int) -> ExitStack:
+        stack, slice_bytes = ExitStack(), model_bytes // self.slices
+        for module, name, value in (
+            (layout, "MIN_SLICE_BYTES", slice_bytes),
+            (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
+            (files, "CHUNK_BYTES", 4096),
+            (custody, "MIN_BLOCK_BYTES", 1),
+            (custody, "FEW_SAMPLES", self.block_samples),
+            (rank, "CHUNK_BYTES", 1024),
+            (feeders, "FANOUT", self.fanout),
+            (uplink, "FANOUT", self.fanout),
+        ):
+            stack.enter_context(patch.object(module, name, value))
+        return stack
+
+
+def draw(seed: int) -> Scenario:
+    random = Random(f"scenario {seed}")
+    pick = random.choice
+    calm = seed % CALM_EVERY == 0
+    if seed % LARGEST_EVERY == LARGEST_EVERY - 1:
+        trainers, stagers = 512, pick((64, 128, 512))
+    elif seed % LARGE_EVERY == LARGE_EVERY - 1:
+        trainers, stagers = pick((24, 48, 64)), pick((12, 17, 24))
+    else:
+        stagers = pick((1, 2, 2, 3, 3, 4, 4, 5, 6, 8))
+        trainers = pick((1, 2, stagers, stagers, stagers, stagers + 2, 2 * stagers))
+    large = stagers > 8
+    spread = large or random.random() < 0.7
+    homes = tuple(n % stagers if spread else random.randrange(stagers) for n in range(trainers))
+    nodes = pick((6, 12, 20)) if large else pick((1, 1, 2, 3, 5))
+    ranks = nodes + pick((0, 0, 1, 2))
+    batch, replay_share = pick((4, 8, 16)), pick((0.0, 0.5, 0.5, 0.5))
+    compute_s, step_s = pick((0.2, 0.4) if large else (0.03, 0.08, 0.15, 0.3)), pick((0.2, 0.5, 1.0))
+    load = 0.3 if calm else pick((0.5, 1.0, 3.0))
+    intake = trainers * batch * (1 - replay_share) / (compute_s + 0.03)
+    ending = pick(("stop", "finish") if calm else ("stop", "stop", "finish", "finish", "amid_faults"))
+    weighted = not calm and random.random() < 0.2
+    config = Config(
+        RunSettings(
+            tuple(f"keeper-{n}:7400" for n in range(pick((1, 3, 3, 3)))), seed, pick((1.0, 2.0, 2.0, 5.0))
+        ),
+        SimulationSettings(ranks if ending == "finish" else pick((0, ranks))),
+        DropSettings(
+            "weighted" if weighted else "uniform",
+            {"particles": 3.0} if weighted else {},
+            max_age_s=0.0 if calm else pick((0.0, 0.0, 0.0, 0.0, 3.0)),
+        ),
+        StagingSettings(
+            unseen_mb=4.0 if calm else pick((12, 24, 64)) * 1024 * -(-trainers // stagers) / MB,
+            reservoir_mb=pick((4, 64)) * 1024 / MB,
+            group_size=0 if large else pick((0, 1, 2, 2, 3)),
+            feeder_links=pick((1, 2, 4)),
+        ),
+        TrainingSettings(replay_share, pick((0.3, 1.0, 3.0)), pick((1e-6, 0.005, 1.0))),
+    )
+    return Scenario(
+        config,
+        calm,
+        homes,
+        stagers,
+        nodes,
+        ranks,
+        batch,
+        compute_s,
+        step_s,
+        lot_samples=max(2, round(load * intake * step_s / ranks)),
+        copy_s=0.0 if calm else pick((0.0, 0.0, 0.0, 0.002, 0.02)),
+        ring_bytes=MB if calm else pick((4096, 65536, MB)),
+        ring_slots=4096 if calm else pick((24, 256, 1024)),
+        dtype=pick(("float32", "float64")),
+        same_start=random.random() < 0.3,
+        latency_s=pick((1e-4, 1e-4, 1e-3, 5e-3)),
+        slices=pick((1, 1, 2, 3, 7, 16)),
+        block_samples=pick((8, 16) if large else (2, 8, 16)),
+        fanout=pick((4, 16) if large else (1, 2, 16)),
+        faults_s=2.0 if calm else pick((4.0, 6.0) if large else (4.0, 8.0, 12.0)),
+        fault_gap_s=pick((0.25, 0.6, 1.5)),
+        ending=ending,
+    )

@@ -1,0 +1,178 @@
+"""All the processes of a run, wired as each role's service.py wires them, and restarted when they die."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Answer, Ask, Message, Stop
+from headrace.core.records import Phase
+from headrace.keeper import feeders
+from headrace.keeper.keeper import Keeper
+from headrace.producer import uplink
+from headrace.producer.feeder import Feeder
+from headrace.stager.stager import Stager
+from tests.simulator.memory import Memory
+from tests.simulator.model import model_spec
+from tests.simulator.network import Network
+from tests.simulator.scenario import Scenario
+from tests.simulator.simulation import RankLoop
+from tests.simulator.storage import Consensus, Disk, Platter, Store
+from tests.simulator.training import TrainingLoop
+from tests.simulator.truth import Truth
+from tests.simulator.world import Process, World
+
+ASK_EVERY_S = 0.5
+PATIENCE_S = 30.0
+
+
+@dataclass(eq=False)
+class Post:
+    """A place for one process at a time."""
+
+    role: str
+    name: str
+    machine: str
+    build: Callable[[Process], Any]
+    process: Process | None = None
+    program: Any = None  # what `build` made
+    holds: int = 0  # faults that keep it from being restarted
+    retired: bool = False
+
+    @property
+    def alive(self) -> bool:
+        return self.process is not None and self.process.alive
+
+
+class Site:
+    def __init__(self, world: World, scenario: Scenario) -> None:
+        self.world, self.scenario, self._config = world, scenario, scenario.config
+        keepers = len(self._config.run.keepers)
+        self.network = Network(world, scenario.latency_s)
+        self.platters = [Platter() for _ in range(keepers)]
+        self.truth = Truth(world, model_spec(scenario.witnesses, scenario.dtype), self.platters)
+        self.consensus = Consensus(self.network, keepers, self.truth.swapped)
+        self.posts: dict[str, Post] = {}
+        self.stopping = False
+        self.unfed: set[str] = set()  # machines whose feeder died, or was not there for a rank
+        self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
+        for n in range(keepers):
+            self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
+        for n in range(scenario.stagers):
+            self._add("stager", f"node-{n}", self._stager)
+        for n in range(scenario.feeders):
+            self._add("feeder", f"sim-{n}", self._feeder)
+        for n in range(scenario.ranks):
+            self._add("rank", f"sim-{n % scenario.feeders}", partial(self._rank, n))
+        for n, home in enumerate(scenario.homes):
+            self.add_trainer(f"node-{home}", f"trainer-{n}")
+        self.client = Client(Process(self.network, "client", "login", lambda: None), self)
+
+    def of(self, *roles: str) -> list[Post]:
+        return [post for post in self.posts.values() if post.role in roles and not post.retired]
+
+    def add_trainer(self, machine: str, name: str) -> Post:
+        return self._add("trainer", machine, partial(self._trainer, name))
+
+    def restart(self, post: Post) -> None:
+        self.world.after(self.world.random.uniform(0.01, 0.4), partial(self._start, post))
+
+    def _add(self, role: str, machine: str, build: Callable[[Process], Any]) -> Post:
+        name = f"{role}-{sum(post.role == role for post in self.posts.values())}"
+        self.posts[name] = post = Post(role, name, machine, build)
+        self.restart(post)
+        return post
+
+    def _start(self, post: Post) -> None:
+        if not (post.alive or post.holds or post.retired):
+            post.process = Process(self.network, post.name, post.machine, partial(self._on_exit, post))
+            self.world.running = post.process
+            post.program = post.build(post.process)
+
+    def _on_exit(self, post: Post) -> None:
+        if post.role == "rank":
+            post.retired |= post.program.finishing
+        elif post.role == "trainer":
+            post.retired |= post.program.follower.dismissed and self.truth.head.phase is not Phase.RUNNING
+        elif post.role == "feeder" and not post.retired:
+            self.unfed.add(post.machine)
+        self.restart(post)
+
+    def _end(self, process: Process, again: bool = False) -> None:
+        self.world.say("starts afresh" if again else "ends")
+        self.posts[process.name].retired = not again
+        process.after(0, process.exit)
+
+    def _keeper(self, index: int, process: Process) -> Keeper:
+        store, disk = (
+            Store(self.consensus, process),
+            Disk(self.platters[index], process, self.truth.check_durable),
+        )
+        keeper = Keeper(process, store, disk, self._config, index, False, partial(self._end, process))
+        self.network.listen(process, self._config.run.keepers[index], keeper, feeders.FANOUT + 24)
+        return keeper
+
+    def _stager(self, process: Process) -> Stager:
+        memory, anywhere = Memory(), f"{process.machine}:0"
+        process.on_exit.append(memory.abandon)
+        stager = Stager(process, memory, self._config, partial(self._end, process))
+        self.world.say(f"is {stager.view.me}")
+        listen = partial(self.network.listen, process, anywhere)
+        self._doors[process.machine] = listen(stager.trainers, 256), memory.data
+        stager.start(process.machine, listen(stager, 512), listen(stager, 24))
+        return stager
+
+    def _feeder(self, process: Process) -> Feeder:
+        feeder = Feeder(process, self._config, process.machine, partial(self._end, process))
+        self.world.say(f"is {feeder.id}")
+        anywhere = f"{process.machine}:0"
+        feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)
+        return feeder
+
+    def _rank(self, rank: int, process: Process) -> RankLoop:
+        post = self.posts[process.machine.replace("sim", "feeder")]
+        return RankLoop(
+            process,
+            self.scenario,
+            self.truth,
+            rank,
+            lambda: (post.process, post.program) if post.alive else None,
+        )
+
+    def _trainer(self, name: str, process: Process) -> TrainingLoop:
+        post = self.posts[process.machine.replace("node", "stager")]
+
+        def find() -> tuple[str, Bytes] | None:
+            return self._doors[post.machine] if post.process and post.process.awake else None
+
+        return TrainingLoop(process, self.scenario, self.truth, name, find)
+
+
+class Client(Receiver):
+    """Somebody who keeps asking for the status, and in the end for a stop."""
+
+    def __init__(self, process: Process, site: Site) -> None:
+        self._process, self._site = process, site
+        self._links: dict[Link, int] = {}  # with the latest commit that anyone had seen when it was dialled
+        self._ask()
+
+    def _ask(self) -> None:
+        site = self._site
+        self._process.after(ASK_EVERY_S, self._ask)
+        while len(self._links) > 6:
+            self.on_down(next(iter(self._links)))
+        for address in site.scenario.config.run.keepers:
+            link = self._process.dial(address, self)
+            link.send(Stop(PATIENCE_S) if site.stopping else Ask())
+            self._links[link] = site.truth.seen_commit
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, Answer):
+            self._site.truth.answered(self._links[link], message.status["committed"])
+        self.on_down(link)
+
+    def on_down(self, link: Link) -> None:
+        link.close()
+        del self._links[link]

@@ -1,0 +1,160 @@
+"""The keepers' store and disks: linearizable and atomic, as keeper/ports.py says, and no kinder than that."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from headrace.core.columns import Bytes, checksum
+from headrace.core.records import FileRef, Head
+from headrace.keeper.ports import HEAD_KEY, Contents
+from tests.simulator.network import Network
+from tests.simulator.world import Action, Process
+
+DEADLINE_S = 0.4
+
+
+class Consensus:
+    """etcd as a whole. It serves a keeper that can reach a majority of running members."""
+
+    def __init__(self, network: Network, size: int, on_swap: Callable[[dict[str, bytes]], None]) -> None:
+        self.network, self._size, self._on_swap = network, size, on_swap
+        self.members: dict[str, Process] = {}
+        self.troubles: list[float] = []  # for each spell of trouble, the share of calls that go wrong
+        self.revision = 0
+        self.keys: dict[str, bytes] = {}
+
+    def serves(self, machine: str) -> bool:
+        reached = [m for m, keeper in self.members.items() if keeper.alive and self.network.joins(machine, m)]
+        return 2 * len(reached) > self._size
+
+    def read(self, prefix: str) -> Contents:
+        return self.revision, {key: value for key, value in self.keys.items() if key.startswith(prefix)}
+
+    def swap(self, revision: int, puts: dict[str, bytes], deletes: list[str]) -> int:
+        assert HEAD_KEY in puts
+        if revision != self.revision:
+            return 0
+        self.revision += 1
+        for key in deletes:
+            self.keys.pop(key, None)
+        self.keys.update(puts)
+        self._on_swap(puts)
+        return self.revision
+
+
+class Store:
+    """Implements keeper.ports.Store."""
+
+    leader: int | None = None
+
+    def __init__(self, consensus: Consensus, process: Process) -> None:
+        self._consensus, self._process = consensus, process
+        consensus.members[process.machine] = process
+
+    def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
+        self._call(lambda: self._consensus.read(prefix), done)
+
+    def swap(
+        self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
+    ) -> None:
+        self._call(lambda: self._consensus.swap(revision, puts, deletes), done)
+
+    def _call(self, request: Callable[[], Any], done: Callable[[Any], None]) -> None:
+        consensus, process, world = self._consensus, self._process, self._process.world
+        random = world.random
+
+        def one_way_s() -> float:
+            return 1e-3 + 2 * consensus.network.delay_s(process.machine, "")
+
+        def arrive() -> None:
+            if not consensus.serves(process.machine):
+                return process.after(random.choice((0.02, DEADLINE_S)), lambda: done(None))
+            if random.random() >= max(consensus.troubles, default=0):
+                answer = request()
+                return process.after(one_way_s(), lambda: done(answer))
+            # It is lost, or takes effect unanswered: at once, or long after the caller has given up.
+            if random.random() < 0.75:
+                world.after(random.choice((0, random.uniform(0, 1), random.uniform(0, 5))), request)
+            process.after(DEADLINE_S, lambda: done(None))
+
+        world.after(one_way_s(), arrive)
+
+
+class Platter:
+    """What outlives a keeper's process."""
+
+    def __init__(self) -> None:
+        self.files: dict[FileRef, bytes] = {}
+        self.head: Head | None = None
+        self.full = 0  # how many faults say so
+        self.slow: list[float] = []
+        self.unsynced_removals: dict[FileRef, bytes] = {}
+
+    def holds(self, file: FileRef) -> bool:
+        return file in self.files and checksum(self.files[file]) == file.digest
+
+    def lose_power(self) -> None:
+        self.files = self.unsynced_removals | self.files
+
+
+class Disk:
+    """Implements keeper.ports.Disk, in lanes as the real one. Work cut short by a crash may have landed."""
+
+    def __init__(self, platter: Platter, process: Process, on_removal: Action) -> None:
+        self._platter, self._process, self._on_removal = platter, process, on_removal
+        self._noted = platter.head
+        self._free_at: dict[str, float] = {}
+
+    def files(self) -> list[FileRef]:
+        return list(self._platter.files)
+
+    def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
+        def work() -> bool:
+            if ok := not self._platter.full and (checksum(data), len(data)) == (file.digest, file.nbytes):
+                self._platter.files[file] = data.tobytes()
+                if file.kind == "checkpoint":  # which syncs that directory
+                    self._platter.unsynced_removals = {}
+            return ok
+
+        self._queue(file.kind, work, done)
+
+    def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
+        def work() -> Bytes | None:
+            if self._platter.holds(file):
+                return np.frombuffer(self._platter.files[file], np.uint8)
+            self._platter.files.pop(file, None)
+            return None
+
+        self._queue(f"read {file.kind}", work, done)
+
+    def remove(self, file: FileRef) -> None:
+        def work() -> None:
+            if file in self._platter.files:
+                self._platter.unsynced_removals[file] = self._platter.files.pop(file)
+                self._on_removal()
+
+        self._queue(file.kind, work, lambda _: None)
+
+    def note(self, head: Head, done: Callable[[bool], None]) -> None:
+        def work() -> bool:
+            if not self._platter.full:
+                self._platter.head = head
+            return not self._platter.full
+
+        self._queue("head", work, done)
+
+    def noted(self) -> Head | None:
+        return self._noted
+
+    def _queue(self, lane: str, work: Callable[[], Any], done: Callable[[Any], None]) -> None:
+        process, world = self._process, self._process.world
+        takes_s = world.random.uniform(0.2, 1) * max(self._platter.slow, default=0.004)
+        began = max(world.now, self._free_at.get(lane, 0.0))
+        self._free_at[lane] = done_at = began + takes_s
+
+        def land() -> None:
+            result = work()
+            world.at(max(done_at, world.now), process, lambda: done(result))
+
+        world.at(began + takes_s / 2, process, land)

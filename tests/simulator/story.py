@@ -1,0 +1,141 @@
+"""One seed, from start to end: faults, then healing, then progress within a bound, then a clean close."""
+
+import gc
+import logging
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+
+from headrace.core.records import Phase
+from tests.simulator.checks import Checks
+from tests.simulator.faults import Faults
+from tests.simulator.network import End
+from tests.simulator.scenario import draw
+from tests.simulator.site import Site
+from tests.simulator.world import Broken, World
+
+NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 60.0, 15.0
+LOOK_EVERY_S = 0.1
+
+
+@dataclass
+class Result:
+    seed: int
+    violations: list[tuple[str, str]] = field(default_factory=list)  # with the promise first
+    fingerprint: tuple[int, int] = (0, 0)  # the events, and the digest that the whole ledger hangs from
+    recovery_s: float = 0.0
+    counts: Counter[str] = field(default_factory=Counter)
+
+
+def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | None = None) -> Result:
+    """With `messages`, a trace also shows every message that is delivered between those two times."""
+    world, scenario, result = World(seed, trace), draw(seed), Result(seed)
+    world.say(str(scenario))
+    site = Site(world, scenario)
+    faults = Faults(site, seed)
+
+    def show(end: End, message: object) -> None:
+        if messages and messages[0] <= world.now <= messages[1]:
+            world.say(f"<- {end.peer.process.name} {message}")
+
+    site.network.show = show if messages else None
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        try:
+            _play(site, faults, result)
+            checks = Checks(site)
+            result.violations = [(broken.promise, str(broken)) for broken in checks.violations()]
+            totals = checks.ledger.totals()
+            result.counts.update(totals["dropped"], used=totals["used"], open=totals["open"])
+        except Broken as broken:
+            result.violations = [(broken.promise, f"{broken} (at {world.now:.3f} s)")]
+        except Exception:
+            who = world.running.name if world.running else "the reader"
+            result.violations = [("Crash", f"{who} raised at {world.now:.3f} s\n{traceback.format_exc(-4)}")]
+    truth = site.truth
+    result.fingerprint = world.events, truth.head.segment.digest if truth.head.segment else 0
+    restores = sum(version.decision.restores is not None for version in truth.decided.values())
+    result.counts.update(faults=faults.fired.total(), versions=len(truth.decided), restores=restores)
+    result.counts.update(terms=truth.head.term, seconds=round(world.now), events=world.events)
+    return result
+
+
+def _play(site: Site, faults: Faults, result: Result) -> None:
+    world, scenario, truth = site.world, site.scenario, site.truth
+    if not scenario.calm:
+        faults.begin()
+    if scenario.ending == "amid_faults":
+        world.after(
+            scenario.faults_s * world.random.uniform(0.2, 0.8), lambda: setattr(site, "stopping", True)
+        )
+    world.run(scenario.faults_s)
+    world.say("HEAL")
+    faults.heal()
+    if not site.stopping:
+        result.recovery_s = _require_progress(site)
+        world.say("END")
+        site.stopping = scenario.ending == "stop"
+    if scenario.ending == "finish":
+        for post in site.of("rank"):
+            post.program.finishing = True
+
+    def unclosed() -> str:
+        noted = any(platter.head and platter.head.phase is Phase.CLOSED for platter in site.platters)
+        return "" if noted else f"the run is still {truth.head.phase}"
+
+    def lingering() -> str:
+        return ", ".join(
+            f"{post.name} has not ended" for post in site.of("keeper", "stager", "feeder", "trainer")
+        )
+
+    _await(world, CLOSE_S, unclosed)
+    # A process that was away while the run closed may have nobody left to tell it so.
+    if scenario.ending != "amid_faults":
+        _await(world, EXIT_S, lingering)
+
+
+def _require_progress(site: Site) -> float:
+    """Returns how long the first new version took."""
+    world, truth, healed_at = site.world, site.truth, site.world.now
+    version = max(truth.decided, default=0)
+    _await(world, NEXT_VERSION_S, lambda: "" if max(truth.updates, default=0) > version else "no new version")
+    recovery_s = world.now - healed_at
+
+    def missing() -> str:
+        for post in site.of("trainer"):
+            if not post.alive or post.program.leaving or post.program.contributed_at < healed_at:
+                return f"{post.name} has not contributed"
+        for post in site.of("rank"):
+            if not post.alive or post.program.staged_at < healed_at:
+                return f"nothing new of {post.name} is staged"
+        return "" if truth.seen_commit > version else "no new commit"
+
+    _await(world, EVERYBODY_S, missing)
+    return recovery_s
+
+
+def _await(world: World, bound_s: float, complaint: Callable[[], str]) -> None:
+    give_up_at = world.now + bound_s
+    while said := complaint():
+        if world.now > give_up_at:
+            raise Broken("Recovery", f"after {bound_s:.0f} s without a fault, {said}")
+        world.run(LOOK_EVERY_S)
+
+
+@contextmanager
+def _undisturbed(world: World) -> Iterator[None]:
+    """The cycle collector would free shared memory at moments that depend on what ran before."""
+    logger, handler = logging.getLogger("headrace"), logging.Handler()
+    handler.emit = lambda record: world.say(record.getMessage())
+    before = logger.handlers, logger.propagate, logger.level
+    logger.handlers, logger.propagate = [handler], False
+    logger.setLevel(logging.INFO)
+    gc.collect()
+    gc.disable()
+    try:
+        yield
+    finally:
+        gc.enable()
+        logger.handlers, logger.propagate, level = before
+        logger.setLevel(level)

@@ -1,0 +1,178 @@
+"""A user's training loop round the production Follower, in the order of calls that trainer.py makes.
+
+Like the real one it reads messages only while it waits: not while it computes, nor just after a step.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
+from headrace.core.host import Link, Receiver, new_id
+from headrace.core.messages import Deal, Message, Part
+from headrace.trainer.follower import Follower
+from tests.simulator.model import Replica
+from tests.simulator.scenario import Scenario
+from tests.simulator.truth import Truth
+from tests.simulator.world import Broken, Process
+
+RECONNECT_S = 0.05
+LEAVE_TIMEOUT_S = 10.0
+
+
+class TrainingLoop(Receiver):
+    def __init__(
+        self,
+        process: Process,
+        scenario: Scenario,
+        truth: Truth,
+        name: str,
+        stager: Callable[[], tuple[str, Bytes] | None],
+    ) -> None:
+        self._process, self._scenario, self._truth, self._find_stager = process, scenario, truth, stager
+        self.id = new_id(process.random)
+        self.replica = Replica(truth, self.id, 0 if scenario.same_start else self.id)
+        self.follower = Follower(self.id, name, self.replica, process.now, self._copy, self._on_version)
+        self._link: Link | None = None
+        self._inbox: deque[tuple[Message, Bytes] | None] = deque()
+        self._waiting: Callable[[], bool] | None = None  # tried after each message, until it gets on
+        self._version, self._offers, self._wake_at = -1, 0, 0.0
+        self._meddled = False
+        self.contributed_at = -1.0
+        self.slowness = 1.0
+        self.leaving = self.skipping = False
+        self.meddling = ""  # "during" the next batch, or "after" it
+        process.after(0, self._next_batch)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        self._inbox.append((message, payload))
+        self._read()
+
+    def on_down(self, link: Link) -> None:
+        self._inbox.append(None)
+        self._read()
+
+    def _wait(self, until: Callable[[], bool]) -> None:
+        self._waiting = until
+        self._read()
+
+    def _read(self) -> None:
+        """Before a batch everything that has come is read; in a step, only until the outcome is known."""
+        while (until := self._waiting) and self._process.alive:
+            if not (self._inbox and until == self._try_to_begin):
+                self._waiting = None
+                if until():
+                    return
+                self._waiting = until
+            if not self._inbox:
+                return self._connect()
+            if (arrived := self._inbox.popleft()) is None:
+                self._link = None
+            else:
+                self._handle(*arrived)
+
+    def _handle(self, message: Message, payload: Bytes) -> None:
+        try:
+            self.follower.on_message(message, payload)
+        except HeadraceError as error:
+            self._give_up(error)
+        self._truth.saw_commit(self.follower.committed)
+
+    def _give_up(self, error: HeadraceError) -> None:
+        """The library may refuse a loop that meddles, and must when the checkpoint is gone."""
+        if not self._meddled and len(self._truth.damaged) < len(self._truth.platters):
+            raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
+        self._process.world.say(f"gives up: {error}")
+        self._process.exit()
+
+    def _connect(self) -> None:
+        if self._link is not None:
+            return
+        if found := self._find_stager():
+            self._link = self._process.dial(found[0], self)
+            self.follower.connected(self._link.send, found[1])
+        else:
+            self._wake(self._process.now() + RECONNECT_S)
+
+    def _wake(self, at: float) -> None:
+        if not self._process.now() < self._wake_at <= at:
+            self._wake_at = at
+            self._process.after(at - self._process.now(), self._read)
+
+    def _next_batch(self) -> None:
+        if self.leaving:
+            return self._leave()
+        self.follower.want(self._scenario.batch)
+        self._wait(self._try_to_begin)
+
+    def _try_to_begin(self) -> bool:
+        process, follower = self._process, self.follower
+        if follower.dismissed:
+            process.exit()
+            return True
+        if self._link is None:
+            return False
+        if (parts := follower.begin()) is None:
+            if follower.sit_out_until > process.now():
+                self._wake(follower.sit_out_until)
+            return False
+        size = sum(len(part.span) for part in parts) / self._scenario.batch
+        compute_s = self._scenario.compute_s * self.slowness * (0.2 + 0.8 * size)
+        process.after(compute_s * process.random.uniform(0.95, 1.05), lambda: self._step(parts))
+        return True
+
+    def _step(self, parts: list[Part]) -> None:
+        self._meddle("during")
+        if self.skipping:
+            self.skipping = False
+            self._truth.excuse("skipped", parts)
+            self.follower.abandon("skipped")
+            return self._next_batch()
+        self._offers += 1
+        self.replica.batch = self._offers, parts
+        try:
+            self.follower.offer(1.0)
+        except HeadraceError as error:
+            return self._give_up(error)
+        self._wait(self._try_to_finish_step)
+
+    def _try_to_finish_step(self) -> bool:
+        if (outcome := self.follower.outcome) is None:
+            return False
+        if gradient := self._truth.gradients.get((self.id, outcome.number)):
+            gradient.told = outcome.version or 0
+        elif outcome.applied:
+            raise Broken("P5", f"{self._process.name} was told that a gradient it never gave was applied")
+        if outcome.applied:
+            self.contributed_at = self._process.now()
+        self.follower.user_code_ran()
+        self._meddle("after")
+        self._process.after(self._process.random.choice((0, 0, 0.002)), self._next_batch)
+        return True
+
+    def _meddle(self, when: str) -> None:
+        if self.meddling == when:
+            self.meddling, self._meddled = "", True
+            self.replica.state[self._process.random.randrange(2), 1] += self._process.random.random()
+
+    def _leave(self) -> None:
+        follower, process, version = self.follower, self._process, self.follower.version
+
+        def gone() -> bool:
+            if done := self._link is None or follower.dismissed or follower.committed >= version:
+                process.exit()
+            return done
+
+        follower.leave()
+        process.after(LEAVE_TIMEOUT_S, process.exit)
+        self._wait(gone)
+
+    def _copy(self, deal: Deal, memory: Bytes) -> list[Part]:
+        self._truth.dealt(deal.parts, memory)
+        return deal.parts
+
+    def _on_version(self, version: int, how: str) -> None:
+        if how != "update":
+            self._process.world.say(f"loads version {version}")
+        self._truth.arrived(self._process.name, self._version, version, how, self.replica.digest())
+        self._version = version

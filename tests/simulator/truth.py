@@ -1,0 +1,180 @@
+"""What really happened, noted as it happens from the user's side of each call, and from the disks.
+
+Whatever is wrong at the moment that it happens is raised from here. checks.py has the rest.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from headrace.core.columns import Bytes
+from headrace.core.layout import ModelSpec
+from headrace.core.messages import Part
+from headrace.core.records import Head, Phase, Version
+from headrace.core.tickets import Lot
+from headrace.keeper.ports import HEAD_KEY
+from headrace.keeper.scribe import VERSION_PREFIX
+from headrace.producer.receipt import Receipt
+from tests.simulator.model import Gradient, Vector
+from tests.simulator.storage import Platter
+from tests.simulator.world import Broken, World
+
+
+@dataclass
+class Put:
+    receipt: Receipt
+    node: str
+    at: float
+    columns: list[tuple[bytes, list[int]]]  # in ticket order, with where each sample starts
+    staged: bool = False
+
+
+class Step(NamedTuple):
+    """How a state came about."""
+
+    before: int
+    gradients: list[Gradient]
+
+
+class Truth:
+    def __init__(self, world: World, spec: ModelSpec, platters: list[Platter]) -> None:
+        self._world, self.spec, self.platters = world, spec, platters
+        self.puts: dict[Lot, Put] = {}
+        self.longest_block_s = 0.0
+        self.excuses: defaultdict[tuple[str, Lot], set[int]] = defaultdict(set)  # tickets, by reason
+        self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
+        self.initial: set[int] = set()
+        self.steps: dict[int, Step] = {}  # by the state that resulted
+        self.states: dict[int, int] = {}  # by version
+        self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
+        self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
+        self.decided: dict[int, Version] = {}
+        self.heads = [Head()]
+        self.closing_at = float("inf")
+        self.seen_commit = -1
+        self.damaged: list[Platter] = []  # disks that have had their one excused loss
+        self._witnesses: defaultdict[int, list[Gradient]] = defaultdict(list)  # by state
+        self._solved: dict[tuple[int, bytes], Step] = {}
+        self._random = np.random.default_rng(world.random.getrandbits(32))
+
+    @property
+    def head(self) -> Head:
+        return self.heads[-1]
+
+    def dealt(self, parts: list[Part], memory: Bytes) -> None:
+        for part in parts:
+            span = part.span
+            if span.lot not in self.puts or span.hi > self.puts[span.lot].receipt.kept:
+                raise Broken("P2", f"a trainer was dealt {span}, which no rank kept")
+            for (start, stop), (column, starts) in zip(
+                part.extents, self.puts[span.lot].columns, strict=True
+            ):
+                if memory[start:stop].tobytes() != column[starts[span.lo] : starts[span.hi]]:
+                    raise Broken("P2", f"the bytes of {span} are not those that were put")
+
+    def excuse(self, reason: str, parts: list[Part]) -> None:
+        for part in parts:
+            self.excuses[reason, part.span.lot].update(range(part.span.lo, part.span.hi))
+
+    def new_gradient(self, trainer: int, number: int, state: int, parts: list[Part]) -> Vector:
+        rivals, pattern = self._witnesses[state], np.zeros(self.spec.elements, self.spec.dtype)
+        pattern[2 * len(rivals) % len(pattern)] = 1
+        pattern[1::2] = self._random.integers(1, 100, len(pattern) // 2)
+        samples = sum(len(part.span) for part in parts)
+        self.gradients[trainer, number] = Gradient(trainer, number, state, parts, samples, samples * pattern)
+        rivals.append(self.gradients[trainer, number])
+        return pattern
+
+    def stepped(self, before: int, update: Vector, after: int, glitch: bool) -> None:
+        if before not in self.steps and before not in self.initial:
+            raise Broken("P3", "a replica that had been tampered with was built on")
+        key = before, update.tobytes()
+        if key not in self._solved:
+            self._solved[key] = Step(before, self._solve(before, update))
+        self.steps[after] = self._solved[key]
+        if glitch:
+            self.glitched.add(before)
+
+    def _solve(self, before: int, update: Vector) -> list[Gradient]:
+        rivals, witnesses = self._witnesses[before], self.spec.elements // 2
+        # If there were ever more gradients than witnesses, the earliest have long since been turned down.
+        latest = {n % witnesses: gradient for n, gradient in enumerate(rivals)}
+        found = [latest[n] for n in np.flatnonzero(update[::2]).tolist() if n in latest]
+        if found:
+            mean = np.sum([gradient.vector for gradient in found], axis=0)
+            mean /= sum(gradient.samples for gradient in found)
+            if np.array_equal(mean, update):
+                return found
+        raise Broken("P5", "an update is not the weighted mean of whole gradients on its own base")
+
+    def arrived(self, trainer: str, was: int, version: int, how: str, state: int) -> None:
+        if how == "update":
+            if version != was + 1:
+                raise Broken("P3", f"{trainer} went from version {was} to {version} by one update")
+            if version not in self.decided:
+                raise Broken("P3", f"{trainer} applied version {version}, which was not decided")
+            if self.updates.setdefault(version, self.steps[state]) is not self.steps[state]:
+                raise Broken("P3", f"version {version} was made in two different ways")
+        elif state not in self.steps and state not in self.initial:
+            raise Broken("P3", f"{trainer} loaded a state that had been tampered with")
+        if version < was:
+            raise Broken("P3", f"{trainer} went back from version {was} to {version}")
+        if how == "update" and self.steps[state].before in self.glitched:
+            return  # it cannot know yet; what counts is that only one state is built on, loaded or saved
+        if self.states.setdefault(version, state) != state:
+            raise Broken("P3", f"{trainer} holds other weights at version {version} than another did")
+
+    def swapped(self, puts: dict[str, bytes]) -> None:
+        head = msgspec.msgpack.decode(puts[HEAD_KEY], type=Head)
+        for key, value in puts.items():
+            if key.startswith(VERSION_PREFIX):
+                version = msgspec.msgpack.decode(value, type=Version)
+                if self.decided.setdefault(version.decision.version, version) is not version:
+                    raise Broken("P3", f"version {version.decision.version} was decided twice")
+        if head.phase in (Phase.CLOSING, Phase.CLOSED):
+            self.closing_at = min(self.closing_at, self._world.now)
+        if _summary(head) != _summary(self.head):
+            self._world.say("head: term {}, keeper {}, {}, version {}, commit {}".format(*_summary(head)))
+        self.heads.append(head)
+
+    def saw_commit(self, version: int) -> None:
+        if version > self.seen_commit:
+            self.seen_commit = version
+            self.check_durable()
+
+    def answered(self, seen_before: int, committed: int) -> None:
+        if committed < seen_before:
+            raise Broken(
+                "P4", f"a keeper said that {committed} is the latest commit, after {seen_before} was seen"
+            )
+        self.saw_commit(committed)
+
+    def check_durable(self) -> None:
+        """The latest commit that anyone has seen must outlive all power, and any one keeper's disk."""
+        if self.seen_commit < 0 or len(self.damaged) == len(self.platters):
+            return
+        for destroyed in self.damaged or (self.platters if len(self.platters) > 1 else [None]):
+            left = [platter for platter in self.platters if platter is not destroyed]
+            commit = max((platter.head or Head() for platter in left), key=lambda head: head.serial).commit
+            if commit is None or commit.file.number < self.seen_commit:
+                raise Broken("P4", f"commit {self.seen_commit} was seen before enough disks led to it")
+            if not any(platter.holds(commit.file) for platter in left):
+                raise Broken("P4", f"checkpoint {commit.file.number} has too few copies")
+
+    def lineage(self, state: int) -> list[Step]:
+        """The steps that led to this state, latest first."""
+        steps = []
+        while state in self.steps:
+            steps.append(self.steps[state])
+            state = steps[-1].before
+        if state not in self.initial:
+            raise Broken("P4", "the checkpoint holds a state that no training led to")
+        return steps
+
+
+def _summary(head: Head) -> tuple[int, int, str, int, int]:
+    version = head.decision.version if head.decision else -1
+    return head.term, head.keeper, head.phase, version, head.commit.file.number if head.commit else -1
