@@ -99,16 +99,20 @@ class Source:
         self._memory: dict[tuple[int, int], Keys] = {}
 
     @contextmanager
-    def lot(self, step: int, kind: int, count: int) -> Iterator[dict[str, Any]]:
-        """The arrays to put. Their stamps are wiped afterwards, which catches a put that copies late."""
+    def lot(self, step: int, kind: int, count: int, rank: int | None = None) -> Iterator[dict[str, Any]]:
+        """The arrays to put. Their stamps are wiped afterwards, which catches a put that copies late.
+
+        `rank` lends the arrays to another rank of the same process.
+        """
+        rank = self._rank if rank is None else rank
         contents, spec = self._contents, self._contents.kinds[kind]
-        keys = make_keys(self._rank, step, kind, np.arange(count))
+        keys = make_keys(rank, step, kind, np.arange(count))
         first, rows = contents.rows(kind, keys)
         offsets = np.append(first, rows.sum())
         arrays, covered = {}, []
         for number, field in enumerate(spec.fields):
             row_words = field.row_bytes // WORD_BYTES
-            start = contents.lot_start(number, make_keys(self._rank, step, kind, 0))[0]
+            start = contents.lot_start(number, make_keys(rank, step, kind, 0))[0]
             words = self._room((kind, number), offsets[-1] * row_words)[start:][: offsets[-1] * row_words]
             stamps = first[rows > 0] * row_words
             covered.append((words, stamps, words[stamps]))
