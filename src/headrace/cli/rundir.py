@@ -34,6 +34,7 @@ NOTES = {
     "replay_share": "The share of each batch that is replayed.",
     "checkpoint_every_s": "The interval between committed checkpoints.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; beyond it they load a snapshot.",
+    "grace_ms": "The least that a round waits for a trainer that is late.",
 }
 
 

@@ -68,6 +68,7 @@ class TrainingSettings(Section, frozen=True):
     replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     checkpoint_every_s: Positive = 30.0
     update_log_mb: Positive = 256.0
+    grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
 
 
 class Config(Section, frozen=True):

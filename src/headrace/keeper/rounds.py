@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from headrace.core.config import Config
 from headrace.core.host import Host
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
@@ -19,7 +20,7 @@ from headrace.core.records import Bundle, Decision, Version
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
 
-MIN_GRACE_S, GRACE_SHARE = 0.01, 0.25
+GRACE_SHARE = 0.25
 PLEA_EVERY_VERSIONS = 12
 MIN_STUCK_S = 0.5
 
@@ -42,11 +43,12 @@ class Rounds:
         host: Host,
         scribe: Scribe,
         roster: Roster,
+        config: Config,
         clock: Callable[[], float],
         announce: Callable[[], None],
     ) -> None:
         self._host, self._scribe, self._roster, self._clock = host, scribe, roster, clock
-        self._announce = announce
+        self._announce, self._least_grace_s = announce, config.training.grace_ms / 1000
         # Every stager must derive the same routes, so these two stand still while an attempt is planned.
         self.layout, self.quiet = Layout(), set[int]()
         self.routes: Routes | None = None
@@ -203,7 +205,7 @@ class Rounds:
         if not expected:
             return 0.0
         self.compute_s = statistics.median([s.compute_s for s in statuses if s.compute_s] or [0.0])
-        grace_s = max(MIN_GRACE_S, GRACE_SHARE * self.compute_s, self._roster.answer_s)
+        grace_s = max(self._least_grace_s, GRACE_SHARE * self.compute_s, self._roster.answer_s)
         close_at = self._first_at + self.compute_s + grace_s
         if offered >= expected:  # a quorum: wait only while more keep coming
             close_at = min(close_at, self._latest_at + grace_s)

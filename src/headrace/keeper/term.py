@@ -62,7 +62,7 @@ class Term:
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
         self.scribe = scribe = Scribe(host, store, vault, peers, contents, self._on_published, self.end)
         self._roster = roster = Roster(scribe, config, clock)
-        self._rounds = rounds = Rounds(host, scribe, roster, clock, self._announce)
+        self._rounds = rounds = Rounds(host, scribe, roster, config, clock, self._announce)
         self._orders = Orders(host, scribe, roster, rounds, clock)
         self._feeders = Feeders(host, scribe, rounds, config, clock)
         self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
