@@ -137,6 +137,8 @@ class _Part:
     def waiting(self) -> tuple[int, list[int]]:
         """The earliest stage at which an input is missing, and the stagers that owe one."""
         routes, attempt = self._routes, self._attempt
+        if self._me not in routes.present[self._group]:  # nobody owes a quiet member anything
+            return 0, []
         owed: list[list[int]] = [[], [], [], []]
         for piece in range(routes.slices):
             lo, hi = routes.bounds(piece)
