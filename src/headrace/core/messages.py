@@ -145,6 +145,7 @@ class Order(Message):
     decision: Decision | None
     state: int
     committed: int
+    restored_at: int  # the latest version that is a restore
     quiet: list[int]
     plan: Plan | None
     used: list[int]  # each member's bundles in the last version that had any of them
@@ -154,6 +155,7 @@ class Order(Message):
     update_donors: dict[int, int]  # 0 if nobody has the update that the member lacks
     snapshot_donors: dict[int, int]  # 0 means the checkpoint
     checkpoint: FileRef | None
+    restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
 
 
 class Status(Message):
@@ -255,6 +257,7 @@ class Attach(Message):
     version: int  # -1 if it holds none
     state: int
     orphaned_offer: int  # an offer whose verdict it never heard, or 0
+    furthest: int = -1  # the latest version that it has ever held
 
 
 class WantBatch(Message):

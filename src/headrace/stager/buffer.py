@@ -32,6 +32,7 @@ class Stock:
     unseen: list[tuple[int, int]]
     seen: list[tuple[int, int]] = field(default_factory=list)
     seen_count: int = 0
+    used_in: int = 0  # the last version that took fresh samples from it
 
     @property
     def nbytes(self) -> int:
@@ -130,17 +131,25 @@ class ReplayBuffer:
         # At the start of a run there is little to replay.
         return draws + self._draw_fresh(fresh + replayed - _count(draws), schemas)
 
-    def mark_used(self, draws: list[Draw]) -> None:
+    def mark_used(self, draws: list[Draw], version: int) -> None:
         for draw in self._settle(draws):
             stock = draw.stock
+            if stock not in self._reservoir:  # what was seen of it before has been let go
+                stock.seen, stock.seen_count = [], 0
             if stock.seen and stock.seen[-1][1] == draw.lo:
                 stock.seen[-1] = (stock.seen[-1][0], draw.hi)
             else:
                 stock.seen.append((draw.lo, draw.hi))
             stock.seen_count += draw.hi - draw.lo
+            stock.used_in = version
             if self._config.training.replay_share:
                 self._reservoir.add(stock)
         for stock in self._reservoir.overflow():
+            self._reservoir.remove(stock)
+
+    def forget_used_after(self, version: int) -> None:
+        """The ledger calls these samples rolled back, so a replay must not train on them after all."""
+        for stock in [stock for stock in self._reservoir.stocks if stock.used_in > version]:
             self._reservoir.remove(stock)
 
     def give_back(self, draws: list[Draw]) -> None:

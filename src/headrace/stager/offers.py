@@ -90,7 +90,7 @@ class Offers:
     def _hit(self, pending: Pending) -> None:
         pending.seat.link.send(Verdict(pending.offer.number, pending.offer.base + 1))
         pending.seat.note_hit()
-        self._buffer.mark_used(pending.dealt.draws)
+        self._buffer.mark_used(pending.dealt.draws, pending.offer.base + 1)
 
     def _miss(self, pending: Pending) -> None:
         seat = pending.seat

@@ -33,6 +33,7 @@ class Seat:
     sent: int  # what it will hold once it has read its messages
     heard_at: float
     orphaned_offer: int
+    furthest: int  # the latest version that it has held: no snapshot may take it back
     owed: deque[Vector | None] = field(default_factory=deque)  # an update, or None for a snapshot, unanswered
     saving: bool = False
     leaving: int = -1

@@ -119,7 +119,8 @@ class Joiner(Receiver):
         if self._link and (self._donor in order.quiet or view.clock() > self._give_up_at):
             self._timeout_s = min(2 * self._timeout_s, 600)  # the donor's steps may really be that long
             self._end()
-        self._log.joining = wanted = bool(self._trainers.wanting_snapshot())
+        wanted = self._trainers.wanting_snapshot()
+        self._log.joining = bool(wanted)
         donor = order.snapshot_donors.get(view.me)
         if not wanted or donor is None or self._link or self._downloading or view.clock() < self._retry_at:
             return
@@ -128,7 +129,7 @@ class Joiner(Receiver):
             first, last = self._log.newest_run
             oldest = max(first - 1, view.version - FRESH_VERSIONS) if last == view.version else view.version
             self._link, self._donor = view.dial(donor, "catch_up", self), donor
-            self._link.send(WantSnapshot(max(oldest, 0)))
+            self._link.send(WantSnapshot(max(oldest, 0, order.committed, *(s.furthest for s in wanted))))
             self._give_up_at = view.clock() + self._timeout_s
         elif donor == 0 and order.checkpoint:
             self._downloading = True

@@ -67,12 +67,13 @@ class Stager(Receiver):
 
     def _obey(self, order: Order, layout: Layout) -> None:
         view, before = self.view, self.view.order
-        version = view.version
         view.adopt(order, layout)
-        if view.version != version and order.decision and order.decision.restores is not None:
-            self._log.clear()
         view.diary.confirm(order.durable.get(view.me, 0), view.clock())
         self._offers.on_order()
+        if before and order.restore != before.restore:
+            self._log.clear()
+            self._dealer.buffer.forget_used_after(order.restore[1])
+            self.trainers.revoke_replays()
         self._reducer.on_order()
         self.trainers.on_order()
         self._donor.on_order()

@@ -95,10 +95,15 @@ class Trainers(Receiver):
 
     def load(self, snapshot: Snapshot, data: Bytes) -> None:
         for seat in self.wanting_snapshot():
-            if snapshot.version > seat.sent:
+            if snapshot.version > seat.sent and snapshot.version >= seat.furthest:
                 self._move(seat, snapshot.version, snapshot, data)
                 self._write(seat, "loaded", snapshot.version, snapshot.state)
         self.send_updates()
+
+    def revoke_replays(self) -> None:
+        for seat in self.seats.values():
+            if not all(draw.fresh for dealt in seat.batches.values() for draw in dealt.draws):
+                self._revoke(seat)
 
     def oblige(self, seat: Seat) -> None:
         """Start the clock on a trainer that is about to owe us an answer."""
@@ -215,6 +220,7 @@ class Trainers(Receiver):
             sent=message.version,
             heard_at=self._view.clock(),
             orphaned_offer=message.orphaned_offer,
+            furthest=message.furthest,
         )
         self._write(seat, "attached", seat.version)
         link.send(Committed(self._committed))
@@ -252,6 +258,7 @@ class Trainers(Receiver):
         if reached.version < 0 and all(update is not None for update in seat.owed):
             seat.sent = -1
         seat.version, seat.state = reached.version, reached.state
+        seat.furthest = max(seat.furthest, seat.version)
         self._examine(seat)
         self.send_updates()
 
