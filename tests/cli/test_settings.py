@@ -25,9 +25,9 @@ def test_every_setting_is_explained_in_the_file_and_in_the_docs():
 
 def test_given_settings_come_back():
     drops = {"policy": "weighted", "kind_weights": {'odd "kind"': 2.5}, "rank_weights": {"0-3": 2}}
-    config = parse_config(render({"drops": drops, "run": {"shared_filesystem": True}}).encode())
+    config = parse_config(render({"drops": drops, "run": {"keepers": ["a:1"]}}).encode())
     assert config.drops.weight(2, 'odd "kind"') == 5
-    assert config.run.shared_filesystem
+    assert config.run.keepers == ("a:1",)
 
 
 @pytest.mark.parametrize(

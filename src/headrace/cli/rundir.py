@@ -18,7 +18,6 @@ Settings = Mapping[str, Mapping[str, Any]]
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "seed": "Keys the lottery that decides which samples go first.",
-    "shared_filesystem": "True if all keepers see this same directory, on storage that outlives any node.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
     "ranks": "The stream ends once this many ranks have finished; with 0, at `headrace stop`.",
     "deadline_ms": "A step's time for copying, at most 450. What is not copied by then is dropped.",
