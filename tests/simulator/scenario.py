@@ -20,8 +20,10 @@ from headrace.core.config import (
     TrainingSettings,
 )
 from headrace.keeper import feeders
-from headrace.producer import custody, rank, uplink
+from headrace.producer import custody, rank, sender, shares, uplink
+from headrace.stager import dealer
 
+BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 
 
@@ -62,6 +64,11 @@ class Scenario:
             (files, "CHUNK_BYTES", 4096),
             (custody, "MIN_BLOCK_BYTES", 1),
             (custody, "FEW_SAMPLES", self.block_samples),
+            (shares, "START_BYTES", 64),
+            (shares, "MAX_CREDIT_BYTES", 32 * BLOCK_BYTES),
+            (sender, "TURN_BYTES", 32 * BLOCK_BYTES),
+            (dealer, "MB", BLOCK_BYTES),
+            (dealer, "WINDOW_BLOCKS", 16),
             (rank, "CHUNK_BYTES", 1024),
             (feeders, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),

@@ -39,7 +39,7 @@ class Books(Struct):
     uncommitted: list[tuple[int, int]] = field(default_factory=list)  # (version, fresh samples), coarsely
     opened_ranks: bytes = BitMap().serialize()
     finished_ranks: bytes = BitMap().serialize()
-    restored_at: int = 0  # the latest version that is a restore
+    restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     phase: Phase = Phase.RUNNING  # as entered; the head has it once it is durable
     keep_rate: float = 1.0
     stop_patience_s: float | None = None
@@ -99,7 +99,7 @@ class Books(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
-            self.uncommitted, self.restored_at = [], number
+            self.uncommitted, self.restore = [], (number, version.decision.restores)
             return
         counts: Counter[str] = Counter()
         used: dict[int, list[int]] = {}

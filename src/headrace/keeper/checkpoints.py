@@ -154,7 +154,7 @@ class Checkpoints(Receiver):
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
-        newest = max(self._entered.file.number, self._scribe.books.restored_at)
+        newest = max(self._entered.file.number, self._scribe.books.restore[0])
         return newest < snapshot.version <= self._rounds.version and not self._restoring
 
     def _commit(self, snapshot: Snapshot, file: FileRef, model: ModelSpec | None) -> None:

@@ -86,6 +86,7 @@ class Orders(Receiver):
                     s.stager: d for s in own if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
                 checkpoint=commit.file if commit and any(status.blank for status in own) else None,
+                restore=scribe.books.restore,
             )
             for head in chosen:
                 self._send(self.links[head], order)

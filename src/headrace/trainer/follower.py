@@ -93,7 +93,7 @@ class Follower(Generic[BatchT]):
         self._next, self._current, self._asked = None, None, False
         orphaned = self._offers if self._outcome is None else 0
         version = self.version if self._sound else -1
-        send(Attach(self.id, self._name, self._replica.spec, version, self._state, orphaned))
+        send(Attach(self.id, self._name, self._replica.spec, version, self._state, orphaned, self.version))
         self.want(self._size)
 
     def want(self, size: int) -> None:
