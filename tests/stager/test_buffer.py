@@ -42,7 +42,7 @@ def test_every_sample_is_used_or_dropped_once_whatever_becomes_of_its_batches():
         if random.random() < 0.3:
             shop.buffer.give_back(draws)
         else:
-            shop.buffer.mark_used(draws)
+            shop.buffer.mark_used(draws, 1)
             used += tickets(d for d in draws if d.fresh)
         assert shop.buffer.fill <= 1
     shop.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
@@ -69,7 +69,7 @@ def test_half_of_a_batch_is_replayed_from_the_whole_run():
     shop = Shop(reservoir_mb=4)
     for step in range(2000):
         shop.add(0, step, 16, 16)
-        shop.buffer.mark_used(shop.buffer.draw(32))
+        shop.buffer.mark_used(shop.buffer.draw(32), 1)
     quarters: Counter[int] = Counter()
     for _ in range(200):
         shop.add(0, 2000, 16, 16)
@@ -86,4 +86,15 @@ def test_ranks_that_disagree_about_a_shape_never_share_a_batch_and_both_drain():
     while shop.buffer.ready:
         draws = shop.buffer.draw(32)
         assert len({d.span.lot.rank for d in draws}) == 1
-        shop.buffer.mark_used(draws)
+        shop.buffer.mark_used(draws, 1)
+
+
+def test_samples_of_undone_versions_are_never_replayed():
+    shop = Shop()
+    for version in range(1, 21):
+        shop.add(0, version, 16, 16)
+        shop.buffer.mark_used(shop.buffer.draw(32), version)
+    shop.buffer.forget_used_after(10)
+    shop.add(1, 0, 1600, 16)
+    replayed = [draw for _ in range(50) for draw in shop.buffer.draw(32) if not draw.fresh]
+    assert {step for _, step, _ in tickets(replayed)} == set(range(1, 11))

@@ -145,7 +145,6 @@ class Order(Message):
     decision: Decision | None
     state: int
     committed: int
-    restored_at: int  # the latest version that is a restore
     quiet: list[int]
     plan: Plan | None
     used: list[int]  # each member's bundles in the last version that had any of them

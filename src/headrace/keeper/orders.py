@@ -72,7 +72,6 @@ class Orders(Receiver):
                 decision=scribe.head.decision if rounds.layout.model else None,
                 state=scribe.head.state if rounds.layout.model else 0,
                 committed=commit.file.number if commit else -1,
-                restored_at=scribe.books.restored_at,
                 quiet=quiet,
                 plan=rounds.planned.plans[g] if rounds.planned else None,
                 used=[bundle for member in members for bundle in scribe.books.accounts[member].used],
