@@ -139,7 +139,7 @@ def namesake(replaces: bool, stage: Stage, draw: Draw) -> bool:
 
 
 def always_slow(stage: Stage, draw: Draw) -> bool:
-    """It stays through the faults that follow."""
+    """It stays through the faults that follow, until later guests displace it."""
     return bool(welcome(stage, ["slow"]))
 
 

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-ROUTER = "10.77.0.1"
+ROUTER = "10.213.0.1"
 DISK_BYTES = 512 << 20
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
@@ -128,7 +128,7 @@ class Site:
             self._wire()
 
     def address(self, node: str) -> str:
-        return f"10.77.0.{10 + self.nodes.index(node)}"
+        return f"10.213.0.{10 + self.nodes.index(node)}"
 
     def _enter(self, node: str) -> list[str]:
         return ["nsenter", f"--net={self.scratch / node}.net"]

@@ -18,7 +18,7 @@ def main() -> int:
     checking.add_argument(
         "--truncated", action="append", default=[], metavar="HOST", help="a host whose last records were lost"
     )
-    checking.add_argument("--examples", type=int, default=4, help="how many to print for each promise")
+    checking.add_argument("--examples", type=int, default=2, help="how many to print of each wording")
     scanning = verbs.add_parser("scan", help="look for the bytes of samples on this machine's disk")
     scanning.add_argument("directories", nargs="+", type=Path)
     args = parser.parse_args()

@@ -1,5 +1,7 @@
 """One checker a promise. Each yields a sentence for every violation that it finds."""
 
+import re
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,11 +30,16 @@ class Verdict:
     violations: dict[str, list[str]]  # by promise, only those that were broken
     figures: dict
 
-    def examples(self, each: int = 4) -> list[str]:
+    def examples(self, each: int = 2) -> list[str]:
+        """A few of each wording, so that one bug's thousands do not hide another's one."""
+        alike = defaultdict(list)
+        for promise, found in self.violations.items():
+            for text in found:
+                alike[promise, re.sub(r"\{.*\}|\[.*\]|\w*\d\w*", "", text)].append(text)
         return [
-            f"{promise} ({len(found)}): {text}"
-            for promise, found in self.violations.items()
-            for text in found[:each]
+            f"{promise} ({len(texts)} like it): {text}"
+            for (promise, _), texts in alike.items()
+            for text in texts[:each]
         ]
 
     def summary(self) -> dict:
