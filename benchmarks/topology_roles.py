@@ -204,14 +204,14 @@ def warm_up_pytorch(desk: Desk) -> None:
     learner.optimizer.step()
 
 
-def _die_with_parent() -> None:
+def die_with_parent() -> None:
     ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
 
 
 def _live(desk: Desk, name: str) -> None:
     code = 1
     try:
-        _die_with_parent()
+        die_with_parent()
         log = os.open(desk.directory / "logs" / f"{name}.log", os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
         for stream in (0, 1, 2):
             os.dup2(log, stream)
@@ -226,7 +226,7 @@ def _live(desk: Desk, name: str) -> None:
 
 
 def nurse(desk: Desk, with_pytorch: bool) -> None:
-    _die_with_parent()
+    die_with_parent()
     if with_pytorch:
         warm_up_pytorch(desk)
     gc.collect()

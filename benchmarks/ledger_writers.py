@@ -1,0 +1,179 @@
+"""The rows and receipts that the target's feeders and stagers write, without the samples.
+
+Each block's way (its feeder, the stager that takes it in, the one that keeps it) is a hash of the block, so
+every process works out for itself what its own writers would see. Feeders report through the real relay
+tree. Stagers have no rounds to take part in here, so they hand their pages and bundles to a `Clerk`.
+"""
+
+import time
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from headrace.core.diary import Diary
+from headrace.core.host import Link, Receiver, new_id
+from headrace.core.messages import Bulletin, FeederReport, Message, Pages
+from headrace.core.records import Bundle, Contribution, Held, Offered, Page, pack_spans
+from headrace.core.tickets import Lot, Span
+from headrace.producer.custody import block_samples
+from headrace.producer.sender import TURN_BYTES
+from headrace.producer.uplink import FANOUT, Uplink
+from headrace.wire.host import RealHost
+from headrace.wire.run import Run
+
+RANKS_A_NODE, NODE_BYTES, SAMPLE_BYTES = 8, 1_460_000_000, 64 << 10
+LOT_SAMPLES = -(-NODE_BYTES // RANKS_A_NODE // SAMPLE_BYTES) + 23  # rounded up to 4.6 M a second in all
+STEP_S, ROUNDS_A_STEP = 20.0, 80
+GROUP_SIZE, FEEDER_LINKS = 16, 4
+RECEIPTS = 3  # in a tally, beside hops 0 to 2
+
+
+def scramble(*parts: np.ndarray | int) -> np.ndarray:
+    mixed = np.zeros(1, np.uint64)
+    for part in parts:
+        mixed = (mixed + np.asarray(part).astype(np.uint64) + np.uint64(1)) * np.uint64(0x9E3779B97F4A7C15)
+        mixed ^= mixed >> np.uint64(29)
+    return (mixed >> np.uint64(2)).astype(np.int64)
+
+
+def weigh(rank: np.ndarray | int, lo: np.ndarray | int, hi: np.ndarray | int) -> np.ndarray | int:
+    """Sums, over spans, to a figure that tells one set of samples from another however it is cut."""
+    return (hi - lo) * (rank + 1) + hi * hi - lo * lo
+
+
+@dataclass(frozen=True)
+class Traffic:
+    feeders: int
+    stagers: int
+    rounds: int
+    round_s: float
+
+    @property
+    def ranks(self) -> int:
+        return self.feeders * RANKS_A_NODE
+
+    @property
+    def block(self) -> int:
+        return block_samples(LOT_SAMPLES, LOT_SAMPLES * SAMPLE_BYTES, self.stagers)
+
+    def stager_ids(self) -> list[int]:
+        return (scramble(np.arange(self.stagers), 1) + 1).tolist()
+
+    def lots(self, step: int) -> list[Lot]:
+        incarnations = scramble(np.arange(self.ranks), 2).tolist()
+        return [Lot(rank, life, step, "default", LOT_SAMPLES) for rank, life in enumerate(incarnations)]
+
+    def blocks(self, number: int) -> np.ndarray:
+        """Of one round, as columns: rank, first ticket, end, intake, keeper. All lots drain together."""
+        turn, count = number % ROUNDS_A_STEP, -(-LOT_SAMPLES // self.block)
+        nth = np.arange(turn * count // ROUNDS_A_STEP, (turn + 1) * count // ROUNDS_A_STEP)
+        rank, nth = np.tile(np.arange(self.ranks), len(nth)), np.repeat(nth, self.ranks)
+        luck, feeder = scramble(rank, nth, number), rank // RANKS_A_NODE
+        link_rounds = max(1, FEEDER_LINKS * TURN_BYTES * ROUNDS_A_STEP // NODE_BYTES)
+        intake = scramble(feeder, luck % FEEDER_LINKS, number // link_rounds) % self.stagers
+        keeper = (intake // GROUP_SIZE * GROUP_SIZE + luck // FEEDER_LINKS % GROUP_SIZE) % self.stagers
+        lo = nth * self.block
+        return np.stack([rank, lo, np.minimum(lo + self.block, LOT_SAMPLES), intake, keeper])
+
+
+def as_page(bundle: Bundle, number: int) -> Page:
+    """A bundle in a wrapping that the wire knows. Page numbers are positive; a round's is not."""
+    return Page(bundle.stager, -number, bundle.receipt, {"fresh": bundle.fresh}, [], [], False)
+
+
+def as_bundle(page: Page, bundle: int) -> Bundle:
+    fresh = page.counts["fresh"]
+    offer = Contribution(page.writer ^ 1, 1 - page.number, 2 * fresh, 0.5)
+    return Bundle(bundle, page.writer, 1 << 60, [offer], fresh, fresh * SAMPLE_BYTES, page.rows)
+
+
+class Writers(Receiver):
+    """One process's share of the feeders and stagers."""
+
+    def __init__(self, run: Run, traffic: Traffic, share: int, shares: int, clerk: str) -> None:
+        self.host = host = RealHost(run)
+        self.cpu_s: Counter[str] = Counter()
+        self.late_s = 0.0
+        self._traffic, self._share, self._shares = traffic, share, shares
+        self._ids, self._lots = traffic.stager_ids(), traffic.lots(0)
+        self._feeders = {f: Diary(new_id(host.random)) for f in range(share, traffic.feeders, shares)}
+        self._stagers = {id: Diary(id) for id in self._ids[share::shares]}
+        self._clerk = host.dial(clerk, self)
+        for diary in self._feeders.values():
+            report, hear = partial(self._report, diary), partial(self._hear, diary)
+            uplink = Uplink(host, run.config.run.keepers, diary, report, hear)
+            uplink.address = host.listen("127.0.0.1:0", uplink, limit=FANOUT + 8)
+
+    @property
+    def settled(self) -> bool:
+        return all(diary.settled for diary in (*self._feeders.values(), *self._stagers.values()))
+
+    def on_message(self, link: Link, message: Message, payload: np.ndarray) -> None:
+        with self._timing("stager"):
+            self._stagers[message.writer].confirm(message.durable, self.host.now())
+
+    def play(self, number: int, due: float) -> None:
+        """A round's worth of blocks passes through, and is used."""
+        traffic = self._traffic
+        self.late_s = max(self.late_s, self.host.now() - due)
+        with self._timing("plan"):
+            blocks, step = traffic.blocks(number), number // ROUNDS_A_STEP
+            sent, dealt, kept = (
+                blocks[:, by % self._shares == self._share].T.tolist()
+                for by in (blocks[0] // RANKS_A_NODE, blocks[3], blocks[4])
+            )
+            self._lots = self._lots if self._lots[0].step == step else traffic.lots(step)
+        lots, ids = self._lots, self._ids
+        with self._timing("feeder"):
+            if number % ROUNDS_A_STEP == 0:
+                self._offer()
+            for rank, lo, hi, intake, _ in sent:
+                diary = self._feeders[rank // RANKS_A_NODE]
+                diary.write(Held(Span(lots[rank], lo, hi), 1, ids[intake]))
+                diary.counts["staged"] += hi - lo
+                diary.counts["holding"] -= hi - lo
+        with self._timing("stager"):
+            for rank, lo, hi, intake, keeper in dealt:
+                if keeper != intake:
+                    self._stagers[ids[intake]].write(Held(Span(lots[rank], lo, hi), 2, ids[keeper]))
+            fresh: dict[int, list[Span]] = {stager: [] for stager in self._stagers}
+            for rank, lo, hi, intake, keeper in kept:
+                diary, span = self._stagers[ids[keeper]], Span(lots[rank], lo, hi)
+                diary.write(Held(span, 1 if keeper == intake else 2, diary.writer))
+                diary.counts["holding"] += hi - lo
+                fresh[diary.writer].append(span)
+            for stager, spans in fresh.items():
+                bundle = Bundle(0, stager, 0, [], sum(map(len, spans)), 0, pack_spans(spans))
+                self._clerk.send(Pages(stager, 0, [as_page(bundle, number)]))
+            self.send_pages()
+
+    def send_pages(self) -> None:
+        for diary in self._stagers.values():
+            if pages := diary.pages_to_send(self.host.now()):
+                self._clerk.send(Pages(diary.writer, diary.durable, pages))
+
+    def _offer(self) -> None:
+        for feeder, diary in self._feeders.items():
+            for lot in self._lots[feeder * RANKS_A_NODE :][:RANKS_A_NODE]:
+                diary.write(Offered(lot, lot.count * SAMPLE_BYTES, 1.0, 100 * self.host.random.random()))
+                diary.write(Held(Span(lot, 0, lot.count), 0, diary.writer))
+                diary.counts.update(offered=lot.count, holding=lot.count)
+
+    def _report(self, diary: Diary) -> FeederReport:
+        with self._timing("feeder"):
+            pages = diary.pages_to_send(self.host.now())
+        demand = NODE_BYTES / STEP_S
+        return FeederReport(diary.writer, "node", diary.durable, pages, demand, STEP_S, 8, False, 100.0)
+
+    def _hear(self, diary: Diary, news: Bulletin) -> None:
+        diary.confirm(news.durable.get(diary.writer, 0), self.host.now())
+
+    @contextmanager
+    def _timing(self, what: str) -> Iterator[None]:
+        began = time.thread_time()
+        yield
+        self.cpu_s[what] += time.thread_time() - began
