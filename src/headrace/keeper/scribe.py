@@ -107,7 +107,9 @@ class Scribe:
             done()
 
         edit = partial(replace, decision=version.decision, state=state)
-        self._change(Change(edit, decided, {_version_key(version): encode(version)}))
+        # First in its swap: no other change's callback may announce a version that the books do not have.
+        self._changes.insert(0, Change(edit, decided, {_version_key(version): encode(version)}))
+        self._swap()
 
     def record_state(self, version: int, state: int, done: Callable[[], None]) -> None:
         self._change(Change(partial(_with_state, version=version, state=state), done))
