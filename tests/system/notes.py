@@ -1,0 +1,30 @@
+"""How a test and its ranks and trainers talk, apart from the system: files in one directory."""
+
+import json
+import os
+from pathlib import Path
+from types import SimpleNamespace
+
+
+class Notes:
+    def __init__(self, directory):
+        self.directory = Path(directory)
+        self.directory.mkdir(exist_ok=True)
+
+    def write(self, what, **fields):
+        with (self.directory / f"{what}.{os.getpid()}.jsonl").open("a") as file:
+            file.write(json.dumps(fields) + "\n")
+
+    def read(self, what):
+        """In order within each process. A line that is still being written is left out."""
+        texts = [path.read_text() for path in sorted(self.directory.glob(f"{what}.*.jsonl"))]
+        return [SimpleNamespace(**json.loads(line)) for text in texts for line in text.split("\n")[:-1]]
+
+    def flag(self, name):
+        (self.directory / name).touch()
+
+    def lower(self, name):
+        (self.directory / name).unlink()
+
+    def raised(self, name):
+        return (self.directory / name).exists()

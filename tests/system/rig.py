@@ -1,0 +1,99 @@
+"""Starts the ranks and trainers of these tests, and holds the ledger against their notes."""
+
+import sys
+import time
+from collections import Counter, defaultdict
+from itertools import pairwise
+from pathlib import Path
+
+import headrace
+from tests.system.notes import Notes
+
+PATIENCE_S = 120
+ENV = {"PYTHONPATH": str(Path(__file__).parents[2]), "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+HEADRACE = [sys.executable, "-m", "headrace"]
+
+
+def until(condition, what=""):
+    """Returns the condition's first true value."""
+    give_up_at = time.monotonic() + PATIENCE_S
+    while not (value := condition()):
+        assert time.monotonic() < give_up_at, f"waited in vain {what}"
+        time.sleep(0.1)
+    return value
+
+
+class Rig:
+    def __init__(self, directory):
+        self.directory, self.notes = directory / "run", Notes(directory / "notes")
+
+    def command(self, program, *options):
+        return [sys.executable, "-m", f"tests.system.{program}", str(self.notes.directory), *options]
+
+    def launch(self, simulation=(), training=(), **counts):
+        return headrace.LocalRun(
+            self.directory,
+            simulation=self.command("simulation", *simulation),
+            training=self.command("training", *training),
+            env=ENV,
+            **counts,
+        )
+
+    def applied(self):
+        """How many gradients each name has had applied."""
+        return Counter(step.name for step in self.notes.read("step") if step.version is not None)
+
+    def see_training(self, *names, steps=3):
+        before = self.applied()
+        until(
+            lambda: all((self.applied() - before)[name] >= steps for name in names), f"for {names} to train"
+        )
+
+    def finish(self, run):
+        self.notes.flag("finish")
+        run.wait(PATIENCE_S)
+        self.notes.lower("finish")
+        return self.check(headrace.Ledger.open(self.directory))
+
+    def check(self, ledger):
+        """What must hold at the end of any run in which no rank or trainer was killed."""
+        self.check_whatever_happened(ledger)
+        puts, steps = self.notes.read("put"), self.notes.read("step")
+        assert sorted(tuple(put.lot) for put in puts if put.lot[4]) == [
+            lot for lot in ledger.lots() if lot.count
+        ]
+        assert ledger.open_ranges() == []
+        applied = [step for step in steps if step.version is not None]
+        assert sorted((step.id, step.number, step.size, step.version) for step in applied) == sorted(
+            (c.trainer, c.number, c.samples, v.version) for v in ledger.versions() for c in v.contributions
+        )
+        trained_on = [tuple(sample) for step in applied for sample in step.fresh]
+        assert sorted(trained_on) == sorted(samples(ledger, "used"))
+        return ledger
+
+    def check_whatever_happened(self, ledger):
+        totals = ledger.totals()
+        assert ledger.closed
+        assert ledger.audit() == []
+        assert (totals["in_flight"], totals["unaccounted"]) == (0, 0)
+        assert [wrong for step in self.notes.read("step") for wrong in step.wrong] == []
+        states, moves = defaultdict(set), defaultdict(list)
+        for move in self.notes.read("version"):
+            states[move.version].add(move.whole)
+            moves[move.id].append(move)
+        assert [version for version, seen in states.items() if len(seen) > 1] == []
+        for before, after in (pair for own in moves.values() for pair in pairwise(own)):
+            assert after.version == before.version + 1 or (
+                after.how == "load" and after.version >= before.version
+            )
+
+
+def samples(ledger, fate):
+    """The identities in that state, or dropped for that reason."""
+    return [
+        (*lot[:4], index)
+        for lot in ledger.lots()
+        for met, indices in ledger.fates(lot)
+        if fate in (met.state, met.reason)
+        for index in indices.tolist()
+    ]

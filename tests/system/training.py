@@ -1,0 +1,72 @@
+"""A trainer that checks every sample, and notes each step and each version. Its name picks its part."""
+
+import argparse
+import os
+import time
+
+import torch
+
+import headrace
+from tests.system.model import Model, digest
+from tests.system.notes import Notes
+from tests.system.samples import STREAMS, fingerprint
+
+CLIP_NORM = 0.25
+
+parser = argparse.ArgumentParser()
+parser.add_argument("notes", type=Notes)
+parser.add_argument("--stream", default="plain")
+parser.add_argument("--compute-s", type=float, default=0.0)
+parser.add_argument("--batch", type=int, default=64)
+options = parser.parse_args()
+notes, name = options.notes, os.environ["HEADRACE_NAME"]
+
+torch.manual_seed(os.getpid())  # each starts from weights of its own
+model = Model(width=12 if name == "narrower" else 16)
+optimizer = torch.optim.AdamW(model.parameters(), 0.02 if name == "hastier" else 0.01)
+scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.999)
+
+
+def on_version(version, how):
+    weights = digest(model.state_dict())
+    whole = digest([weights, optimizer.state_dict(), scheduler.state_dict()])
+    notes.write("version", name=name, id=trainer.id, version=version, how=how, weights=weights, whole=whole)
+
+
+def before_update(*_):
+    gradients = [p.grad.abs().flatten() for p in model.parameters() if p.grad is not None]
+    notes.write("gradient", clipped=float(torch.cat(gradients).norm()) / CLIP_NORM)
+
+
+def wrong_fields(samples):
+    for position, (rank, _, step, kind, index) in enumerate(samples.ids):
+        for field, put in STREAMS[options.stream](rank, step)[kind].items():
+            if fingerprint(samples[field], position) != fingerprint(put, index):
+                yield [rank, step, kind, index, field]
+
+
+optimizer.register_step_pre_hook(before_update)
+trainer = headrace.Trainer(model, optimizer, scheduler, clip_norm=CLIP_NORM, on_version=on_version)
+try:
+    for batch in trainer.batches(options.batch):
+        loss = model.loss(batch.kinds["tiles"]["x"] if "tiles" in batch.kinds else None)
+        loss.backward()
+        time.sleep(options.compute_s)
+        outcome = trainer.step(loss)
+        kinds = batch.kinds.values()
+        notes.write(
+            "step",
+            name=name,
+            id=trainer.id,
+            number=outcome.number,
+            version=outcome.version,
+            size=len(batch),
+            fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
+            wrong=[wrong for samples in kinds for wrong in wrong_fields(samples)],
+        )
+        if notes.raised(f"leave-{name}"):
+            break
+except headrace.HeadraceError as error:
+    notes.write("refusal", name=name, error=str(error))
+else:
+    notes.write("end", name=name, version=trainer.version)
