@@ -17,7 +17,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 PRIVATE = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"]
-ROUTER = "10.213.0.1"
+NETWORK = "10.213.0"
+ROUTER = f"{NETWORK}.1"
 DISK_BYTES = 512 << 20
 EXT4_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
@@ -128,7 +129,7 @@ class Site:
             self._wire()
 
     def address(self, node: str) -> str:
-        return f"10.213.0.{10 + self.nodes.index(node)}"
+        return f"{NETWORK}.{10 + self.nodes.index(node)}"
 
     def _enter(self, node: str) -> list[str]:
         return ["nsenter", f"--net={self.scratch / node}.net"]
@@ -211,3 +212,6 @@ class Site:
         for handle in self.scratch.glob("*.net"):
             sh("umount", handle)
         shutil.rmtree(self.scratch)
+        # Reading a ledger first calls its keepers, and outside these namespaces their addresses are not ours.
+        for settings in self.scratch.parent.glob("run.toml"):
+            settings.write_text(settings.read_text().replace(NETWORK, "127.213.0"))

@@ -76,7 +76,8 @@ class History:
     @cached_property
     def faultless(self) -> bool:
         """Known to have had no fault. Of a run that was started by hand, that is never known."""
-        return self.setup is not None and not any(self.of(records.Fault))
+        lost_machine = any(process.truncated for process in self.processes)
+        return self.setup is not None and not lost_machine and not any(self.of(records.Fault))
 
     def _add_puts(self, process: Process) -> None:
         pending = None

@@ -36,19 +36,18 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
 
 
 def _moves(process: Process) -> Iterator[str]:
-    """A load may go back, to a snapshot from which to catch up. Training from there may not."""
-    held, newest = None, 0
+    held = None
     for event in process.events:
         if isinstance(event, Moved):
             if event.how == "update" and (held is None or event.version != held + 1):
                 yield f"{process} was updated from version {held} to {event.version}"
-            held, newest = event.version, max(newest, event.version)
+            elif held is not None and event.version < held:
+                yield f"{process} went back from version {held} to {event.version}"
+            held = event.version
         elif isinstance(event, Offered | Stepped):
             says = event.base if isinstance(event, Offered) else event.holds
             if says != (held or 0):  # the trainer whose weights became version 0 has not moved
                 yield f"{process} went from version {held} to {says} without saying so"
-            if says < newest:
-                yield f"{process} trained at version {says}, having held {newest}"
             held = says
 
 

@@ -1,7 +1,9 @@
 """Each promise is broken on purpose in a real run, and the observer must say so."""
 
 import contextlib
+import os
 import shutil
+import socket
 from pathlib import Path
 
 import psutil
@@ -9,6 +11,7 @@ import pytest
 
 import headrace
 from observer import records
+from observer.checks import check
 from observer.run import ObservedRun
 from observer.workload import Workload
 
@@ -35,6 +38,16 @@ def violations(run: ObservedRun) -> dict[str, list[str]]:
 @pytest.mark.parametrize("overload", [0.2, 3.0])
 def test_with_nothing_planted_nothing_is_found(tmp_path, overload):
     assert violations(small_run(tmp_path, overload=overload)) == {}
+
+
+def test_records_that_a_lost_machine_cut_short_raise_no_alarm_once_declared(tmp_path):
+    run = small_run(tmp_path)
+    assert violations(run) == {}
+    for role in ("rank", "trainer"):
+        path = next(run.records.glob(f"{role}.*"))
+        os.truncate(path, path.stat().st_size // 2)
+    assert check([run.records], run.directory).violations.keys() >= {"P2", "P5"}
+    assert check([run.records], run.directory, [socket.gethostname()]).violations == {}
 
 
 @pytest.mark.parametrize(
