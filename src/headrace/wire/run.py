@@ -32,7 +32,8 @@ class Run:
             text = (path / "run.toml").read_bytes()
         except OSError as error:
             raise HeadraceError(
-                f"Cannot read {path / 'run.toml'} ({error.strerror}): check the path, or run `headrace init {path}`."
+                f"Cannot read {path / 'run.toml'} ({error.strerror}): check the path, "
+                f"or run `headrace init {path}`."
             ) from None
         return Run(path, parse_config(text, str(path / "run.toml")), _read_secret(path / "secret"))
 
@@ -73,7 +74,8 @@ def _read_secret(path: Path) -> bytes:
             secret = path.read_bytes()
         except OSError as error:
             raise HeadraceError(
-                f"Cannot read {path} ({error.strerror}): copy it from where the run was made, or set HEADRACE_SECRET."
+                f"Cannot read {path} ({error.strerror}): copy it from where the run was made, "
+                "or set HEADRACE_SECRET."
             ) from None
     if len(secret.strip()) < MIN_SECRET_BYTES:
         raise HeadraceError(
