@@ -70,7 +70,11 @@ class Checks:
 
     def _may_be_open(self, node: str, put_at: float) -> bool:
         site = self._site
-        return node in site.unfed or site.scenario.ending == "amid_faults" or put_at > self._truth.closing_at
+        return (
+            node in site.unfed
+            or site.scenario.ending == "amid_faults"
+            or put_at > self._truth.reached_at[Phase.CLOSING]
+        )
 
     def _is_true_reason(self, lot: Lot, reason: str, indices: np.ndarray) -> bool:
         receipt = self._truth.puts[lot].receipt
@@ -79,6 +83,9 @@ class Checks:
         if reason in ("non_finite", "skipped"):
             lottery = Lottery(self._config.run.seed, lot)
             return {lottery.ticket(index) for index in indices.tolist()} <= self._truth.excuses[reason, lot]
+        if reason == "run_ended" and self._site.scenario.ending != "amid_faults":
+            # With trainers at work, whatever was kept before the stop is drained.
+            return self._truth.puts[lot].at > self._truth.reached_at[Phase.DRAINING]
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
@@ -117,6 +124,14 @@ class Checks:
         for number, step in truth.updates.items():
             if truth.states.setdefault(number - 1, step.before) != step.before:
                 yield f"version {number} was built on other weights than version {number - 1}"
+        for number, states in truth.computed.items():
+            # If an optimizer goes wrong, nobody can know at once, and two replicas cannot outvote each other.
+            # Even then only one of the results may be built on, loaded or saved.
+            glitch, named = truth.updates[number].before in truth.glitched, truth.states.get(number)
+            if (len(states) > 1 and not glitch) or (named and named not in states):
+                yield f"trainers held different weights at version {number}"
+            elif len(states) == 1:
+                (truth.states[number],) = states
         for version in versions:
             if version.state and truth.states.get(version.version, version.state) != version.state:
                 yield f"the ledger has other weights for version {version.version} than its trainers had"

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 
 from headrace.core.records import Phase
 from tests.simulator.checks import Checks
@@ -16,7 +17,7 @@ from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
-NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 60.0, 15.0
+NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 20.0, 15.0
 LOOK_EVERY_S = 0.1
 
 
@@ -84,12 +85,17 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
         noted = any(platter.head and platter.head.phase is Phase.CLOSED for platter in site.platters)
         return "" if noted else f"the run is still {truth.head.phase}"
 
+    def stuck(versions: int) -> str:
+        return unclosed() if len(truth.decided) == versions else ""
+
     def lingering() -> str:
         return ", ".join(
             f"{post.name} has not ended" for post in site.of("keeper", "stager", "feeder", "trainer")
         )
 
-    _await(world, CLOSE_S, unclosed)
+    # Draining takes as long as there are samples, and every version uses some up.
+    while unclosed():
+        _await(world, CLOSE_S, partial(stuck, len(truth.decided)))
     # A process that was away while the run closed may have nobody left to tell it so.
     if scenario.ending != "amid_faults":
         _await(world, EXIT_S, lingering)

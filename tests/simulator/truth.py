@@ -48,12 +48,13 @@ class Truth:
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
         self.initial: set[int] = set()
         self.steps: dict[int, Step] = {}  # by the state that resulted
-        self.states: dict[int, int] = {}  # by version
+        self.states: dict[int, int] = {}  # by version, as loaded
+        self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update
         self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
         self.decided: dict[int, Version] = {}
         self.heads = [Head()]
-        self.closing_at = float("inf")
+        self.reached_at = dict.fromkeys(Phase, float("inf"))
         self.seen_commit = -1
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
         self._witnesses: defaultdict[int, list[Gradient]] = defaultdict(list)  # by state
@@ -122,10 +123,10 @@ class Truth:
             raise Broken("P3", f"{trainer} loaded a state that had been tampered with")
         if version < was:
             raise Broken("P3", f"{trainer} went back from version {was} to {version}")
-        if how == "update" and self.steps[state].before in self.glitched:
-            return  # it cannot know yet; what counts is that only one state is built on, loaded or saved
-        if self.states.setdefault(version, state) != state:
-            raise Broken("P3", f"{trainer} holds other weights at version {version} than another did")
+        if how == "update":
+            self.computed[version].add(state)
+        elif self.states.setdefault(version, state) != state:
+            raise Broken("P3", f"{trainer} loaded other weights at version {version} than another did")
 
     def swapped(self, puts: dict[str, bytes]) -> None:
         head = msgspec.msgpack.decode(puts[HEAD_KEY], type=Head)
@@ -134,8 +135,7 @@ class Truth:
                 version = msgspec.msgpack.decode(value, type=Version)
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
-        if head.phase in (Phase.CLOSING, Phase.CLOSED):
-            self.closing_at = min(self.closing_at, self._world.now)
+        self.reached_at[head.phase] = min(self.reached_at[head.phase], self._world.now)
         if _summary(head) != _summary(self.head):
             self._world.say("head: term {}, keeper {}, {}, version {}, commit {}".format(*_summary(head)))
         self.heads.append(head)

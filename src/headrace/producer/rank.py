@@ -78,8 +78,7 @@ class Rank:
         if not writer.catch_up(self.incarnation):
             writer.tally(step, lot.count)
             self._charge(kind, began, done=1)
-            cut = Reason.RUN_ENDED if writer.stopped else Reason.RING_FULL
-            return Receipt(lot, lottery, 0, lot.count, cut, lambda: False)
+            return Receipt(lot, lottery, 0, lot.count, Reason.RING_FULL, lambda: False)
 
         chunks: list[Chunk] = []
         if writer.stopped:

@@ -4,6 +4,7 @@ Data comes back chunk by chunk, as soon as a stager has it. Slots come back put 
 has the put's rows. Both come back in any order, so a block stuck on a frozen stager holds up nothing else.
 """
 
+from collections import deque
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -41,6 +42,7 @@ class RingWriter:
         self._spare_slots = max(4, geometry.slots // 32)  # kept from lots, for rewinds
         self._live: list[Published] = []
         self._recorded_incarnation = 0
+        self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
         self.catch_up(incarnation)
 
     @property
@@ -95,27 +97,30 @@ class RingWriter:
         return entry.staged or self._ring.get(entry.slot, ring.STAGED) == entry.serial
 
     def catch_up(self, incarnation: int) -> bool:
-        """Publish the tally and a new incarnation, if there is room. Returns whether a lot may follow."""
-        header = self._header
-        rewound = incarnation != self._recorded_incarnation
-        if self._slots_left < 2 or (not rewound and self.slots_for_lots < 2):
+        """Publish the tally and new incarnations, if there is room. Returns whether a lot may follow."""
+        waiting = self._unopened
+        if incarnation != (waiting[-1].incarnation if waiting else self._recorded_incarnation):
+            waiting.append(TallyEntry(incarnation, 0, 0, 0))
+        while waiting and self._slots_left >= 2:
+            self._publish_tally()
+            tally = waiting.popleft()
+            self._publish(OpenEntry(tally.incarnation, self._recorded_incarnation))
+            self._header[ring.INCARNATION] = self._recorded_incarnation = tally.incarnation
+            self._store_tally(tally)
+        if waiting or self.slots_for_lots < 2:
             return False
-        if header[ring.TALLY_SAMPLES]:
-            steps = header[ring.TALLY_FIRST], header[ring.TALLY_LAST]
-            self._publish(TallyEntry(self._recorded_incarnation, *steps, header[ring.TALLY_SAMPLES]))
-            header[ring.TALLY_SAMPLES] = 0
-        if rewound:
-            self._publish(OpenEntry(incarnation, self._recorded_incarnation))
-            header[ring.INCARNATION] = self._recorded_incarnation = incarnation
-        return self.slots_for_lots > 0
+        self._publish_tally()
+        return True
 
     def tally(self, step: int, samples: int) -> None:
         """Count a lot for which there is no slot. It is in the header so that it outlives the rank."""
-        header = self._header
-        before = header[ring.TALLY_SAMPLES]
-        header[ring.TALLY_FIRST] = min(step, header[ring.TALLY_FIRST]) if before else step
-        header[ring.TALLY_LAST] = max(step, header[ring.TALLY_LAST]) if before else step
-        header[ring.TALLY_SAMPLES] = before + samples
+        incarnation, first, last, before = self._unopened[-1] if self._unopened else self._load_tally()
+        first, last = (min(first, step), max(last, step)) if before else (step, step)
+        tally = TallyEntry(incarnation, first, last, before + samples)
+        if self._unopened:  # the header's tally is an earlier incarnation's
+            self._unopened[-1] = tally
+        else:
+            self._store_tally(tally)
 
     def publish_lot(self, lot: LotEntry, chunks: list[Chunk]) -> Published:
         slots = [self._take_slot() for _ in chunks]
@@ -134,6 +139,20 @@ class RingWriter:
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)
+
+    def _load_tally(self) -> TallyEntry:
+        return TallyEntry(
+            self._recorded_incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1]
+        )
+
+    def _store_tally(self, tally: TallyEntry) -> None:
+        header = self._header
+        header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
+
+    def _publish_tally(self) -> None:
+        if (tally := self._load_tally()).samples:
+            self._publish(tally)
+            self._header[ring.TALLY_SAMPLES] = 0
 
     def _take_slot(self) -> int:
         if self._free_slots:
