@@ -64,9 +64,11 @@ class Trial:
             pause = self._pauser.pause(pids, trainer, pauses)
             pause.case, pause.spared = case, trainer if kind in ("trainer", "node") else None
             pauses.append(pause)
+            sleep_until(pause.began + PAUSE_S + AFTERMATH_S)
+            # Every wait that counts for this pause must have ended before the next one can lengthen it.
             newest = self._board["version"].max()
-            sleep_until(max(pause.began + PAUSE_S + AFTERMATH_S, start + len(pauses) * every_s))
             site.await_that(lambda v=newest: self._board["version"].min() > v, "the victim to return", 0.01)
+            sleep_until(start + len(pauses) * every_s)
         kept = fresh_per_s(self._board, start, time.monotonic()) / self._calm_per_s
 
         delays = [added_ms(self._board, pause, self._usual_ms) for pause in pauses]
