@@ -13,6 +13,7 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import decode_segment
 from tests.simulator.model import digest_of
 from tests.simulator.site import Site
+from tests.simulator.truth import Put
 from tests.simulator.world import Broken
 
 MAX_BLOCK_S = 0.5
@@ -55,26 +56,22 @@ class Checks:
                     life = lot.rank, lot.incarnation
                     if life in heard and open_from.get(life, np.inf) > lot.step:
                         yield f"{lot} is open, but in no open range"
-                    if not self._may_be_open(put.node, put.at):
+                    if not self._may_be_open(put):
                         yield f"{lot} is open, though nothing kept its records from leaving"
                 elif fate.state not in ("used", "dropped"):
                     yield f"{len(indices)} samples of {lot} end as {fate}"
                 elif fate.reason and not self._is_true_reason(lot, fate.reason, indices):
                     yield f"{len(indices)} samples of {lot} are said to be {fate}, which is untrue"
-                elif calm and fate.reason and not (fate.reason == "run_ended" and self._site.stopping):
+                elif calm and fate.reason and fate.reason != "run_ended":
                     yield f"a light load with no faults dropped {len(indices)} of {lot} as {fate.reason}"
                 if fate.state != "open" and fate.reason not in put.receipt.dropped:
                     kept = np.isin(indices, put.receipt.indices())
                     if lot in known and not kept.all():
                         yield f"samples of {lot} that its rank dropped are said to be {fate}"
 
-    def _may_be_open(self, node: str, put_at: float) -> bool:
-        site = self._site
-        return (
-            node in site.unfed
-            or site.scenario.ending == "amid_faults"
-            or put_at > self._truth.reached_at[Phase.CLOSING]
-        )
+    def _may_be_open(self, put: Put) -> bool:
+        too_late = put.phase in (Phase.CLOSING, Phase.CLOSED)
+        return put.stranded() or too_late or self._site.scenario.ending == "amid_faults"
 
     def _is_true_reason(self, lot: Lot, reason: str, indices: np.ndarray) -> bool:
         receipt = self._truth.puts[lot].receipt
@@ -85,7 +82,7 @@ class Checks:
             return {lottery.ticket(index) for index in indices.tolist()} <= self._truth.excuses[reason, lot]
         if reason == "run_ended" and self._site.scenario.ending != "amid_faults":
             # With trainers at work, whatever was kept before the stop is drained.
-            return self._truth.puts[lot].at > self._truth.reached_at[Phase.DRAINING]
+            return self._truth.puts[lot].phase is not Phase.RUNNING
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)

@@ -43,7 +43,7 @@ class Faults:
         self.fired: Counter[str] = Counter()
 
     def begin(self) -> None:
-        self._network.lossy = True
+        self._healed, self._network.lossy = False, True
         self._world.after(self._random.uniform(0, 2), self._fire)
 
     def heal(self) -> None:
@@ -103,7 +103,7 @@ class Faults:
 
         def spring(end: End) -> None:
             name = self._random.choice((end, end.peer)).process.name
-            if self._random.random() < 0.2:
+            if self._random.random() < 0.2 and end.remote:
                 end.snap()
             elif name in self._site.posts:
                 self._world.after(0, lambda: self._healed or self._strike([self._site.posts[name]]))
@@ -122,7 +122,7 @@ class Faults:
         for post in self._alive("keeper", "stager", "feeder"):
             share = self._random.choice((0.3, 1))
             for end in list(post.process.ends):
-                if end.up and end.peer.process.machine != post.machine and self._random.random() < share:
+                if end.up and end.remote and self._random.random() < share:
                     end.snap()
 
     @fault

@@ -114,6 +114,11 @@ class End:
     def backlog(self) -> int:
         return max(0, self.peer._nbytes - KERNEL_BYTES)
 
+    @property
+    def remote(self) -> bool:
+        """A Unix socket, such as a trainer's, goes down only with one of its processes."""
+        return self.process.machine != self.peer.process.machine
+
     def send(self, message: Message, *payload: Any) -> None:
         peer = self.peer
         if peer._ended or peer.closed:

@@ -51,6 +51,7 @@ class Scenario:
     faults_s: float
     fault_gap_s: float
     ending: str  # "stop", "finish" (of the ranks) or "amid_faults"
+    resumed: bool  # once it has closed, the run is opened again and all of this happens once more
 
     @property
     def witnesses(self) -> int:
@@ -140,4 +141,5 @@ def draw(seed: int) -> Scenario:
         faults_s=2.0 if calm else pick((4.0, 6.0) if large else (4.0, 8.0, 12.0)),
         fault_gap_s=pick((0.25, 0.6, 1.5)),
         ending=ending,
+        resumed=ending != "amid_faults" and not large and random.random() < 0.12,
     )

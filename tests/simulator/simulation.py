@@ -85,9 +85,14 @@ class RankLoop:
         columns = [(values, [0, *(4 * ROW_WORDS * np.cumsum(lengths[order])).tolist()])]
         if ragged:
             columns.insert(0, (lengths[order].astype("<u4").tobytes(), list(range(0, 4 * len(order) + 1, 4))))
-        self._truth.puts[lot] = put = Put(receipt, self._process.machine, self._process.now(), columns)
+        self._truth.puts[lot] = put = Put(
+            receipt, self._process.now(), self._truth.head.phase, self._stranded, columns
+        )
         self._unstaged.append(put)
         self._ring_bell()
+
+    def _stranded(self) -> bool:
+        return not self._process.alive and not (self._feeder and self._feeder[0].finished)
 
     def _ring_bell(self) -> None:
         if self._feeder and self._feeder[0].alive:

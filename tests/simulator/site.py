@@ -56,7 +56,7 @@ class Site:
         self.consensus = Consensus(self.network, keepers, self.truth.swapped)
         self.posts: dict[str, Post] = {}
         self.stopping = False
-        self.unfed: set[str] = set()  # machines whose feeder died, or was not there for a rank
+        self.resuming = False
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         for n in range(keepers):
             self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
@@ -79,6 +79,15 @@ class Site:
     def restart(self, post: Post) -> None:
         self.world.after(self.world.random.uniform(0.01, 0.4), partial(self._start, post))
 
+    def resume(self) -> None:
+        """Start everything again on a closed run, the keepers with --resume."""
+        for post in self.posts.values():
+            if post.alive:
+                post.process.exit()
+            post.retired = False
+            self.restart(post)
+        self.resuming, self.stopping = True, False
+
     def _add(self, role: str, machine: str, build: Callable[[Process], Any]) -> Post:
         name = f"{role}-{sum(post.role == role for post in self.posts.values())}"
         self.posts[name] = post = Post(role, name, machine, build)
@@ -96,13 +105,11 @@ class Site:
             post.retired |= post.program.finishing
         elif post.role == "trainer":
             post.retired |= post.program.follower.dismissed and self.truth.head.phase is not Phase.RUNNING
-        elif post.role == "feeder" and not post.retired:
-            self.unfed.add(post.machine)
         self.restart(post)
 
     def _end(self, process: Process, again: bool = False) -> None:
         self.world.say("starts afresh" if again else "ends")
-        self.posts[process.name].retired = not again
+        self.posts[process.name].retired = process.finished = not again
         process.after(0, process.exit)
 
     def _keeper(self, index: int, process: Process) -> Keeper:
@@ -110,7 +117,7 @@ class Site:
             Store(self.consensus, process),
             Disk(self.platters[index], process, self.truth.check_durable),
         )
-        keeper = Keeper(process, store, disk, self._config, index, False, partial(self._end, process))
+        keeper = Keeper(process, store, disk, self._config, index, self.resuming, partial(self._end, process))
         self.network.listen(process, self._config.run.keepers[index], keeper, feeders.FANOUT + 24)
         return keeper
 

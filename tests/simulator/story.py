@@ -45,6 +45,10 @@ def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | Non
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
         try:
             _play(site, faults, result)
+            if scenario.resumed:
+                world.say("RESUME")
+                site.resume()
+                _play(site, faults, result)
             checks = Checks(site)
             result.violations = [(broken.promise, str(broken)) for broken in checks.violations()]
             totals = checks.ledger.totals()
@@ -74,9 +78,9 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
     world.say("HEAL")
     faults.heal()
     if not site.stopping:
-        result.recovery_s = _require_progress(site)
+        result.recovery_s = max(result.recovery_s, _require_progress(site))
         world.say("END")
-        site.stopping = scenario.ending == "stop"
+        site.stopping, site.resuming = scenario.ending == "stop", False
     if scenario.ending == "finish":
         for post in site.of("rank"):
             post.program.finishing = True

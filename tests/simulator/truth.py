@@ -4,6 +4,7 @@ Whatever is wrong at the moment that it happens is raised from here. checks.py h
 """
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -26,8 +27,9 @@ from tests.simulator.world import Broken, World
 @dataclass
 class Put:
     receipt: Receipt
-    node: str
     at: float
+    phase: Phase  # of the run, at that time
+    stranded: Callable[[], bool]  # whether its ring was left with neither a rank nor a feeder
     columns: list[tuple[bytes, list[int]]]  # in ticket order, with where each sample starts
     staged: bool = False
 
@@ -54,7 +56,6 @@ class Truth:
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
         self.decided: dict[int, Version] = {}
         self.heads = [Head()]
-        self.reached_at = dict.fromkeys(Phase, float("inf"))
         self.seen_commit = -1
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
         self._witnesses: defaultdict[int, list[Gradient]] = defaultdict(list)  # by state
@@ -135,7 +136,6 @@ class Truth:
                 version = msgspec.msgpack.decode(value, type=Version)
                 if self.decided.setdefault(version.decision.version, version) is not version:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
-        self.reached_at[head.phase] = min(self.reached_at[head.phase], self._world.now)
         if _summary(head) != _summary(self.head):
             self._world.say("head: term {}, keeper {}, {}, version {}, commit {}".format(*_summary(head)))
         self.heads.append(head)

@@ -65,6 +65,7 @@ class Process:
         self.world, self._network, self.name, self.machine = network.world, network, name, machine
         self.random = Random(self.world.random.getrandbits(64))
         self.alive = self.awake = True
+        self.finished = False  # it ended because the run had closed
         self.skew_s = 0.0
         self.held: list[Action] = []
         self.ends: dict[End, None] = {}
