@@ -7,7 +7,6 @@ need a few runs to come back. The run directory is kept if anything was violated
 
 import argparse
 import json
-import os
 import shutil
 import subprocess
 import sys
@@ -15,6 +14,8 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+
+import psutil
 
 from benchmarks.chaos_faults import Draw, schedule
 from benchmarks.chaos_site import PRIVATE, Site, works
@@ -81,6 +82,7 @@ class Chaos:
         self.fired: list[dict] = []
         self.skipped: list[str] = []
         self.goodputs: list[float] = []
+        self.busy: list[float] = []  # how much of the machine was in use meanwhile: goodput depends on it
         self.early: Verdict | None = None  # on the ledger as a crash of everything left it
 
     def perform(self) -> dict:
@@ -125,7 +127,9 @@ class Chaos:
     def _measure(self) -> None:
         self.run.settle()
         time.sleep(self.args.calm / 3)  # for the keep rate to find its level
+        psutil.cpu_percent()
         self.goodputs.append(self.run.calm(self.args.calm))
+        self.busy.append(psutil.cpu_percent())
         say(f"goodput {self.goodputs[-1]:.0f} samples/s, at version {self.run.progress.version}")
 
     def _crash(self) -> bool:
@@ -192,7 +196,7 @@ class Chaos:
             "not_landed": [fault["fault"] for fault in self.fired if not fault["landed"]],
             "skipped": self.skipped,
             "moments": Counter(fault["moment"] for fault in landed),
-            "load_average": round(os.getloadavg()[0], 1),
+            "machine_busy_percent": self.busy,
         }
 
 
