@@ -14,15 +14,17 @@ from typing import Literal
 import numpy as np
 from msgspec import Struct
 
+from headrace.core.bounds import Name, Process
+
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
 MAX_SLICE_BYTES = 2 << 20  # above this, the stages of the sum no longer overlap
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
-    id: int
-    name: str
-    address: str  # for keepers and other stagers
-    intake: str  # for feeders; apart, so that their number can be capped
+    id: Process
+    name: Name
+    address: Name  # for keepers and other stagers
+    intake: Name  # for feeders; apart, so that their number can be capped
 
 
 class ModelSpec(Struct, frozen=True, array_like=True):

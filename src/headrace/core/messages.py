@@ -4,10 +4,11 @@ Control messages carry state, not events: each repeats all that its receiver nee
 made good by the next.
 """
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
+from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Seconds
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.records import Bundle, Decision, FileRef, Head, Page, Phase
 from headrace.core.tickets import Span
@@ -44,8 +45,8 @@ class Hello(Message):
 class Block(Cargo):
     span: Span
     schema: bytes
-    hop: int  # the receiver's: 1 when it comes from a feeder
-    age_s: float
+    hop: Int31  # the receiver's: 1 when it comes from a feeder
+    age_s: Amount
 
 
 class Taken(Message):
@@ -61,7 +62,7 @@ class Adopt(Message):
     """Answered by a first Bulletin, or by Redirect."""
 
     feeder: int
-    address: str  # where the feeder would take children of its own
+    address: Name  # where the feeder would take children of its own
 
 
 class Redirect(Message):
@@ -84,14 +85,14 @@ class Bulletin(Message):
 
 
 class FeederReport(Struct, array_like=True):
-    feeder: int
-    name: str
-    durable: int  # its last page known to be durable
+    feeder: Process
+    name: Name
+    durable: Natural  # its last page known to be durable
     pages: list[Page]
     # Bytes a second that its ranks would keep for each unit of keep rate, averaged over whole steps.
-    demand: float
-    step_s: float  # the usual time between its ranks' steps, or 0
-    open_ranks: int
+    demand: Amount
+    step_s: Amount  # the usual time between its ranks' steps, or 0
+    open_ranks: Int31
     drained: bool  # it has seen that the run is no longer RUNNING, and has nothing left to send
     blocked_ms: float  # the longest that a step has ever blocked one of its ranks
 
@@ -118,6 +119,9 @@ class Expelled(Message):
 
 class NewLayout(Message):
     layout: Layout
+
+
+ATTEMPT_BITS = 36  # an attempt's number is its keeper's term, followed by a count of this many bits
 
 
 class Plan(Struct, array_like=True):
@@ -251,7 +255,7 @@ class Unavailable(Message):
 
 class Attach(Message):
     trainer: int
-    name: str
+    name: Name
     model: ModelSpec
     version: int  # -1 if it holds none
     state: int
@@ -260,7 +264,7 @@ class Attach(Message):
 
 
 class WantBatch(Message):
-    size: int
+    size: Natural
 
 
 class Part(Struct, array_like=True, gc=False):
@@ -287,7 +291,7 @@ class Offer(Message):
     base: int
     state: int
     loss: float
-    compute_s: float
+    compute_s: Seconds
 
 
 class Abandon(Message):
@@ -370,7 +374,7 @@ class Ask(Message):
 class Stop(Message):
     """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
 
-    patience_s: float
+    patience_s: Annotated[float, Meta(ge=0)]
 
 
 class Answer(Message):

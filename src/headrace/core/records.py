@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct
 
+from headrace.core.bounds import Int31, Name, Tally
 from headrace.core.tickets import Lot, Span
 
 
@@ -134,9 +135,9 @@ class Page(Record):
     # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
     # "offered_bytes", "staged", "dropped/REASON", "dropped_bytes/REASON", and "holding", the change
     # in how many unused samples the writer has.
-    counts: dict[str, int]
-    opened_ranks: list[int]
-    finished_ranks: list[int]
+    counts: dict[Name, Tally]
+    opened_ranks: list[Int31]
+    finished_ranks: list[Int31]
     last: bool  # ends with SignedOff
 
 
@@ -247,6 +248,8 @@ class Head(Struct, frozen=True):
     segment: FileRef | None = None
 
 
+MAX_PAGE_BYTES = 1 << 30  # unpacked
+
 _encode = msgspec.msgpack.Encoder().encode
 _rows = msgspec.msgpack.Decoder(list[Row])
 _spans = msgspec.msgpack.Decoder(list[Span])
@@ -257,7 +260,15 @@ def pack_rows(rows: list[Row]) -> bytes:
 
 
 def unpack_rows(packed: bytes) -> list[Row]:
-    return _rows.decode(zlib.decompress(packed))
+    """Raises ValueError if they make no sense."""
+    try:
+        unpacker = zlib.decompressobj()
+        encoded = unpacker.decompress(packed, MAX_PAGE_BYTES)
+        if not unpacker.eof:
+            raise ValueError("it is cut short, or far too long")
+        return _rows.decode(encoded)
+    except (zlib.error, msgspec.MsgspecError, RecursionError) as error:
+        raise ValueError(str(error)) from None
 
 
 def pack_spans(spans: list[Span]) -> bytes:

@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from headrace.core.config import Config
 from headrace.core.host import Host
 from headrace.core.layout import Layout, Routes
-from headrace.core.messages import Plan, Status
+from headrace.core.messages import ATTEMPT_BITS, Plan, Status
 from headrace.core.records import Bundle, Decision, Version
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
@@ -219,7 +219,7 @@ class Rounds:
 
     def _plan(self, bundles: list[Bundle], routes: Routes) -> None:
         self._attempts += 1
-        attempt = self._scribe.head.term << 36 | self._attempts
+        attempt = self._scribe.head.term << ATTEMPT_BITS | self._attempts
         group_of = {stager: group for group, row in enumerate(routes.present) for stager in row}
         by_group: list[list[tuple[int, int]]] = [[] for _ in routes.present]
         for bundle in bundles:

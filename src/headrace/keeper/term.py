@@ -90,6 +90,7 @@ class Term:
             self._on_knock(link, message)
             link.finish()
         else:
+            link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
                 self._ending.stop(message.patience_s)
             # A keeper that has been replaced without knowing it must not answer from the past.

@@ -82,9 +82,13 @@ class FileServer(Receiver):
     def __init__(self, host: Host, disk: Disk) -> None:
         self._host, self._disk = host, disk
         self._assembly: Assembly | None = None
+        self._reading = False
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if self._reading or link.backlog:  # one file at a time, or they would pile up unread
+            return link.close()
         if isinstance(message, WantFile):
+            self._reading = True
             return self._disk.read(message.file, partial(self._hand_out, link, message.file))
         if not isinstance(message, FileChunk) or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
             return link.close()
@@ -98,6 +102,7 @@ class FileServer(Receiver):
             self._disk.write(file, assembly.data, lambda ok: link.send(Stored(file) if ok else Unavailable()))
 
     def _hand_out(self, link: Link, file: FileRef, data: Bytes | None) -> None:
+        self._reading = False
         if data is None:
             link.send(Unavailable())
         else:

@@ -4,7 +4,6 @@ The fold concludes nothing and does no I/O. What a fact means depends on what co
 `history.py` and `fates.py` judge only once the last segment is in.
 """
 
-import zlib
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -55,7 +54,7 @@ class Fold:
         try:
             for entry in segment.entries:
                 self._add_entry(entry)
-        except (msgspec.MsgspecError, zlib.error, ValueError) as error:
+        except (msgspec.MsgspecError, ValueError) as error:
             raise HeadraceError(
                 f"Segment {segment.number} of the ledger makes no sense ({error}): "
                 "read it with the version of Headrace that wrote it."
@@ -101,8 +100,13 @@ class Fold:
                 self.flaws.append(f"{self.describe(page.writer)} wrote two different pages {page.number}.")
             return
         seen[page.number] = check
+        try:
+            rows = records.unpack_rows(page.rows)
+        except ValueError as error:  # keepers file pages unopened, so this is one writer's fault alone
+            self.flaws.append(f"{self.describe(page.writer)} wrote a senseless page {page.number}: {error}.")
+            return
         lots = self.lots
-        for row in records.unpack_rows(page.rows):
+        for row in rows:
             if type(row) is records.Held or type(row) is records.Doubted:
                 if self._fits(span := row.span):
                     certain = type(row) is records.Held

@@ -14,13 +14,14 @@ from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Block, Message, Taken
 from headrace.core.records import Doubted, Held, Reason
-from headrace.core.tickets import Span
+from headrace.core.tickets import MAX_COUNT, Span
 from headrace.stager.buffer import Draw, ReplayBuffer
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
+TRUSTED_BYTES = 16 * MB
 MAX_CREDIT_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 REDIAL_S = 0.2
 HUNGRY = 0.25  # the appetite of one trainer whose buffer is half full
@@ -36,13 +37,21 @@ class Inlet(Receiver):
         link.send(Taken(0))
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        return self._view.memory.take(nbytes)
+        # Shared memory is finite, so much of it is given only for bytes that have really come.
+        return (
+            self._view.memory.take(nbytes)
+            if nbytes <= TRUSTED_BYTES
+            else super().place(link, message, nbytes)
+        )
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if not isinstance(message, Block) or self._view.closing:
             return link.close()
+        if len(payload) > TRUSTED_BYTES:
+            private, payload = payload, self._view.memory.take(len(payload))
+            payload[:] = private
         try:
-            if not 0 <= message.span.lo < message.span.hi <= message.span.lot.count:
+            if not 0 <= message.span.lo < message.span.hi <= message.span.lot.count <= MAX_COUNT:
                 raise ValueError("its tickets are out of range")
             columns = Columns(message.schema, len(message.span), payload)
         except ValueError as error:

@@ -22,6 +22,7 @@ class Head(Receiver):
         self.order: Order | None = None
         self.closed = False
         self._layout = Layout()
+        self._placed = False  # that layout has us in it
         self._mates: dict[int, Member] = {}
         self._links: dict[int, Link] = {}
         self._epochs: dict[Link, int] = {}  # the layout that each mate has been sent
@@ -35,7 +36,7 @@ class Head(Receiver):
         match message:
             case NewLayout(layout) if link is self.keeper:
                 self._regroup(layout)
-            case Order() if link is self.keeper and message.epoch == self._layout.epoch:
+            case Order() if link is self.keeper and self._placed and message.epoch == self._layout.epoch:
                 self._pass_down(message)
             case Status() | Pages():
                 self.pass_up(message)
@@ -89,6 +90,7 @@ class Head(Receiver):
     def _regroup(self, layout: Layout) -> None:
         me = self._view.me
         group = next((group for group in layout.groups if any(member.id == me for member in group)), ())
+        self._placed = bool(group)
         self._layout, self._mates = layout, {member.id: member for member in group if member.id != me}
         for mate in [mate for mate in self._links if mate not in self._mates]:
             link = self._links.pop(mate)

@@ -7,15 +7,18 @@ quiet, only its slices are sent again, to the members that stand in for it.
 from collections.abc import Callable
 from functools import partial
 
+import numpy as np
+
 from headrace.core.columns import Bytes, checksum
 from headrace.core.layout import Routes
-from headrace.core.messages import Slice
+from headrace.core.messages import ATTEMPT_BITS, Slice
 from headrace.core.records import Decision
 from headrace.stager.attempt import Attempt, Inputs, Vector
 from headrace.stager.mesh import Mesh
 from headrace.stager.view import View
 
 RESEND_S = 0.05
+FAR_AHEAD = 1024  # versions, or terms
 MAX_ATTEMPTS = 4  # the decided one, the planned one, and those whose plan is still on its way
 
 
@@ -130,7 +133,10 @@ class Reducer:
 
     def _prune(self) -> None:
         useful = sorted(number for number, held in self._attempts.items() if self._useful(number, held.base))
-        for number in self._attempts.keys() - set(useful[-MAX_ATTEMPTS:]):
+        decision = self._view.order.decision if self._view.order else None
+        # What the keeper has named is never crowded out by what peers only claim.
+        named = {self._planned, decision.attempt if decision else 0}.intersection(useful)
+        for number in self._attempts.keys() - named - set(useful[-MAX_ATTEMPTS:]):
             self._attempts.pop(number).release()
             self._sent.pop(number, None)
 
@@ -138,10 +144,15 @@ class Reducer:
         model = self._view.layout.model
         if model is None or not 0 <= message.lo < message.hi <= model.elements:
             return False
+        term = self._view.order.term if self._view.order else 0
+        if message.base > self._base + FAR_AHEAD or message.attempt >> ATTEMPT_BITS > term + FAR_AHEAD:
+            return False  # it would displace the slices of real rounds, and never be out of date itself
         return nbytes * model.elements == (message.hi - message.lo) * model.nbytes
 
     def _place(self, message: Slice, nbytes: int) -> Bytes:
-        if message.stage == 2 and self._fits(message, nbytes):
+        if not self._fits(message, nbytes):
+            return np.empty(nbytes, np.uint8)  # it will be ignored, and must not use up shared memory
+        if message.stage == 2:
             attempt = self._attempt(message.attempt, message.base)
             if attempt and (place := attempt.place(message)) is not None:
                 return place
@@ -163,7 +174,7 @@ class Reducer:
                 model.dtype
             )
             if len(self._inputs) > MAX_ATTEMPTS:  # our orders are far behind
-                del self._inputs[min(self._inputs)]
+                del self._inputs[min(self._inputs.keys() - {self._base})]
             attempt = self._attempts.get(self._planned)
             if attempt is None or attempt.part is None or attempt.base != message.base:
                 return

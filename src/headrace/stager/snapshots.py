@@ -37,7 +37,7 @@ class Donor(Receiver):
         self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the keeper
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        if isinstance(message, WantUpdates):
+        if isinstance(message, WantUpdates) and not link.backlog:  # or answers would pile up unread
             self._log.serve(link, message)
         elif isinstance(message, WantSnapshot):
             self._requests[link] = message.version

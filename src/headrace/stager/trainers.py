@@ -183,7 +183,7 @@ class Trainers(Receiver):
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
         seat.heard_at = view.clock()
         match message:
-            case WantBatch(size) if size > 0:
+            case WantBatch(size) if size > 0 and len(seat.batches) < 2:
                 seat.wants, seat.wanted_at = size, seat.heard_at
                 return self.deal()
             case Begin(_, base):
@@ -196,7 +196,7 @@ class Trainers(Receiver):
                 self._on_abandon(seat, seat.batches.pop(batch), why)
             case Reached():
                 self._on_reached(seat, message)
-            case Snapshot():
+            case Snapshot() if seat.saving:
                 seat.saving = False
                 self._on_saved(message, payload)
             case Leave():

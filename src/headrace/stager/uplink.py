@@ -29,7 +29,7 @@ class Uplink(Receiver):
         """`on_end` is told whether the stager was expelled, or else found the run closed."""
         self._view, self._member, self._on_order, self._on_end = view, member, on_order, on_end
         self._heads: list[Head] = []  # our own duty as a head, for each keeper that has dialled us
-        self._layouts: dict[Link, Layout] = {}  # for each link from a head, the last that came on it
+        self._layouts: dict[Link, Layout | None] = {}  # the last from each head, if it has us in it
         self._used_at: dict[Link, float] = {}
         self._quickest: Link | Head | None = None
         self._knocks: dict[Link, float] = {}
@@ -42,7 +42,7 @@ class Uplink(Receiver):
 
     def accept_head(self, link: Link) -> None:
         link.receiver = self
-        self._layouts[link], self._used_at[link] = Layout(), self._view.clock()
+        self._layouts[link], self._used_at[link] = None, self._view.clock()
 
     def send_status(self, status: Status) -> None:
         for link in self._layouts:
@@ -81,13 +81,14 @@ class Uplink(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         match message:
             case NewLayout(layout) if link in self._layouts:
-                self._layouts[link] = layout
-            case Order() if link in self._layouts and message.epoch == self._layouts[link].epoch:
+                placed = any(member.id == self._view.me for member in layout.members())
+                self._layouts[link] = layout if placed else None
+            case Order() if (known := self._layouts.get(link)) and message.epoch == known.epoch:
                 self._used_at[link] = self._view.clock()
-                self._obey(link, message, self._layouts[link])
-            case Expelled(stager) if stager == self._view.me:
+                self._obey(link, message, known)
+            case Expelled(stager) if link in self._knocks and stager == self._view.me:
                 self._on_end(True)
-            case Dismiss():
+            case Dismiss() if link in self._knocks:
                 self._on_end(False)
 
     def on_down(self, link: Link) -> None:

@@ -255,6 +255,8 @@ class SocketLink:
                 arrived = self._inbox.pop(self._place)
             except BadFrame as error:
                 return self._refuse(str(error))
+            except MemoryError:
+                return self._refuse("there is no memory for what it would send")
             if arrived is None or not self._inbox:  # `place` may have closed the link
                 return
             self._known = True

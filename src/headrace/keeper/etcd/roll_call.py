@@ -20,6 +20,7 @@ import msgspec
 
 from headrace.keeper.etcd.addresses import peer_addresses
 from headrace.keeper.etcd.wal import Log
+from headrace.wire.logs import Complaints
 from headrace.wire.run import Run
 
 ANSWER_WITHIN_S = 0.2
@@ -90,12 +91,15 @@ class RollCall:
         self._socket.close()
 
     def _answer(self) -> None:
+        complain = Complaints()
         while not self._closed:
             with contextlib.suppress(OSError):
                 question, asker = self._socket.recvfrom(1024)
                 if nonce := self._verify(b"?", question):
                     answer = msgspec.msgpack.encode((self._index, self._standing()))
                     self._socket.sendto(self._sign(b"!" + nonce, answer), asker)
+                elif asker:  # none if the socket was shut
+                    complain(f"{asker[0]}:{asker[1]}", "its roll call is not signed with the run's secret")
 
     def _sign(self, context: bytes, body: bytes) -> bytes:
         return hmac.digest(self._key, context + body, "sha256") + body

@@ -1,0 +1,17 @@
+"""Ranges for the fields of messages that a receiver computes with or stores.
+
+They are enforced as a message is decoded, so a peer that sends nonsense is refused and logged like one
+that sends garbage. Each is far wider than any real value. A float in a range is never NaN.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+Natural = Annotated[int, Meta(ge=0, le=1 << 62)]  # ids, serial numbers and sizes
+Process = Annotated[int, Meta(ge=1, le=1 << 62)]  # see host.new_id
+Int31 = Annotated[int, Meta(ge=0, lt=1 << 31)]
+Tally = Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)]  # leaves room to add many up in 64 bits
+Amount = Annotated[float, Meta(ge=0, le=1e30)]
+Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+Name = Annotated[str, Meta(max_length=1024)]

@@ -1,0 +1,84 @@
+"""A second user of the machine gets at nothing of a live run, even where its directory is open to all."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+import headrace
+from tests.hostile.target import TRAINERS, live_target
+from tests.system.rig import ENV, PATIENCE_S, until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
+
+
+def as_nobody(task, *arguments):
+    command = [sys.executable, "-m", "tests.hostile.intruder"]
+    request = json.dumps([task, arguments])
+    return json.loads(subprocess.check_output(command, input=request, env=ENV, text=True))
+
+
+@pytest.fixture
+def target():
+    """Not under tmp_path, which is private and would pass every check by itself."""
+    before = os.umask(0o022)
+    try:
+        with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+            os.chmod(directory, 0o755)
+            with live_target(Path(directory)) as target:
+                yield target
+    finally:
+        os.umask(before)
+
+
+def test_another_user_reads_no_secret_no_memory_and_no_record(target):
+    directory = target.rig.directory
+    files = [str(path) for path in directory.rglob("*") if path.is_file()]
+    assert all(
+        any(part in path for path in files) for part in ("secret", "/segment/", "/checkpoint/", ".wal")
+    )
+    pids = [*target.pids.values(), target.processes["etcd"].pid]
+    commands = [f"/proc/{pid}/cmdline" for pid in pids]
+    memory = [f"/proc/{pid}/{part}" for pid in pids for part in ("mem", "environ")]
+    shared = [str(path) for pid in pids for path in shared_memory(pid)]
+    assert len(shared) >= 4
+
+    got = as_nobody("read_files", files + commands + memory + shared)
+    public = [directory / "run.toml", directory / "launcher.lock", *(directory / "logs").iterdir()]
+    assert set(got) == {*map(str, public), *commands}
+    assert [path for path, content in got.items() if target.run.secret.decode() in content] == []
+    assert as_nobody("ask_etcd", target.ports("etcd")) == []
+
+    sockets = [target.run.local_address(role, f"{role}-0") for role in ("stager", "feeder")]
+    assert as_nobody("dial_with_the_key", sockets, target.run.key("link").hex()) == []
+    assert "another user" in target.log("stager-0") and "another user" in target.log("feeder-0")
+
+    # An abstract socket's name is public, and anybody's to take while its owner is down.
+    for name in ("stager-0", "feeder-0"):
+        target.local.hold(name)
+        os.kill(target.pids[name], signal.SIGKILL)
+        until(lambda name=name: name in target.local.exit_codes())
+    for sizes in as_nobody("squat", sockets, 3, PATIENCE_S).values():
+        assert len(sizes) >= 3 and set(sizes) == {0}
+    assert "another user" in target.log("trainer-0")
+
+    for name in ("stager-0", "feeder-0"):
+        target.local.release(name)
+    target.rig.see_training(*TRAINERS)
+    target.rig.notes.flag("finish")
+    target.local.wait(PATIENCE_S)
+    target.rig.check_whatever_happened(headrace.Ledger.open(directory))
+
+
+def shared_memory(pid):
+    for path in [*Path(f"/proc/{pid}/fd").iterdir(), *Path(f"/proc/{pid}").glob("map_files/*")]:
+        try:
+            if "memfd:headrace" in os.readlink(path):
+                yield path
+        except FileNotFoundError:
+            continue  # a link that has just closed
