@@ -1,7 +1,7 @@
 """Goodput: bytes of distinct samples, per second of the window, that lead to the final checkpoint.
 
 The default workload and this way of measuring it are frozen. journal/measuring-goodput.md says why they are
-as they are.
+as they are. If the `peers` extra is installed, ADIOS2 SST into DDP then runs the same workload.
 """
 
 import argparse
@@ -12,11 +12,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from benchmarks import sst
 from benchmarks.harness import figures
 from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.evidence import Evidence
-from benchmarks.harness.workload import MB, WORKLOADS, load_workload
+from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload
+from benchmarks.sst import goodput as peer
+from benchmarks.sst.launch import Tuning
 
 
 def summarize(evidence: Evidence) -> dict[str, Any]:
@@ -44,11 +47,20 @@ def summarize(evidence: Evidence) -> dict[str, Any]:
     }
 
 
+def compare(ours_mb_s: float, workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
+    """A peer that went wrong gives no ratio."""
+    theirs = peer.measure(workload, directory, tuning)
+    sound = theirs["goodput_mb_s"] > 0 and not theirs["failures"]
+    return {"peer": theirs, "peer_ratio": round(ours_mb_s / theirs["goodput_mb_s"], 3) if sound else None}
+
+
 def main(argv: list[str]) -> dict[str, Any]:
     parser = argparse.ArgumentParser("python -m benchmarks goodput", description=__doc__)
     parser.add_argument("--workload", type=Path, default=WORKLOADS / "default.toml", metavar="FILE")
     parser.add_argument("--seconds", type=float, help="another length of window, for a quick look")
     parser.add_argument("--no-faults", action="store_true", help="leave out the workload's faults")
+    parser.add_argument("--no-peer", action="store_true", help="leave out SST into DDP")
+    parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
     parser.add_argument("--keep", action="store_true", help="keep the run's directory even if all is well")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put it")
     options = parser.parse_args(argv)
@@ -69,6 +81,8 @@ def main(argv: list[str]) -> dict[str, Any]:
         print(f"{label:28}{value}")
     for failure in result["failures"]:
         print(f"FAILED {failure}")
-    if result["promises_held"] and not options.keep:
+    if not options.no_peer and sst.INSTALLED and peer.can_run(workload):
+        result |= compare(result["goodput_mb_s"], workload, directory / "peer", Tuning.parse(options.sst))
+    if result["promises_held"] and result.get("peer_ratio", 1) is not None and not options.keep:
         shutil.rmtree(directory)
     return result

@@ -20,14 +20,15 @@ from benchmarks.harness.workload import Workload
 ROOT = Path(__file__).parents[2]
 START_PATIENCE_S = END_PATIENCE_S = 180.0
 NOTICE_S = 1.0  # for every rank to hear when the window opens
+RANK, TRAINER = ["benchmarks.harness.rank"], ["benchmarks.harness.trainer"]
 
 
 def run_workload(workload: Workload, directory: Path) -> Evidence:
     desk = Desk(directory.resolve())
     desk.set_up(workload)
     error = ""
-    with _local_run(workload, desk) as run, Watcher(run.pids) as watcher:
-        _await_start(workload, desk, run)
+    with local_run(workload, desk, RANK, TRAINER) as run, Watcher(run.pids) as watcher:
+        await_start(workload, desk, run)
         opens_at = time.monotonic() + NOTICE_S
         desk.announce(opens_at)
         saboteur = Saboteur(workload, run)
@@ -52,16 +53,18 @@ def run_workload(workload: Workload, directory: Path) -> Evidence:
     )
 
 
-def _local_run(workload: Workload, desk: Desk) -> "headrace.LocalRun":
-    def command(module: str) -> list[str]:
-        return [sys.executable, "-m", f"benchmarks.harness.{module}", str(desk.directory)]
+def local_run(workload: Workload, desk: Desk, rank: list[str], trainer: list[str]) -> "headrace.LocalRun":
+    """`rank` and `trainer` are each a module and its first arguments. The directory and a name follow."""
+
+    def command(module: list[str]) -> list[str]:
+        return [sys.executable, "-m", *module, str(desk.directory)]
 
     return headrace.LocalRun(
         desk.run,
-        simulation=command("rank"),
+        simulation=command(rank),
         ranks=workload.simulation.ranks,
         feeders=workload.simulation.feeders,
-        training=command("trainer"),
+        training=command(trainer),
         trainers=workload.training.trainers,
         stagers=workload.training.stagers,
         keepers=workload.keepers,
@@ -75,7 +78,7 @@ def _local_run(workload: Workload, desk: Desk) -> "headrace.LocalRun":
     )
 
 
-def _await_start(workload: Workload, desk: Desk, run: "headrace.LocalRun") -> None:
+def await_start(workload: Workload, desk: Desk, run: "headrace.LocalRun") -> None:
     simulation, training = workload.simulation, workload.training
     deadline = time.monotonic() + START_PATIENCE_S
     while time.monotonic() < deadline and not run.closed:

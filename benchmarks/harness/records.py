@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
 from benchmarks.harness.workload import Workload
@@ -65,6 +66,14 @@ class Stepped(Entry):
     ended: float
 
 
+class Checked(Entry):
+    """A batch that was compared with what was put, and used."""
+
+    time: float
+    keys: bytes
+    cpu_s: float  # of comparing
+
+
 class Moved(Entry):
     version: int
     how: str
@@ -81,7 +90,7 @@ class Problem(Entry):
     text: str
 
 
-Record = Ready | Call | Put | Delivery | Stepped | Moved | Weights | Problem
+Record = Ready | Call | Put | Delivery | Stepped | Checked | Moved | Weights | Problem
 
 
 class Notebook:
@@ -127,13 +136,20 @@ class Desk:
         """One for each process, under its name. A name that was restarted has several."""
         return [(path.stem, list(read_notebook(path))) for path in sorted(self._notebooks.iterdir())]
 
+    def counters(self, name: str, count: int) -> np.ndarray:
+        """Integers that all who ask for the name share. They start at 0; give each a single writer."""
+        with open(self.directory / name, "ab") as file:
+            file.truncate(8 * count)
+        return np.asarray(np.memmap(self.directory / name, np.int64, "r+"))
+
     def announce(self, opens_at: float) -> None:
         draft = self._opening.with_suffix(".draft")
         draft.write_text(repr(opens_at))
         draft.rename(self._opening)
 
-    def await_announcement(self) -> float:
-        while not self._opening.exists():
+    def await_announcement(self, patience_s: float = float("inf")) -> float:
+        give_up_at = time.monotonic() + patience_s
+        while not self._opening.exists() and time.monotonic() < give_up_at:
             time.sleep(0.1)
         return float(self._opening.read_text())
 

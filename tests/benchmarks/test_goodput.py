@@ -20,7 +20,8 @@ SMALL = WORKLOADS / "small.toml"
 
 
 def test_the_command_ends_with_its_figures(tmp_path):
-    command = [sys.executable, "-m", "benchmarks", "goodput", "--workload", SMALL, "--under", tmp_path]
+    command = [sys.executable, "-m", "benchmarks", "goodput", "--workload", SMALL, "--no-peer"]
+    command += ["--under", tmp_path]
     done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     result = json.loads(done.stdout.splitlines()[-1])
     assert result["failures"] == []

@@ -1,0 +1,67 @@
+"""The peer's goodput on a workload: the same window, pauses and checks of the bytes as for Headrace.
+
+Every step that ends inside the window counts, as if a checkpoint had been taken for free when it closed.
+"""
+
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.harness.drive import NOTICE_S
+from benchmarks.harness.evidence import gather_trainers, join
+from benchmarks.harness.faults import Saboteur
+from benchmarks.harness.records import Call, Desk
+from benchmarks.harness.samples import Contents
+from benchmarks.harness.watcher import Watcher
+from benchmarks.harness.workload import MB, Workload
+from benchmarks.sst.launch import PeerRun, Tuning
+
+
+def can_run(workload: Workload) -> bool:
+    """DDP does not outlive a kill, and the peer has no feeders, stagers or keepers to pause."""
+    return all(f.action == "pause" and f.role in ("rank", "trainer", "node") for f in workload.faults)
+
+
+def measure(workload: Workload, directory: Path, tuning: Tuning) -> dict[str, Any]:
+    desk = Desk(directory.resolve())
+    desk.set_up(workload)
+    with PeerRun(desk, ["benchmarks.sst.roles"], tuning) as run, Watcher(run.pids) as watcher:
+        run.await_start()
+        opens_at = time.monotonic() + NOTICE_S
+        desk.announce(opens_at)
+        Saboteur(workload, run).play(opens_at)
+        failed = run.failures()
+    notebooks, closes_at = desk.notebooks(), opens_at + workload.seconds
+    trainers = gather_trainers(notebooks)
+    offers = [o for trainer in trainers for o in trainer.offers if o.step and o.step.ended <= closes_at]
+    fresh = join(offer.fresh_keys for offer in offers)
+    used = np.unique(fresh)
+
+    failed += [problem for trainer in trainers for problem in trainer.problems][:3]
+    if len(used) < len(fresh):
+        failed.append(f"{len(fresh) - len(used)} samples were fresh twice")
+    states = {(weights.version, weights.digest) for trainer in trainers for weights in trainer.weights}
+    if len(states) > len(dict(states)):
+        failed.append("the replicas differed")
+    blocked_s = defaultdict(float)
+    for name, records in notebooks:
+        for call in (record for record in records if isinstance(record, Call)):
+            blocked_s[name, call.step] += call.ended - call.began - call.queued_s
+
+    def median_ms(seconds: list[float]) -> float:
+        return round(1000 * float(np.median(seconds or [0])), 1)
+
+    steps = [offer.step for offer in offers]
+    return {
+        "goodput_mb_s": round(int(Contents(workload).nbytes(used).sum()) / workload.seconds / MB, 2),
+        "max_block_ms": round(1000 * max(blocked_s.values(), default=0), 1),
+        "max_sockets": max(max(sweep.sockets.values(), default=0) for sweep in watcher.sweeps),
+        "versions": max((offer.version for offer in offers), default=0),
+        "replayed_share": round(1 - len(fresh) / max(1, sum(offer.size for offer in offers)), 3),
+        "median_wait_ms": median_ms([step.dealt - step.asked for step in steps]),
+        "median_step_ms": median_ms([step.ended - step.offered for step in steps]),
+        "failures": failed,
+    }

@@ -1,0 +1,118 @@
+"""Starts the peer's ranks and trainers, with its settings, and ends them again."""
+
+import ctypes
+import os
+import signal
+import subprocess
+import sys
+import time
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from benchmarks.harness.drive import ROOT, START_PATIENCE_S
+from benchmarks.harness.records import Desk, Ready
+
+PR_SET_PDEATHSIG = 1
+ENVIRONMENT = {
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "TORCH_GLOO_LAZY_INIT": "1",
+    "GLOO_SOCKET_IFNAME": "lo",
+    # SST allocates for every step. These stop malloc from handing that back and faulting it in again.
+    "MALLOC_MMAP_MAX_": "0",
+    "MALLOC_TRIM_THRESHOLD_": str(1 << 40),
+}
+
+
+class Tuning(msgspec.Struct):
+    piece_kb: int = 4096
+    parameters: dict[str, str] = {}  # SST's own, over those in `for_engine`
+
+    def for_engine(self) -> dict[str, str]:
+        usual = {
+            "StepDistributionMode": "RoundRobin",
+            "DataTransport": "WAN",
+            "NetworkInterface": "lo",
+            "StatsLevel": "0",
+            "OpenTimeoutSecs": str(int(START_PATIENCE_S)),
+        }
+        return usual | self.parameters
+
+    @classmethod
+    def parse(cls, settings: list[str], **defaults: int) -> Self:
+        """From words such as `piece_kb=1024` and `SpeculativePreloadMode=ON`."""
+        parameters = defaults | dict(setting.split("=", 1) for setting in settings)
+        return cls(int(parameters.pop("piece_kb", cls().piece_kb)), parameters)
+
+    @classmethod
+    def at(cls, desk: Desk) -> Self:
+        return msgspec.json.decode((desk.directory / "tuning.json").read_bytes(), type=cls)
+
+
+class PeerRun:
+    """Runs `python -m MODULE... DIRECTORY NAME` for each rank and trainer, as `headrace.LocalRun` would."""
+
+    def __init__(self, desk: Desk, module: list[str], tuning: Tuning) -> None:
+        self._desk, self._module = desk, module
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        (desk.directory / "tuning.json").write_bytes(msgspec.json.encode(tuning))
+
+    def __enter__(self) -> Self:
+        workload, directory = self._desk.workload(), self._desk.directory
+        path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
+        names = [f"rank-{rank}" for rank in range(workload.simulation.ranks)]
+        names += [f"trainer-{trainer}" for trainer in range(workload.training.trainers)]
+        for name in names:
+            with open(directory / f"{name}.log", "wb") as log:
+                self._processes[name] = subprocess.Popen(
+                    [sys.executable, "-m", *self._module, str(directory), name],
+                    env=os.environ | ENVIRONMENT | {"PYTHONPATH": path},
+                    stdout=log,
+                    stderr=log,
+                    preexec_fn=die_with_parent,
+                )
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for process in self._processes.values():
+            process.kill()
+        for process in self._processes.values():
+            process.wait()
+
+    def pid(self, name: str) -> int | None:
+        """A loader has no name: as a trainer's child, it is watched and paused with that."""
+        return self.pids().get(name)
+
+    def pids(self) -> dict[str, int]:
+        return {name: process.pid for name, process in self._processes.items()}
+
+    def failures(self) -> list[str]:
+        return [
+            f"the peer's {name} exited with {p.poll()}" for name, p in self._processes.items() if p.poll()
+        ]
+
+    def await_start(self) -> None:
+        deadline = time.monotonic() + START_PATIENCE_S
+        while time.monotonic() < deadline and not self.failures():
+            time.sleep(0.25)
+            ready = sum(any(isinstance(r, Ready) for r in records) for _, records in self._desk.notebooks())
+            if ready == len(self._processes):
+                return
+        raise SystemExit(f"The peer did not start: see the logs in {self._desk.directory}.")
+
+
+def await_stream(desk: Desk, rank: int) -> None:
+    """SST names a process by its pid plus the time, and crashes on twins. So they open in order of pid."""
+    while not (desk.directory / f"stream-{rank}.sst").exists():
+        time.sleep(0.01)
+
+
+def die_with_parent() -> None:
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def warm_heap(nbytes: float) -> None:
+    """The peer's counterpart of `Producer.reserve`: malloc keeps what is touched here."""
+    np.ones(int(nbytes), np.uint8)
