@@ -292,6 +292,7 @@ class Offer(Message):
     state: int
     loss: float
     compute_s: Seconds
+    loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied offer
 
 
 class Abandon(Message):

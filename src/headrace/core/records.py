@@ -161,6 +161,9 @@ class Contribution(Struct, array_like=True):
     number: int  # counts that trainer's offers, from 1
     samples: int  # its weight: fresh and replayed
     loss: float
+    # Snapshots loaded since its last applied offer. Its stager writes them down too, but that page may
+    # die with the node, and a gradient must not be on record without the load that led to it.
+    loads: tuple[TrainerEvent, ...] = ()
 
 
 class Bundle(Struct, array_like=True):

@@ -40,6 +40,7 @@ class Fold:
         self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
         self.timeline: list[Version | Commit | Lost | PhaseChange] = []
         self.trainer_events: list[records.TrainerEvent] = []
+        self._loads: set[tuple[int, int, int]] = set()
         self.phase = Phase.RUNNING
         self.pages: defaultdict[int, dict[int, int]] = defaultdict(dict)  # writer, number, checksum
         self.flaws: list[str] = []  # records that contradict themselves
@@ -60,6 +61,14 @@ class Fold:
                 "read it with the version of Headrace that wrote it."
             ) from None
 
+    def _add_trainer_event(self, event: records.TrainerEvent) -> None:
+        """A load is usually written twice: by the stager, and with the trainer's next contribution."""
+        if event.what == "loaded":
+            if (load := (event.trainer, event.version, event.state)) in self._loads:
+                return
+            self._loads.add(load)
+        self.trainer_events.append(event)
+
     def _add_entry(self, entry: records.Entry) -> None:
         if isinstance(entry, records.Page):
             self._add_page(entry)
@@ -73,6 +82,9 @@ class Fold:
         self.timeline.append(entry)
         if isinstance(entry, Version):
             for bundle in entry.bundles:
+                for contribution in bundle.contributions:
+                    for load in contribution.loads:
+                        self._add_trainer_event(load)
                 self._add_receipt(entry.decision.version, bundle)
         elif isinstance(entry, Lost):
             # One that had signed off held nothing, so its loss excuses nothing.
@@ -134,7 +146,7 @@ class Fold:
                 if process not in self.signed_off:
                     self.lost.add(process)
             case records.TrainerEvent():
-                self.trainer_events.append(row)
+                self._add_trainer_event(row)
             case records.SignedOff():
                 self.signed_off.add(writer)
 

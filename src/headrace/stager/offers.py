@@ -105,4 +105,6 @@ class Offers:
 
 def _contribution(pending: Pending) -> Contribution:
     samples = sum(draw.hi - draw.lo for draw in pending.dealt.draws)
-    return Contribution(pending.seat.trainer, pending.offer.number, samples, pending.offer.loss)
+    seat, offer = pending.seat, pending.offer
+    loads = tuple(TrainerEvent(seat.trainer, seat.name, "loaded", *load) for load in offer.loads)
+    return Contribution(seat.trainer, offer.number, samples, offer.loss, loads)

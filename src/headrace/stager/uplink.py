@@ -32,6 +32,7 @@ class Uplink(Receiver):
         self._layouts: dict[Link, Layout | None] = {}  # the last from each head, if it has us in it
         self._used_at: dict[Link, float] = {}
         self._quickest: Link | Head | None = None
+        self._page_links: set[Link | Head] = set()  # the ways by which pages have gone
         self._knocks: dict[Link, float] = {}
         self._knock_at, self._knock_gap_s = 0.0, 0.05
         self._keeper = view.host.random.randrange(len(view.config.run.keepers))
@@ -54,6 +55,7 @@ class Uplink(Receiver):
     def send_pages(self) -> None:
         diary, way = self._view.diary, self._quickest
         if way and (pages := diary.pages_to_send(self._view.clock())):
+            self._page_links.add(way)
             send = way.pass_up if isinstance(way, Head) else way.send
             if isinstance(way, Head) or way.backlog < MAX_BACKLOG_BYTES:
                 send(Pages(diary.writer, diary.durable, pages))
@@ -64,6 +66,8 @@ class Uplink(Receiver):
         for head in self._heads:
             if head.order and head.order.term < term:
                 head.close()
+            if head.closed:
+                self._lose_way(head)
         self._heads = [head for head in self._heads if not head.closed]
         stale = [link for link, at in self._used_at.items() if now - at > STALE_LINK_S]
         for link in stale + [link for link, at in self._knocks.items() if now - at > KNOCK_TIMEOUT_S]:
@@ -94,6 +98,14 @@ class Uplink(Receiver):
     def on_down(self, link: Link) -> None:
         for table in (self._layouts, self._used_at, self._knocks):
             table.pop(link, None)
+        self._lose_way(link)
+
+    def _lose_way(self, way: Link | Head) -> None:
+        if way in self._page_links:
+            self._page_links.remove(way)
+            self._view.diary.resend(self._view.clock())
+        if way is self._quickest:
+            self._quickest = None
 
     def _obey(self, way: Link | Head, order: Order, layout: Layout) -> None:
         view, before = self._view, self._view.order

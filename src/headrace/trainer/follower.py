@@ -36,6 +36,7 @@ from headrace.trainer.ports import Replica
 
 BatchT = TypeVar("BatchT")
 MAX_CHANGES_IN_A_ROW = 5
+MAX_LOADS = 8
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,8 @@ class Follower(Generic[BatchT]):
         self._current: Deal | None = None  # None too if its stager has gone
         self._began_at = self._compute_s = self._apply_s = 0.0
         self._offers = 0
+        self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
+        self._offered_loads = self._loads
         self._outcome: Outcome | None = None  # None while an offer awaits its verdict
 
     @property
@@ -132,8 +135,9 @@ class Follower(Generic[BatchT]):
             elif not self._replica.write_gradient(self._vector(deal.gradient), samples):
                 self._send(Abandon(deal.batch, "non_finite"))
             else:
-                self._outcome, self._changes = None, 0
-                self._send(Offer(deal.batch, self._offers, self.version, self._state, loss, self._compute_s))
+                self._outcome, self._changes, self._offered_loads = None, 0, self._loads
+                number, compute_s = self._offers, self._compute_s
+                self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
         self._replica.discard()
         self.want(self._size)  # the next batch is copied while the sum is under way
 
@@ -161,6 +165,8 @@ class Follower(Generic[BatchT]):
                     self.want(self._size)
             case Verdict(number, version) if number == self._offers and self._outcome is None:
                 self._outcome = Outcome("applied" if version else "missed", number, version or None)
+                if version:
+                    self._loads = tuple(load for load in self._loads if load not in self._offered_loads)
             case Update():
                 self._apply(message)
             case Snapshot(_, version, state):
@@ -203,6 +209,8 @@ class Follower(Generic[BatchT]):
     def _arrive(self, version: int, state: int, how: str) -> None:
         self.version, self._state, self._sound, self._unchecked = version, state, True, False
         self.sit_out_until = 0.0
+        if how == "load":
+            self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         self._send(Reached(version, state, answers=True))
         self._on_version(version, how)
 
