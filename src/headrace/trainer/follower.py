@@ -81,7 +81,7 @@ class Follower(Generic[BatchT]):
         self._began_at = self._compute_s = self._apply_s = 0.0
         self._offers = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
-        self._offered_loads = self._loads
+        self._offered_loads: tuple[tuple[int, int], ...] = ()
         self._outcome: Outcome | None = None  # None while an offer awaits its verdict
 
     @property
