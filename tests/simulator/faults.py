@@ -49,6 +49,7 @@ class Faults:
     def heal(self) -> None:
         self._healed, self._network.lossy = True, False
         self._network.ambushes.clear()
+        self._site.truth.ruined_until = min(self._site.truth.ruined_until, self._world.now + 2)
         while self._endings:
             self._endings.popitem()[0]()
 
@@ -186,7 +187,7 @@ class Faults:
         if not holders or len(truth.damaged) == len(platters):
             return
         good, damaged = holders[0].files[commit.file], truth.damaged
-        truth.damaged = list(platters)
+        truth.damaged, truth.ruined_until = list(platters), float("inf")
         for platter in holders:
             platter.files[commit.file] = b"rot"
 

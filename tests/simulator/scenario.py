@@ -70,7 +70,7 @@ class Scenario:
             (sender, "TURN_BYTES", 32 * BLOCK_BYTES),
             (dealer, "MB", BLOCK_BYTES),
             (dealer, "WINDOW_BLOCKS", 16),
-            (rank, "CHUNK_BYTES", 1024),
+            (rank, "CHUNK_BYTES", 512),
             (feeders, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
         ):

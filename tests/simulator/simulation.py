@@ -60,6 +60,7 @@ class RankLoop:
         if self.finishing:
             self._rank.close("finished")
             self._ring_bell()
+            self._process.finished = True
             return self._process.exit()
         self._blocked_s, count, self.swell = 0.0, scenario.lot_samples * self.swell, 1
         particles = random.choice((0, 0, count // 2))

@@ -8,7 +8,6 @@ from typing import Any
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message, Stop
-from headrace.core.records import Phase
 from headrace.keeper import feeders
 from headrace.keeper.keeper import Keeper
 from headrace.producer import uplink
@@ -101,15 +100,12 @@ class Site:
             post.program = post.build(post.process)
 
     def _on_exit(self, post: Post) -> None:
-        if post.role == "rank":
-            post.retired |= post.program.finishing
-        elif post.role == "trainer":
-            post.retired |= post.program.follower.dismissed and self.truth.head.phase is not Phase.RUNNING
+        post.retired |= post.process.finished
         self.restart(post)
 
     def _end(self, process: Process, again: bool = False) -> None:
         self.world.say("starts afresh" if again else "ends")
-        self.posts[process.name].retired = process.finished = not again
+        process.finished = not again
         process.after(0, process.exit)
 
     def _keeper(self, index: int, process: Process) -> Keeper:

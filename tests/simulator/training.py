@@ -80,7 +80,7 @@ class TrainingLoop(Receiver):
 
     def _give_up(self, error: HeadraceError) -> None:
         """The library may refuse a loop that meddles, and must when the checkpoint is gone."""
-        if not self._meddled and len(self._truth.damaged) < len(self._truth.platters):
+        if not self._meddled and self._process.now() > self._truth.ruined_until:
             raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
         self._process.world.say(f"gives up: {error}")
         self._process.exit()
@@ -108,6 +108,7 @@ class TrainingLoop(Receiver):
     def _try_to_begin(self) -> bool:
         process, follower = self._process, self.follower
         if follower.dismissed:
+            process.finished = True
             process.exit()
             return True
         if self._link is None:

@@ -58,6 +58,7 @@ class Truth:
         self.heads = [Head()]
         self.seen_commit = -1
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
+        self.ruined_until = 0.0  # till when word may be about that no checkpoint can be read
         self._witnesses: defaultdict[int, list[Gradient]] = defaultdict(list)  # by state
         self._solved: dict[tuple[int, bytes], Step] = {}
         self._random = np.random.default_rng(world.random.getrandbits(32))

@@ -65,7 +65,7 @@ class Process:
         self.world, self._network, self.name, self.machine = network.world, network, name, machine
         self.random = Random(self.world.random.getrandbits(64))
         self.alive = self.awake = True
-        self.finished = False  # it ended because the run had closed
+        self.finished = False  # its work is done, so it is not restarted
         self.skew_s = 0.0
         self.held: list[Action] = []
         self.ends: dict[End, None] = {}

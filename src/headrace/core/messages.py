@@ -159,6 +159,7 @@ class Order(Message):
     snapshot_donors: dict[int, int]  # 0 means the checkpoint
     checkpoint: FileRef | None
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
+    hungry: tuple[int, ...] = ()  # those with an appetite whose trainers could take more samples
 
 
 class Status(Message):

@@ -12,6 +12,7 @@ from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 
 HEADS = 2
+HUNGRY_FILL = 0.5
 MAX_BACKLOG_BYTES = 1 << 20
 
 
@@ -58,6 +59,7 @@ class Orders(Receiver):
             heads += chosen
             members = [member.id for member in group]
             own = [statuses[member] for member in members if member in statuses]
+            appetites = self._appetites(g, own, statuses)
             order = Order(
                 term=scribe.head.term,
                 serial=self._serial,
@@ -77,7 +79,7 @@ class Orders(Receiver):
                 used=[bundle for member in members for bundle in scribe.books.accounts[member].used],
                 verdicts=self._verdicts(own),
                 durable={member: published.pages.get(member, 0) for member in members},
-                appetites=self._appetites(g, own, statuses),
+                appetites=appetites,
                 update_donors={
                     s.stager: d for s in own if s.lacks and (d := donors.of_update(s, own)) is not None
                 },
@@ -86,6 +88,7 @@ class Orders(Receiver):
                 },
                 checkpoint=commit.file if commit and any(status.blank for status in own) else None,
                 restore=scribe.books.restore,
+                hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
             )
             for head in chosen:
                 self._send(self.links[head], order)

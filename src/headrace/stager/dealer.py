@@ -24,7 +24,6 @@ WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
 TRUSTED_BYTES = 16 * MB
 MAX_CREDIT_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 REDIAL_S = 0.2
-HUNGRY = 0.25  # the appetite of one trainer whose buffer is half full
 
 
 class Inlet(Receiver):
@@ -167,8 +166,8 @@ class Dealer:
         if max_age_s := view.config.drops.max_age_s:
             self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
         self._deal()
-        if idle and not view.diary.full:
-            self._hand_on([peer for peer, appetite in appetites.items() if appetite >= HUNGRY])
+        if idle and view.order and not view.diary.full:
+            self._hand_on(view.order.hungry)
 
     def close(self) -> None:
         """The run is over: drop everything."""
@@ -238,7 +237,7 @@ class Dealer:
         arrival.inlet.take()
         self._on_samples()
 
-    def _hand_on(self, hungry: list[int]) -> None:
+    def _hand_on(self, hungry: tuple[int, ...]) -> None:
         """Pass unseen samples to stagers whose trainers want them, a little at a time."""
         view = self._view
         until_fill = self.buffer.fill - 0.25 / len(view.members or [0]) ** 0.5

@@ -269,6 +269,8 @@ class Trainers(Receiver):
         if order.error or (view.layout.model and seat.model != view.layout.model):
             self._write(seat, "refused", seat.version)
             self._dismiss(seat, order.error or WRONG_MODEL)
+        elif 0 < seat.leaving <= order.restore[0]:  # a checkpoint's state, or undone: no commit will name it
+            self._dismiss(seat)
         elif seat.owed or not order.state:
             return
         elif seat.state == order.state and (seat.sent < 0 or self._restored_past(seat)):
