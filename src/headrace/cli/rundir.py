@@ -34,6 +34,7 @@ NOTES = {
     "checkpoint_every_s": "The interval between committed checkpoints.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; beyond it they load a snapshot.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
+    "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
 }
 
 

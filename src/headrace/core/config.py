@@ -69,6 +69,7 @@ class TrainingSettings(Section, frozen=True):
     checkpoint_every_s: Positive = 30.0
     update_log_mb: Positive = 256.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
+    wire_dtype: Literal["float32", "bfloat16"] = "float32"
 
 
 class Config(Section, frozen=True):

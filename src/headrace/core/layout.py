@@ -33,6 +33,7 @@ class ModelSpec(Struct, frozen=True, array_like=True):
     elements: int
     dtype: Literal["float32", "float64"]
     fingerprint: int  # the digest after a known step: equal only if model and optimizer behave alike
+    pairs: int = 0  # so many of the first elements each hold two bfloat16 numbers instead
 
     @property
     def nbytes(self) -> int:

@@ -9,17 +9,15 @@ same contributors, and nothing made in one attempt is used in another.
 """
 
 from collections.abc import Callable
-from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Memory
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.messages import Plan, Slice
+from headrace.stager.sums import Vector, add
 
-Vector = NDArray[Any]
 Inputs = dict[tuple[int, int, int], Vector]  # by bundle and bounds
 
 
@@ -103,7 +101,7 @@ class _Part:
         terms = [self._inputs[bundle, lo, hi] for _, bundle in self._plan.bundles]
         total = terms[0]
         if len(terms) > 1:
-            total = _add(terms, self._memory.take(total.nbytes).view(total.dtype))
+            total = add(terms, self._memory.take(total.nbytes).view(total.dtype), self._routes.model, lo)
         if (root := self._routes.root(piece)) == self._me:
             attempt.sums[lo, self._group] = total
             self.sum_groups(lo)
@@ -117,8 +115,8 @@ class _Part:
         if lo not in self._owned or lo in attempt.checks or any((lo, g) not in attempt.sums for g in groups):
             return
         hi = self._routes.bounds(self._owned[lo])[1]
-        mean = _add([attempt.sums.pop((lo, g)) for g in groups], attempt.result[lo:hi])
-        mean /= self._plan.samples
+        terms = [attempt.sums.pop((lo, g)) for g in groups]
+        mean = add(terms, attempt.result[lo:hi], self._routes.model, lo, self._plan.samples)
         attempt.finish_slice(lo, hi, checksum(mean))
 
     def spread(self, lo: int) -> None:
@@ -155,13 +153,3 @@ class _Part:
             else:
                 owed[2].append(routes.root(piece))
         return next(((stage, sorted(set(peers))) for stage, peers in enumerate(owed) if peers), (0, []))
-
-
-def _add(terms: list[Vector], out: Vector) -> Vector:
-    if len(terms) == 1:
-        out[:] = terms[0]
-        return out
-    np.add(terms[0], terms[1], out=out)
-    for term in terms[2:]:
-        out += term
-    return out

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 from headrace.core.host import new_id
 from headrace.core.messages import Offer, Verdict
 from headrace.core.records import Bundle, Contribution, TrainerEvent, pack_spans
-from headrace.stager.attempt import Vector
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.seat import MIN_SCALE, Dealt, Seat
+from headrace.stager.sums import Vector, add
 from headrace.stager.view import View
 
 MIN_WAIT_S = 0.005
@@ -71,8 +71,8 @@ class Offers:
         self.loose = []
         for state, group in by_state.items():
             total, *others = (pending.dealt.gradient.view(pending.seat.model.dtype) for pending in group)
-            for other in others:
-                total += other
+            if others:
+                add([total, *others], total, group[0].seat.model, 0)
             fresh = [draw for pending in group for draw in pending.dealt.draws if draw.fresh]
             bundle = Bundle(
                 new_id(view.host.random),

@@ -6,8 +6,8 @@ from dataclasses import dataclass, field
 from headrace.core.columns import Bytes
 from headrace.core.host import Link
 from headrace.core.layout import ModelSpec
-from headrace.stager.attempt import Vector
 from headrace.stager.buffer import Draw
+from headrace.stager.sums import Vector
 
 MIN_SCALE = 1 / 16
 MIN_BATCH = 4

@@ -8,7 +8,7 @@ from headrace.core.files import transfer_time_s
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import LoggedUpdate, Message, Unavailable, WantUpdates
 from headrace.core.records import Decision
-from headrace.stager.attempt import Vector
+from headrace.stager.sums import Vector
 from headrace.stager.view import View
 
 MAX_UPDATES = 256

@@ -1,7 +1,8 @@
 """The trained parameters' part of the vector: every gradient in C order, then a flag for each.
 
 A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
-the parameter, and the optimizer sees None, as it would on one machine.
+the parameter, and the optimizer sees None, as it would on one machine. On a bfloat16 wire the gradients
+are packed two to an element; the flags never are.
 """
 
 import math
@@ -20,19 +21,21 @@ def as_real(tensor: Tensor) -> Tensor:
 
 
 class Gradients:
-    def __init__(self, parameters: list[Tensor], sparse: bool) -> None:
+    def __init__(self, parameters: list[Tensor], sparse: bool, halved: bool) -> None:
         """With `sparse`, the optimizer is handed only the rows that are not zero."""
         self.parameters, self._sparse = parameters, sparse
         reals = [as_real(parameter.detach()) for parameter in parameters]
         self._dtype = torch.float64 if any(real.dtype == torch.float64 for real in reals) else torch.float32
         self._slots: list[tuple[int, int, tuple[int, ...]]] = []
-        self._flags_at = 0
+        count = 0
         for real in reals:
-            self._slots.append((self._flags_at, self._flags_at + real.numel(), tuple(real.shape)))
-            self._flags_at += real.numel()
+            self._slots.append((count, count + real.numel(), tuple(real.shape)))
+            count += real.numel()
+        self.pairs = -(-count // 2) if halved and self._dtype == torch.float32 else 0
+        self._flags_at = self.pairs or count
         self.elements = self._flags_at + len(parameters)
 
-        flat = torch.empty(self._flags_at, dtype=self._dtype, device="cpu")
+        self._flat = flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device="cpu")
         self._mean: NDArray[Any] = flat.numpy()
         self.dtype = self._mean.dtype
         self._views = [flat[lo:hi].view(shape) for lo, hi, shape in self._slots]
@@ -44,26 +47,35 @@ class Gradients:
             for p, view in zip(parameters, self._views, strict=True)
         ]
 
-    def write(self, out: NDArray[Any], samples: int) -> None:
+    def write(self, out: NDArray[Any], samples: int) -> NDArray[Any]:
+        """Returns the gradients times `samples`, as they were before any rounding."""
         flags = out[self._flags_at : self.elements]
         flags[:] = samples
+        values = self._mean if self.pairs else out[: self._flags_at]
         for number, (parameter, (lo, hi, shape)) in enumerate(zip(self.parameters, self._slots, strict=True)):
             grad = parameter.grad
             if grad is None:
-                out[lo:hi] = flags[number] = 0
+                values[lo:hi] = flags[number] = 0
                 continue
             if grad.dtype != self._dtype or grad.layout is not torch.strided:
                 # Widen first: half precision would overflow in the product.
                 grad = as_real(grad.detach().to_dense()).to(self._dtype)
-            np.multiply(grad.numpy(force=True), samples, out=out[lo:hi].reshape(shape))
+            np.multiply(grad.numpy(force=True), samples, out=values[lo:hi].reshape(shape))
+        if self.pairs:
+            values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
+            self._packed(out).copy_(self._flat)
+        return values
 
     def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
         """Make a copy of the mean the parameters' gradients."""
         values = mean[: self._flags_at]
+        if self.pairs:
+            self._flat.copy_(self._packed(mean))
+            values = self._mean
         scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
         if scale < 1:
             np.multiply(values, scale, out=self._mean)
-        else:
+        elif not self.pairs:
             np.copyto(self._mean, values)
         flags = mean[self._flags_at : self.elements].tolist()
         for parameter, grad, view, flag in zip(self.parameters, self._grads, self._views, flags, strict=True):
@@ -71,6 +83,9 @@ class Gradients:
                 if grad is not view:
                     as_real(grad).copy_(view)
                 parameter.grad = grad.to_sparse(1) if self._sparse else grad
+
+    def _packed(self, vector: NDArray[Any]) -> Tensor:
+        return torch.from_numpy(vector[: self.pairs]).view(torch.bfloat16)
 
 
 def _norm(values: NDArray[Any]) -> float:

@@ -32,7 +32,12 @@ _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
 
 class TorchReplica:
     def __init__(
-        self, model: nn.Module, optimizer: Optimizer, scheduler: Any = None, clip_norm: float | None = None
+        self,
+        model: nn.Module,
+        optimizer: Optimizer,
+        scheduler: Any = None,
+        clip_norm: float | None = None,
+        wire_dtype: str = "float32",
     ) -> None:
         _check_arguments(model, optimizer, scheduler, clip_norm)
         self._model, self._optimizer, self._scheduler, self._clip_norm = (
@@ -46,7 +51,7 @@ class TorchReplica:
         self._frozen = [p for p in optimized if not p.requires_grad]
         self._thread_proof = optimizing.is_thread_proof(optimizer)
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
-        self._gradients = Gradients(trained, sparse=isinstance(optimizer, SparseAdam))
+        self._gradients = Gradients(trained, isinstance(optimizer, SparseAdam), wire_dtype == "bfloat16")
         inside: dict[Tensor, None] = dict.fromkeys(model.parameters())
         self._outside = [p for p in optimized if p not in inside]
         self._parameters = [*inside, *self._outside]
@@ -74,7 +79,9 @@ class TorchReplica:
             ]
         )
         double = self._gradients.dtype == np.float64
-        self.spec = ModelSpec(elements, "float64" if double else "float32", self._fingerprint())
+        self.spec = ModelSpec(
+            elements, "float64" if double else "float32", self._fingerprint(), self._gradients.pairs
+        )
 
     def digest(self) -> int:
         settled = [buffer.settled for buffer, _ in self._buffers]
@@ -88,11 +95,12 @@ class TorchReplica:
                 "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
             )
         with np.errstate(all="ignore"):
-            self._gradients.write(vector, samples)
+            gradients = self._gradients.write(vector, samples)
             for buffer, place in self._buffers:
                 buffer.write(vector[place], samples)
+            changes = vector[self._gradients.elements :]
             # If even the squares have a finite sum, no sum of such vectors can overflow.
-            return math.isfinite(np.einsum("i,i->", vector, vector))
+            return math.isfinite(sum(np.einsum("i,i->", part, part) for part in (gradients, changes)))
 
     def discard(self) -> None:
         self._clear_gradients()
@@ -207,7 +215,8 @@ class TorchReplica:
     def _trial(self, reload: bool) -> int:
         """The digest after known steps from known weights."""
         trained = self._gradients.parameters
-        known = np.resize(_PATTERN, self._gradients.elements + TRIAL_STEPS).astype(self._gradients.dtype)
+        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
+        known = np.resize(_PATTERN, length).astype(self._gradients.dtype)
         for parameter in trained:
             _fill(parameter, known)
             # An optimizer may have started its state from the weights.

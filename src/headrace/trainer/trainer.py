@@ -50,7 +50,8 @@ class Trainer:
     ) -> None:
         self._run, self._node = Run.open(run), node_name(node)
         self.id = new_id(random.SystemRandom())
-        replica, seed = TorchReplica(model, optimizer, scheduler, clip_norm), self._run.config.run.seed
+        seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
+        replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
         self._follower = Follower(
             self.id,
             name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}",
