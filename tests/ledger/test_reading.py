@@ -37,6 +37,7 @@ def run(tmp_path):
 
 class Keeper(Receiver):
     declines_left = -1  # it takes charge once it has turned this many questions down
+    term = 1
 
     def __init__(self, book, active):
         self.book, self.active, self.stops = book, active, []
@@ -48,7 +49,8 @@ class Keeper(Receiver):
         elif self.active and not isinstance(message, WantFile):
             if isinstance(message, Stop):
                 self.on_stop(message)
-            link.send(Answer(self.book.head(), {"phase": self.book.phase, "keeper": 1}))
+            head = msgspec.structs.replace(self.book.head(), term=self.term)
+            link.send(Answer(head, {"phase": self.book.phase, "keeper": 1}))
         else:
             link.send(Unavailable())
             self.declines_left -= 1
@@ -111,6 +113,24 @@ def test_stop_tells_the_next_keeper_if_the_first_loses_charge(run, keepers):
     second.on_stop = lambda _: second.book.turn(Phase.CLOSED)
     headrace.stop(run.directory)
     assert second.book.phase is Phase.CLOSED
+
+
+@pytest.mark.timeout(60)
+def test_stop_repeats_its_patience_to_a_keeper_that_takes_over_a_draining_run(run, keepers):
+    first, second = keepers
+
+    def drain_and_lose_charge(_):
+        first.book.turn(Phase.DRAINING)
+        first.active = False
+
+    def close(stop):
+        second.stops.append(stop.patience_s)
+        second.book.turn(Phase.CLOSED)
+
+    second.book.turn(Phase.DRAINING)
+    first.on_stop, second.on_stop, second.term, second.declines_left = drain_and_lose_charge, close, 2, 2
+    headrace.stop(run.directory, patience_s=7)
+    assert second.stops == [7]
 
 
 def test_stopping_a_run_that_is_down_succeeds_only_if_it_closed(run, monkeypatch):

@@ -22,7 +22,7 @@ from headrace.wire.blocking import Connection
 from headrace.wire.frames import MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, frame
 from headrace.wire.handshake import GREETING_BYTES, MAC_BYTES, Handshake
 from headrace.wire.host import RealHost
-from headrace.wire.listener import MAX_UNPROVED
+from headrace.wire.listener import MAX_UNPROVED, RETRY_S
 from headrace.wire.sockets import resolve
 from tests.wire.rig import ANY_PORT, OTHER_RUN, RUN, Recorder, cargo, idle, off_loop, until
 
@@ -269,6 +269,8 @@ def test_a_silent_crowd_neither_locks_out_a_peer_nor_takes_many_sockets(host, li
 def test_running_out_of_descriptors_is_survived(host, caplog):
     server, client, hoard = Recorder(), Recorder(), ExitStack()
     address = host.listen(ANY_PORT, server, limit=4)
+    tries, complain = [], host._network.complain
+    host._network.complain = lambda *refusal: (tries.append(time.monotonic()), complain(*refusal))
 
     def exhaust_then_dial():
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -281,5 +283,6 @@ def test_running_out_of_descriptors_is_survived(host, caplog):
 
     with raw(address), hoard:
         host.loop.soon(exhaust_then_dial)  # not before: uvloop needs two descriptors to start
-        until(host, lambda: client.down and "no descriptor" in caplog.text)
+        until(host, lambda: client.down and "no descriptor" in caplog.text and len(tries) >= 3)
+    assert tries[2] - tries[0] >= 2 * RETRY_S, "the listener spins on a connection that it cannot accept"
     assert_still_serves(host, address, server)
