@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.core import runs
 from headrace.core.columns import LENGTH, Bytes, encode_schema
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import MAX_COUNT
@@ -18,6 +19,7 @@ from headrace.core.tickets import MAX_COUNT
 CHUNK_BYTES = 4 << 20
 LONG_LIST_ROWS = 64  # from here on, a slice for each list beats an index for each row
 LARGE_ITEM_BYTES = 16 << 10  # from here on, a copy for each item beats a temporary array
+NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more than streaming saves
 LIST_BATCH = 1 << 14
 
 Array = NDArray[Any]
@@ -32,13 +34,17 @@ class Items:
         self.dtype, self.shape, self.count = array.dtype, array.shape[1:], len(array)
         self.item_bytes = array.itemsize * math.prod(self.shape)
         self.nbytes = array.nbytes
+        self._flat: Bytes | None = None  # for the native gather, if it can be used
         if array.flags.c_contiguous and self.nbytes:
-            array = array.reshape(-1).view(np.uint8).reshape(self.count, self.item_bytes)
+            flat = array.reshape(-1).view(np.uint8)
+            array, self._flat = flat.reshape(self.count, self.item_bytes), flat if runs.NATIVE else None
         self.raw = _raw(array) if self.nbytes else array
 
     def take(self, indices: Indices, out: Bytes) -> None:
-        target = self._shaped(out)
-        if self.raw.flags.c_contiguous:
+        target, size = self._shaped(out), self.item_bytes
+        if self._flat is not None and size >= NATIVE_ITEM_BYTES:
+            runs.gather(self._flat, indices * size, np.full(len(indices), size, np.int64), out)
+        elif self.raw.flags.c_contiguous:
             # Any other mode copies twice, and any other source would first be copied whole.
             np.take(self.raw, indices, axis=0, out=target, mode="clip")
         elif self.item_bytes >= LARGE_ITEM_BYTES:
@@ -48,6 +54,8 @@ class Items:
             target[...] = self.raw[indices]
 
     def take_runs(self, starts: Indices, lengths: Indices, out: Bytes) -> None:
+        if self._flat is not None:
+            return runs.gather(self._flat, starts * self.item_bytes, lengths * self.item_bytes, out)
         ends = np.cumsum(lengths)
         if ends[-1] < LONG_LIST_ROWS * len(lengths):
             self.take(np.repeat(starts - ends + lengths, lengths) + np.arange(ends[-1]), out)
@@ -166,6 +174,10 @@ class Fields:
 
     def fit(self, indices: Indices, room: int) -> tuple[list[Indices], int]:
         """As many of the samples as fit in `room`, but at least one: their rows by field, and their size."""
+        if not self._lengths_bytes:  # every sample is as large as the next
+            size = self.nbytes // self.count
+            indices = indices[: max(1, room // size) if size else None]
+            return [field.rows(indices) for field in self._fields], size * len(indices)
         rows = [field.rows(indices) for field in self._fields]
         sizes = np.full(len(indices), self._lengths_bytes)
         for field, lengths in zip(self._fields, rows, strict=True):
@@ -220,7 +232,11 @@ def _copy_in_pieces(source: Array, target: Array, late: Late) -> bool:
     if source.nbytes <= CHUNK_BYTES or source.size == 1:
         if late():
             return False
-        target[...] = source
+        if source.flags.c_contiguous:
+            flat, out = (array.reshape(-1).view(np.uint8) for array in (source, target))
+            runs.gather(flat, np.zeros(1, np.int64), np.full(1, len(flat), np.int64), out)
+        else:
+            target[...] = source
         return True
     if len(source) == 1:
         return _copy_in_pieces(source[0], target[0], late)

@@ -7,10 +7,14 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from headrace.core import runs
 from headrace.core.columns import LENGTH, Bytes, parse_schema
 from headrace.core.messages import Deal, Part
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import Lottery, SampleId
+from headrace.trainer.recycler import Recycler
+
+_recycler = Recycler()
 
 
 class Samples:
@@ -113,8 +117,11 @@ class Batch:
 
 
 def _gather(memory: Bytes, parts: list[Part], column: int) -> Bytes:
-    pieces = [memory[start:stop] for start, stop in (part.extents[column] for part in parts)]
-    return np.concatenate(pieces) if pieces else np.empty(0, np.uint8)
+    extents = np.array([part.extents[column] for part in parts], np.int64).reshape(-1, 2)
+    starts, sizes = extents[:, 0].copy(), extents[:, 1] - extents[:, 0]
+    out = _recycler.take(int(sizes.sum()))
+    runs.gather(memory, starts, sizes, out)
+    return out
 
 
 def _tensor(array: NDArray[Any]) -> Any:
