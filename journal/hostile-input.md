@@ -1,0 +1,53 @@
+# Hostile input
+
+**The problem.** The wire, the ring and each file's reader were fuzzed alone, against stand-ins. That says nothing of
+what a real keeper or stager does with a message that decodes well. `tests/hostile/` therefore attacks a live,
+overloaded run, at every port that the kernel lists for its processes. Afterwards the same processes must be running,
+their peak memory up by less than 48 MB and their descriptors by at most 8; the run must drain, and its ledger must
+match the ranks' and trainers' own notes, sample for sample.
+
+| Attacker | Test | Found |
+|---|---|---|
+| No secret, or damaged bytes | `test_strangers.py` | Only that bad roll calls were not logged |
+| Another user (needs root to run) | `test_other_user.py` | Nothing |
+| Files with good checksums | `test_files.py` | One bad page made the whole ledger unreadable |
+| The secret, but no sense | `test_insiders.py` | Three crashes, a lasting stall, a stopped run, and 320 and 778 MB of growth |
+
+[bugs.md](bugs.md) lists them. The wrong guess was that typed decoding is enough: all of the serious ones were well typed.
+
+## Where to check
+
+- **Ranges on the fields** (`core/bounds.py`), for what is nonsense in any state: NaN, a negative rank, a name of
+  megabytes. The decoder enforces them, so the refusal is logged in one place and no handler can forget it. The risk is
+  a real value out of range, which would cut a link again and again, so each range is far wider than need be.
+- **Guards in the handlers**, for what is nonsense only here or now: a `Dismiss` that answers no `Knock`, a layout
+  without its receiver, a second question before the first answer was read. These are ignored or hung up on, unlogged.
+- **Not** catching exceptions around handlers. It would pass most of these tests, and leave a role running on a state
+  that is half changed.
+
+Random messages found the stopped run and one crash. The rest took attacks written from reading the code, since a
+random slice almost never fits the model, and five questions are no flood.
+
+## What is not defended
+
+- **Plausible lies.** Whoever has the secret may stop the run, forge a block, or speak as a keeper. Telling those from
+  the truth takes Byzantine agreement. A page of senseless rows is filed unopened, and then fails the audit.
+- **etcd's client port keeps silent connections.** Of 150 on each of its ports, the peer port had dropped all within
+  10 s; the client port held all at 30 s, and logged none. They can read nothing, but enough of them would use up etcd's
+  descriptors. Keep that port behind the cluster's firewall.
+- **Squatting delays a node.** An abstract socket's name is public, and another user can take it while its owner is
+  down. Ranks and trainers send such a listener not one byte, but the feeder or stager cannot start until it has gone.
+- `run.toml` and the launcher's logs are as readable as the umask makes them. They hold no secret.
+
+## Whether the tests can fail
+
+Each of these was planted in a copy, and failed the test that it should: obeying `Dismiss` on any link, no range on a
+page's ranks, handing a ring to another user's socket, and ignoring `rank_weights`.
+
+Three tests that their authors had changed after a failure were checked by someone else, in the same way.
+
+| Test | Caught | Missed, and now caught |
+|---|---|---|
+| Running out of descriptors | A crash; never accepting again | A listener that spins |
+| Our own pause times nobody out | Timeouts counted on the clock | |
+| `stop` tells the next keeper | Returning early; telling only once (it hangs) | Not repeating the patience in a new term |
