@@ -209,15 +209,18 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
 
 def tally(path: Path) -> Counter[int]:
     """The weight of what a segment says was held at each hop, and used."""
-    found: Counter[int] = Counter()
+    found, receipts = Counter(), []
     for entry in msgspec.msgpack.decode(path.read_bytes(), type=records.Segment).entries:
         if isinstance(entry, records.Page):
             for row in records.unpack_rows(entry.rows):
                 if isinstance(row, records.Held):
                     found[row.hop] += weigh(row.span.lot.rank, row.span.lo, row.span.hi)
         elif isinstance(entry, records.Version):
-            for span in (span for bundle in entry.bundles for span in records.unpack_spans(bundle.receipt)):
-                found[RECEIPTS] += weigh(span.lot.rank, span.lo, span.hi)
+            receipts += [bundle.receipt for bundle in entry.bundles if bundle.receipt]
+        elif isinstance(entry, records.Receipts):
+            receipts += entry.by_bundle.values()
+    for span in (span for receipt in receipts for span in records.unpack_spans(receipt)):
+        found[RECEIPTS] += weigh(span.lot.rank, span.lo, span.hi)
     return found
 
 

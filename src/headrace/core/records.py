@@ -175,7 +175,7 @@ class Bundle(Struct, array_like=True):
     contributions: list[Contribution]
     fresh: int
     fresh_bytes: int
-    receipt: bytes  # see pack_spans
+    receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
 
 
 class Decision(Struct, frozen=True, array_like=True):
@@ -191,6 +191,12 @@ class Decision(Struct, frozen=True, array_like=True):
     samples: int = 0
     loss: float = 0.0
     restores: int | None = None  # the checkpoint's version; every version since then is undone
+
+
+class Receipts(Record):
+    """Too large for etcd, so filed before the decision. Only those that the next Version names count."""
+
+    by_bundle: dict[int, bytes]
 
 
 class Version(Record):
@@ -225,7 +231,7 @@ class PhaseChange(Record):
     time: float
 
 
-Entry = Page | Joined | Lost | Version | Commit | PhaseChange
+Entry = Page | Joined | Lost | Receipts | Version | Commit | PhaseChange
 
 
 class Segment(Struct, array_like=True):

@@ -1,15 +1,22 @@
 """What the active keeper must remember of the ledger so far. It is stored in etcd with each segment, so a
 keeper that takes charge reads no files.
+
+Most of its bytes are ids and addresses, which do not compress and seldom change. So they have keys of their
+own, and a segment usually rewrites only the figures.
 """
 
+import zlib
 from collections import Counter
+from collections.abc import Mapping
 
-from msgspec import Struct, field
+from msgspec import Struct, field, msgpack
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.core.layout import Layout
 from headrace.core.records import Commit, Entry, Joined, Lost, Page, Phase, PhaseChange, Reason, Version
 
+LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
 
@@ -51,6 +58,29 @@ class Books(Struct):
     def count_ranks(self) -> tuple[int, int]:
         """How many have ever opened, and how many of those have finished."""
         return len(BitMap.deserialize(self.opened_ranks)), len(BitMap.deserialize(self.finished_ranks))
+
+    def pack(self) -> dict[str, bytes]:
+        trainers = sorted(self.last_applied)
+        rest = replace(self, layout=Layout(), accounts={}, last_applied={})
+        figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
+        return {
+            LAYOUT_KEY: msgpack.encode(self.layout),
+            IDS_KEY: msgpack.encode((list(self.accounts), trainers)),
+            FIGURES_KEY: zlib.compress(msgpack.encode(figures), 1),
+        }
+
+    @staticmethod
+    def unpack(keys: Mapping[str, bytes]) -> "Books":
+        if FIGURES_KEY not in keys:
+            return Books()
+        writers, trainers = msgpack.decode(keys[IDS_KEY], type=tuple[list[int], list[int]])
+        books, accounts, applied = msgpack.decode(
+            zlib.decompress(keys[FIGURES_KEY]), type=tuple[Books, list[Account], list[tuple[int, int]]]
+        )
+        books.layout = msgpack.decode(keys[LAYOUT_KEY], type=Layout)
+        books.accounts = dict(zip(writers, accounts, strict=True))
+        books.last_applied = dict(sorted(zip(trainers, applied, strict=True), key=lambda item: item[1][1]))
+        return books
 
     def enter(self, entry: Entry) -> None:
         match entry:

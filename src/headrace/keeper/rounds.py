@@ -229,6 +229,12 @@ class Rounds:
         plans = [Plan(attempt, groups, samples, own) for own in by_group]
         needs = routes.owners | {bundle.stager for bundle in bundles}
         self.planned = Planned(attempt, self._state, bundles, plans, needs, -1, self._clock())
+        # After the orders have gone out, so that the disks and the sum work at the same time.
+        self._host.after(0, lambda: self._file_receipts(attempt))
+
+    def _file_receipts(self, attempt: int) -> None:
+        if self.planned and self.planned.attempt == attempt:
+            self._scribe.file_receipts(self.planned.bundles)
 
     def _is_doomed(self, planned: Planned) -> bool:
         if planned.needs & self._roster.quiet():

@@ -1,9 +1,12 @@
 """The active keeper's only way to make anything durable: one swap of the head at a time.
 
-A version goes into etcd whole, receipts included, in the swap that decides it. Everything else waits for
-the next segment, which is synced on two keepers and then named in a swap; that swap also deletes the
-versions that the segment has archived. What a segment holds is *published* once two keepers have noted
-the new head on their own disks, so that it can be found even when etcd is down.
+A version goes into etcd in the swap that decides it. Everything else waits for the next segment, which is
+synced on two keepers and then named in a swap; that swap also deletes the versions that the segment has
+archived. What a segment holds is *published* once two keepers have noted the new head on their own disks, so
+that it can be found even when etcd is down.
+
+A version must never exist without its receipts. Small ones go with it. Large ones go ahead in a segment,
+while the gradients are being summed, and the version waits for that segment to be named.
 """
 
 import logging
@@ -18,7 +21,19 @@ from msgspec.structs import replace
 from headrace.core.columns import checksum
 from headrace.core.host import Host
 from headrace.core.layout import Layout
-from headrace.core.records import Commit, Decision, Entry, FileRef, Head, Page, PhaseChange, Segment, Version
+from headrace.core.records import (
+    Bundle,
+    Commit,
+    Decision,
+    Entry,
+    FileRef,
+    Head,
+    Page,
+    PhaseChange,
+    Receipts,
+    Segment,
+    Version,
+)
 from headrace.keeper.books import Books
 from headrace.keeper.peers import Peers
 from headrace.keeper.ports import HEAD_KEY, Contents, Store
@@ -26,7 +41,8 @@ from headrace.keeper.vault import Vault
 
 log = logging.getLogger(__name__)
 
-BOOKS_KEY, VERSION_PREFIX = "books", "version/"
+VERSION_PREFIX = "version/"
+MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its last 5,000 swaps in memory
 MAX_UNARCHIVED_VERSIONS = 256
 MAX_UNFILED_BYTES = 128 << 20
 GIVE_UP_AFTER_S = 3.0
@@ -64,13 +80,18 @@ class Scribe:
         self._on_published, self._resign = on_published, resign
         self._revision, keys = contents
         self.head = msgspec.msgpack.decode(keys[HEAD_KEY], type=Head)
-        self.books = msgspec.msgpack.decode(keys[BOOKS_KEY], type=Books) if BOOKS_KEY in keys else Books()
+        self.books = Books.unpack(keys)
         self.published: Published | None = None
         self.swapped_at = host.now()
         self.stopped = False
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
         self._unarchived = 0
+        self._packed_books: dict[str, bytes] = {}  # as the last segment left them in etcd
+        self._stored = self.books.segments  # the last segment whose swap is queued, or done
+        self._receipts_filed: set[int] = set()  # of the open round, by bundle
+        self._receipts_in = 0  # the segment that takes the last of them
+        self._verdict: Change | None = None  # a version that waits for that segment
         self._changes: list[Change] = []
         self._swapping = self._file_again = False
         self._filing = True
@@ -101,14 +122,29 @@ class Scribe:
                 self._unfiled_bytes += len(page.rows)
                 self.enter(page)
 
+    def file_receipts(self, bundles: list[Bundle]) -> bool:
+        """Of a round that is about to be decided, if they are large. Returns whether they are."""
+        if sum(len(bundle.receipt) for bundle in bundles) <= MAX_INLINE_RECEIPT_BYTES:
+            return False
+        if new := {bundle.id: bundle.receipt for bundle in bundles if bundle.id not in self._receipts_filed}:
+            self._receipts_filed.update(new)
+            self._receipts_in = self.books.segments + 1
+            self.enter(Receipts(new))
+            self.file_segment()
+        return True
+
     def decide(self, version: Version, state: int, done: Callable[[], None]) -> None:
+        """One at a time."""
+        if self.file_receipts(version.bundles):
+            version = replace(version, bundles=[replace(bundle, receipt=b"") for bundle in version.bundles])
+
         def decided() -> None:
+            self._receipts_filed = set()
             self._archive(version)
             done()
 
         edit = partial(replace, decision=version.decision, state=state)
-        # First in its swap: no other change's callback may announce a version that the books do not have.
-        self._changes.insert(0, Change(edit, decided, {_version_key(version): encode(version)}))
+        self._verdict = Change(edit, decided, {_version_key(version): encode(version)})
         self._swap()
 
     def record_state(self, version: int, state: int, done: Callable[[], None]) -> None:
@@ -140,12 +176,13 @@ class Scribe:
             self._unarchived -= len(archived)
             self._publish(snapshot)
 
-        change = Change(
-            partial(_with_segment, file, entries), named, {BOOKS_KEY: encode(self.books)}, archived
-        )
-        self._vault.put(
-            file, np.frombuffer(data, np.uint8), lambda: self._change(change), lambda: self.stopped
-        )
+        def stored() -> None:
+            self._stored = file.number
+            self._change(Change(partial(_with_segment, file, entries), named, changed, archived))
+
+        before, self._packed_books = self._packed_books, self.books.pack()
+        changed = {key: value for key, value in self._packed_books.items() if value != before.get(key)}
+        self._vault.put(file, np.frombuffer(data, np.uint8), stored, lambda: self.stopped)
 
     def _archive(self, version: Version) -> None:
         self._unarchived += 1
@@ -174,6 +211,10 @@ class Scribe:
         self._swap()
 
     def _swap(self) -> None:
+        if self._verdict and self._stored >= self._receipts_in:
+            # First in its swap: no other change's callback may announce a version that the books do not have.
+            self._changes.insert(0, self._verdict)
+            self._verdict = None
         if self._swapping or not self._changes or self.stopped:
             return
         self._swapping, changes, self._changes = True, self._changes, []

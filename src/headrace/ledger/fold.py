@@ -49,6 +49,7 @@ class Fold:
         self.superseded: set[int] = set()
         self.signed_off: set[int] = set()
         self.outlived: set[int] = set()  # they had joined when the run closed, and have not joined since
+        self._receipts: dict[int, bytes] = {}  # filed ahead of the next version
 
     def add(self, segment: records.Segment) -> None:
         """Give each segment once, in order."""
@@ -79,6 +80,9 @@ class Fold:
             if entry.role == "feeder" and entry.process not in self.superseded:
                 self.lost.discard(entry.process)
             return
+        if isinstance(entry, records.Receipts):
+            self._receipts |= entry.by_bundle
+            return
         self.timeline.append(entry)
         if isinstance(entry, Version):
             for bundle in entry.bundles:
@@ -86,6 +90,7 @@ class Fold:
                     for load in contribution.loads:
                         self._add_trainer_event(load)
                 self._add_receipt(entry.decision.version, bundle)
+            self._receipts = {}
         elif isinstance(entry, Lost):
             # One that had signed off held nothing, so its loss excuses nothing.
             if entry.process not in self.signed_off:
@@ -96,7 +101,8 @@ class Fold:
                 self.outlived.update(self.names)
 
     def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
-        spans = records.unpack_spans(bundle.receipt)
+        receipt = bundle.receipt or self._receipts.get(bundle.id)
+        spans = records.unpack_spans(receipt) if receipt else []
         for span in spans:
             if self._fits(span):
                 self.lots[span.lot].used.append((span.lo, span.hi, version))
