@@ -9,6 +9,7 @@ At the end, every row and receipt is read back from the segments and compared wi
 import argparse
 import multiprocessing
 import os
+import queue
 import shutil
 import tempfile
 import time
@@ -22,7 +23,6 @@ import msgspec
 import numpy as np
 import psutil
 
-import headrace
 from benchmarks.harness.drive import ROOT
 from benchmarks.ledger_writers import (
     LOT_SAMPLES,
@@ -35,7 +35,7 @@ from benchmarks.ledger_writers import (
     weigh,
 )
 from benchmarks.topology_roles import die_with_parent
-from benchmarks.topology_site import cpu_s
+from benchmarks.topology_site import cpu_s, live_status
 from headrace.cli.ports import free_keepers
 from headrace.cli.rundir import create_run
 from headrace.core import records
@@ -59,8 +59,9 @@ FORK = multiprocessing.get_context("fork")
 class Clerk(Receiver):
     """Stands where the rounds would: it files the stagers' pages, and decides each round once it is whole."""
 
-    def __init__(self, host: RealHost, keeper: Keeper, stagers: int, busy_s: Any) -> None:
-        self._host, self._keeper, self._stagers, self._busy_s = host, keeper, stagers, busy_s
+    def __init__(self, host: RealHost, keeper: Keeper, stagers: int, busy_s: Any, versions: Any) -> None:
+        self._host, self._keeper, self._stagers = host, keeper, stagers
+        self._busy_s, self._versions = busy_s, versions  # shared with the driver
         self._rounds: defaultdict[int, list[records.Bundle]] = defaultdict(list)
         self._next, self._deciding = 0, False
         self._links: dict[int, Link] = {}
@@ -83,7 +84,7 @@ class Clerk(Receiver):
     def _decide(self) -> None:
         def decided() -> None:
             self._busy_s.value += self._host.now() - began
-            self._deciding = False
+            self._versions.value, self._deciding = self._next, False
             self._decide()
 
         if self._deciding or len(self._rounds[self._next]) < self._stagers:
@@ -102,7 +103,7 @@ class Clerk(Receiver):
                     link.send(Pages(writer, durable, []))
 
 
-def keep(run: Run, index: int, traffic: Traffic, busy_s: Any) -> None:
+def keep(run: Run, index: int, traffic: Traffic, busy_s: Any, versions: Any) -> None:
     """As the keeper's service, with a door for the clerk."""
     die_with_parent()
     start_logging("keeper", f"keeper-{index}")
@@ -110,7 +111,7 @@ def keep(run: Run, index: int, traffic: Traffic, busy_s: Any) -> None:
     disk = FileDisk(run.keeper_directory(index), host)
     keeper = Keeper(host, Gateway(run, index, host), disk, run.config, index, False, host.stop)
     host.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
-    clerk = Clerk(host, keeper, traffic.stagers, busy_s)
+    clerk = Clerk(host, keeper, traffic.stagers, busy_s, versions)
     host.listen(run.local_address("clerk", str(index)), clerk, limit=WRITERS)
     member.start()
     host.run()
@@ -143,7 +144,7 @@ def write(run: Run, traffic: Traffic, share: int, active: int, opens_at: Any, re
 
 def _await(what: str, condition: Any, run: Run) -> dict[str, Any]:
     give_up_at = time.monotonic() + PATIENCE_S
-    while not ((status := headrace.status(run.directory))["live"] and condition(status)):
+    while not ((status := live_status(run.directory)) and condition(status)):
         if time.monotonic() > give_up_at:
             raise TimeoutError(f"gave up waiting for {what}")
         time.sleep(0.25)
@@ -152,7 +153,12 @@ def _await(what: str, condition: Any, run: Run) -> dict[str, Any]:
 
 def play(run: Run, traffic: Traffic) -> dict[str, Any]:
     """Each kind of process's share of a core, and whether the keepers kept up."""
-    busy_s, opens_at, results = FORK.RawValue("d"), FORK.RawValue("d"), FORK.Queue()
+    busy_s, versions, opens_at, results = (
+        FORK.RawValue("d"),
+        FORK.RawValue("q"),
+        FORK.RawValue("d"),
+        FORK.Queue(),
+    )
     seconds = traffic.rounds * traffic.round_s
 
     def start(target: Any, *arguments: Any) -> psutil.Process:
@@ -163,7 +169,7 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         return psutil.Process(process.pid)
 
     with ExitStack() as processes:
-        keepers = [start(keep, run, index, traffic, busy_s) for index in range(KEEPERS)]
+        keepers = [start(keep, run, index, traffic, busy_s, versions) for index in range(KEEPERS)]
         first = _await("a keeper", lambda status: True, run)
         for share in range(WRITERS):
             start(write, run, traffic, share, first["keeper"], opens_at, results)
@@ -176,16 +182,15 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         spent = [
             cpu_s(process.pid) - earlier for process, earlier in zip(keepers + etcds, before, strict=True)
         ]
-        decided, deciding_s = headrace.status(run.directory)["version"], busy_s.value
+        decided, deciding_s = versions.value, busy_s.value
         etcd_mb = max(etcd.memory_info().rss for etcd in etcds) / 1e6
         try:
             writers = [results.get(timeout=PATIENCE_S) for _ in range(WRITERS)]
             _await("the last version", lambda status: status["version"] == traffic.rounds, run)
             time.sleep(2.5)  # for the segment that archives it
-        except (TimeoutError, multiprocessing.queues.Empty):
-            raise SystemExit(
-                f"The keepers fell behind: {decided} of {traffic.rounds} rounds in time."
-            ) from None
+        except (TimeoutError, queue.Empty):
+            print(f"The keepers fell behind: {decided} of {traffic.rounds} rounds in time.")
+            return {"headrooms": {"decisions": round(decided / traffic.rounds, 2)}, "active": first["keeper"]}
     cpu = sum((cpu for cpu, _, _ in writers), Counter())
     shares = {
         "feeder": cpu["feeder"] / traffic.feeders,

@@ -4,6 +4,8 @@ Every feeder's rank puts 256 samples of 1 KB every 20 s, all at the same moment.
 samples a second, so a batch is 48: half of it fresh, at most four times a second. The rate of versions is
 taken over whole periods, bursts included, and compared with that of 8 trainers under the same load each.
 Then, just before a burst, the group that holds the root of the sum is killed, and later started again.
+
+Keepers and ranks would have cores of their own. Here they get the higher priority instead, in both runs.
 """
 
 import argparse
@@ -29,7 +31,7 @@ from benchmarks.harness.model import digest
 from benchmarks.harness.records import Desk
 from benchmarks.harness.samples import make_keys
 from benchmarks.harness.workload import MB, Field, Kind, Simulation, Training, Workload
-from benchmarks.topology_site import Site, SocketWatch, role_of
+from benchmarks.topology_site import Site, SocketWatch, live_status, role_of
 from headrace.cli.ports import free_keepers
 from headrace.cli.rundir import create_run
 
@@ -38,6 +40,7 @@ SAMPLES, STEP_S = 256, 20.0
 FEW_TRAINERS = 8
 DEAD_S, REJOIN_S = 7.0, 8.0
 START_PATIENCE_S, END_PATIENCE_S = 120.0, 90.0
+NICENESS = {"stager": 5, "trainer": 5, "feeder": 10}
 CHECKS = (checks.ending, checks.blocking, checks.intact, checks.accounts)
 CHECKS += (checks.used_once, checks.replicas, checks.commits)
 
@@ -49,6 +52,7 @@ class Trial:
     trainers: int
     steady: tuple[float, float]
     loses_group: bool
+    niceness: dict[str, int]
     start_s: float = 0.0
     end_s: float = 0.0
     cores: dict[str, float] = field(default_factory=dict)  # by role, in the steady state
@@ -83,7 +87,7 @@ def play(trial: Trial, desk: Desk) -> Evidence:
         settings = workload.run_settings()
         settings["run"]["keepers"] = keepers
         create_run(desk.run, settings)
-        with Site(desk) as site, SocketWatch(desk, site) as watch:
+        with Site(desk, trial.niceness) as site, SocketWatch(desk, site) as watch:
             trial.start_s = _start(workload, desk, site)
             desk.announce(opens_at := time.monotonic() + 1.0)
             watch.phase = "steady"
@@ -124,14 +128,14 @@ def _start(workload: Workload, desk: Desk, site: Site) -> float:
             site.start(f"{role}-{suffix}")
     while time.monotonic() < began + START_PATIENCE_S:
         site.tend_until(time.monotonic() + 0.5)
-        status = headrace.status(desk.run)
+        status = live_status(desk.run)
         if (status.get("trainers"), status.get("feeders")) == (trainers, feeders) and status["version"] >= 0:
             return time.monotonic() - began
     raise SystemExit(f"The run did not start: see {desk.directory / 'logs'}.")
 
 
 def _lose_group(desk: Desk, site: Site) -> Strike:
-    while not (groups := headrace.status(desk.run).get("groups")):
+    while not (groups := live_status(desk.run).get("groups")):
         site.tend()
     stagers = [member["name"] for member in groups[0]]
     names, began = [*stagers, *(name.replace("stager", "trainer") for name in stagers)], time.monotonic()
@@ -251,6 +255,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--trainers", type=int, default=512, help="with 8 feeders for each")
     parser.add_argument("--periods", type=int, default=2, help="of 20 s each, in the steady state")
     parser.add_argument("--alone", action="store_true", help="leave out the run with 8 trainers")
+    parser.add_argument("--same-priority", action="store_true", help="for all processes")
     parser.add_argument("--keep", action="store_true", help="keep the run's directory even if all is well")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put it")
     options = parser.parse_args(argv)
@@ -258,9 +263,14 @@ def main(argv: list[str]) -> dict[str, Any]:
     directory = Path(tempfile.mkdtemp(prefix="topology-", dir=options.under)).resolve()
     print(f"Running in {directory}", flush=True)
 
-    few = None if options.alone else measure(Trial(FEW_TRAINERS, (3, 3 + STEP_S), False), directory / "few")
+    niceness = {} if options.same_priority else NICENESS
+    few = (
+        None
+        if options.alone
+        else measure(Trial(FEW_TRAINERS, (3, 3 + STEP_S), False, niceness), directory / "few")
+    )
     # The first period warms up. The steady state ends, and the group dies, a second before a burst.
-    trial = Trial(options.trainers, (STEP_S - 1, (options.periods + 1) * STEP_S - 1), True)
+    trial = Trial(options.trainers, (STEP_S - 1, (options.periods + 1) * STEP_S - 1), True, niceness)
     many = measure(trial, directory / "many")
     for phase, peaks in trial.sockets.items():
         print(f"  sockets, {phase}: {dict(peaks)}")

@@ -10,13 +10,16 @@ import time
 from collections import Counter, defaultdict
 from contextlib import suppress
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 import psutil
 
 from benchmarks.harness.drive import ROOT
 from benchmarks.harness.records import Desk
 from benchmarks.topology_roles import MAX_SHARED_FILES, members, owners_path
+from headrace.core.messages import Ask
+from headrace.ledger.keepers import ask
+from headrace.wire.run import Run
 
 SWEEP_EVERY_S = 0.1
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
@@ -30,11 +33,11 @@ def role_of(name: str) -> str:
 class Site:
     """Its processes die with it. A keeper, stager or trainer that fails is started again by `tend`."""
 
-    def __init__(self, desk: Desk) -> None:
+    def __init__(self, desk: Desk, niceness: dict[str, int]) -> None:
         self.pids: dict[str, int] = {}
         self.starts: Counter[str] = Counter()
         self.crashes: list[str] = []
-        self._desk, self._killed = desk, set()
+        self._desk, self._niceness, self._killed = desk, niceness, set()
         (desk.directory / "logs").mkdir()
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         self._nurseries = {
@@ -61,6 +64,10 @@ class Site:
             owners_path(self._desk, name).write_bytes(bytes(MAX_SHARED_FILES))
         self.pids[name] = int(self._ask("trainers" if role_of(name) == "trainer" else "others", name))
         self.starts[name] += 1
+        with suppress(ProcessLookupError):
+            os.setpriority(
+                os.PRIO_PROCESS, self.pids[name], os.nice(0) + self._niceness.get(role_of(name), 0)
+            )
 
     def kill(self, name: str) -> None:
         self._killed.add(name)
@@ -100,6 +107,12 @@ class Site:
         nursery = self._nurseries[kind]
         print(line, file=nursery.stdin, flush=True)
         return nursery.stdout.readline()
+
+
+def live_status(run_dir: Path) -> dict[str, Any]:
+    """Empty if no keeper answers in time, where `headrace.status` would go on to read the whole ledger."""
+    answer = ask(Run.open(run_dir), Ask(), 2.0).answer
+    return answer.status if answer else {}
 
 
 def cpu_s(pid: int) -> float:

@@ -44,6 +44,11 @@ class Feeders:
         return max(MIN_EVERY_S, len(self._heard_at) / REPORTS_PER_S)
 
     @property
+    def crowded(self) -> bool:
+        """So many that a bulletin out of turn would cost more than it gains."""
+        return self.every_s > MIN_EVERY_S
+
+    @property
     def drained(self) -> bool:
         return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
 
@@ -87,6 +92,7 @@ class Feeders:
                 layout=self._layout[1],
                 appetites=appetites,
                 trainers=max(len(statuses), sum(status.active for status in statuses.values())),
+                feeders=len(self._heard_at),
                 quiet=sorted(rounds.quiet),
                 durable={
                     f: pages[f] for f, report in self.reports.items() if pages.get(f, 0) > report.durable

@@ -29,18 +29,22 @@ class Orders(Receiver):
         )
         self.links: dict[int, Link] = {}  # to the heads
         self._epochs: dict[Link, int] = {}
+        self._told: dict[Link, int] = {}  # the beat of the last order that each was sent
+        self._heard: dict[Link, int] = {}  # and the beat in which it last reported
         self._tried_at: dict[int, float] = {}
         self._serial = 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, GroupReport):
+            self._heard[link] = self._roster.beat
             self._rounds.on_statuses([status for status in message.statuses if self._roster.hear(status)])
         elif isinstance(message, Pages) and self._roster.is_member(message.writer):
             self._scribe.file_pages(message.writer, message.durable, message.pages)
 
     def on_down(self, link: Link) -> None:
         self.links = {head: other for head, other in self.links.items() if other is not link}
-        self._epochs.pop(link, None)
+        for table in (self._epochs, self._told, self._heard):
+            table.pop(link, None)
 
     def close(self) -> None:
         for link in self.links.values():
@@ -53,11 +57,11 @@ class Orders(Receiver):
         statuses = {status.stager: status for status in rounds.statuses()}
         silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(statuses, scribe.head)
         commit = published.head.commit
-        heads = []
+        self._dismiss(self.links.keys() - roster.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             chosen = self._choose_heads(group, silent)
-            heads += chosen
             members = [member.id for member in group]
+            self._dismiss((self.links.keys() & members).difference(chosen))
             own = [statuses[member] for member in members if member in statuses]
             appetites = self._appetites(g, own, statuses)
             order = Order(
@@ -91,8 +95,12 @@ class Orders(Receiver):
                 hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
             )
             for head in chosen:
-                self._send(self.links[head], order)
-        for head in self.links.keys() - set(heads):
+                link = self.links[head]
+                if head == order.first_head or self._told.get(link) != order.beat:
+                    self._send(link, order)
+
+    def _dismiss(self, heads: set[int]) -> None:
+        for head in sorted(heads):
             link = self.links[head]
             link.close()
             self.on_down(link)
@@ -102,6 +110,7 @@ class Orders(Receiver):
             if self._epochs.get(link) != order.epoch:
                 self._epochs[link] = order.epoch
                 link.send(NewLayout(self._rounds.layout))
+            self._told[link] = order.beat
             link.send(order)
 
     def _choose_heads(self, group: tuple[Member, ...], silent: set[int]) -> list[int]:
@@ -112,7 +121,11 @@ class Orders(Receiver):
         def tried_at(member: int) -> float:
             return self._tried_at.get(member, float("-inf"))
 
-        heads = sorted((m for m in row if m in self.links), key=lambda m: m in silent)
+        def unheard(member: int) -> bool:
+            """Its statuses may still come by way of the other head."""
+            return self._heard.get(self.links[member], 0) < self._roster.beat - 2
+
+        heads = sorted((m for m in row if m in self.links), key=lambda m: (m in silent, unheard(m)))
         good = [head for head in heads if head not in silent or now - tried_at(head) < trial_s][:HEADS]
         if len(good) >= min(HEADS, len(row)):
             return good

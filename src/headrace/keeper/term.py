@@ -130,7 +130,8 @@ class Term:
             self._tick()
         elif self._rounds.review() or published.head.phase is not self._phase:
             self._announce()
-            self._feeders.broadcast()
+            if published.head.phase is not self._phase or not self._feeders.crowded:
+                self._feeders.broadcast()
         self._phase = published.head.phase
 
     def _tick(self) -> None:

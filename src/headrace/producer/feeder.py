@@ -77,7 +77,9 @@ class Feeder:
         if self._sender.busy and self._news is not None:
             if not self._steered:
                 self._steered, news = True, self._news
-                self._sender.steer(_decode(news.layout), news.appetites, news.quiet, news.trainers)
+                self._sender.steer(
+                    _decode(news.layout), news.appetites, news.quiet, news.trainers, news.feeders
+                )
             self._sender.wake()
 
     def _hear(self, news: Bulletin) -> None:

@@ -19,6 +19,7 @@ from headrace.producer.shares import Shares
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
 MAX_SET_ASIDE = 8
+LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
 TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
 FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
 GOLDEN_RATIO = 0.6180339887498949
@@ -45,7 +46,8 @@ class _Lane:
 
 class Sender(Receiver):
     def __init__(self, host: Host, feeder: int, backlog: Backlog, max_links: int) -> None:
-        self._host, self._feeder, self._backlog, self._max_links = host, feeder, backlog, max_links
+        self._host, self._feeder, self._backlog, self._most_links = host, feeder, backlog, max_links
+        self._max_links, self._idle_s = max_links, IDLE_S
         self._clock = AwakeClock(host, 2 * TICK_S)
         self._shares = Shares(host.random)
         self._lanes: dict[Link, _Lane] = {}
@@ -53,7 +55,7 @@ class Sender(Receiver):
         self._group_of: dict[int, int] = {}
         self._appetites: list[float] = []
         self._quiet: set[int] = set()
-        self._trainers = 0
+        self._trainers = self._feeders = 0
         self._turns: dict[int, int] = {}  # by group: the member to try next
         self._points: dict[int, float] = {}  # by group: see backlog.py
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
@@ -68,13 +70,19 @@ class Sender(Receiver):
     def drained(self) -> bool:
         return not self._backlog.load and not any(lane.unanswered for lane in self._lanes.values())
 
-    def steer(self, layout: Layout, appetites: list[float], quiet: list[int], trainers: int) -> None:
+    def steer(
+        self, layout: Layout, appetites: list[float], quiet: list[int], trainers: int, feeders: int = 0
+    ) -> None:
         if layout is not self._layout:
             self._layout = layout
             self._group_of = {member.id: g for g, group in enumerate(layout.groups) for member in group}
             self._failures = {stager: f for stager, f in self._failures.items() if stager in self._group_of}
         self._appetites = appetites if len(appetites) == len(layout.groups) else [1.0] * len(layout.groups)
-        self._quiet, self._trainers = set(quiet), trainers
+        self._quiet, self._trainers, self._feeders = set(quiet), trainers, feeders
+        # Where the stagers' places are scarce, take only a fair share of them, and hold none idle.
+        fair = LINKS_A_STAGER * len(self._group_of) // max(1, feeders)
+        self._max_links = min(self._most_links, max(2, fair))
+        self._idle_s = IDLE_S if fair >= self._most_links else TICK_S
         for lane in list(self._lanes.values()):
             if lane.stager not in self._group_of:
                 self._close(lane)
@@ -194,7 +202,9 @@ class Sender(Receiver):
                 g: self._appetites[g]
                 for g, group in enumerate(self._layout.groups)
                 if any(member.id not in avoided for member in group)
-            }
+            },
+            self._backlog.load,
+            self._feeders,
         )
 
     def _tick(self) -> None:
@@ -209,7 +219,7 @@ class Sender(Receiver):
                     self._fail(lane)
             elif lane.unanswered and silent_s > patience_s:
                 self._set_aside(lane)
-            elif not lane.unanswered and silent_s > IDLE_S:
+            elif not lane.unanswered and silent_s > self._idle_s:
                 self._close(lane)
         self._share_out()
         self._pump()

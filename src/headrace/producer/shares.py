@@ -3,13 +3,20 @@
 A group's *credit* is its share of all that was sent, less what it got. It is owed that, and its share of
 what is waiting. Serving whoever is owed most is stride scheduling, and serving it until it is owed nothing
 visits every group once in a burst. Credit is bounded, so a group that was slow or away is not flooded later.
+
+Thousands of feeders with little to send would spend more on connections than on samples. Each then visits
+only a few groups in a burst, drawn by appetite, and the groups get their mix from the number of feeders.
 """
 
 from collections.abc import Mapping
+from heapq import nsmallest
+from math import ceil
 from random import Random
 
 MAX_CREDIT_BYTES = 32 << 20
 START_BYTES = 16 << 10
+VISITORS = 256  # feeders that a group should hear from in a burst: enough for an even load and a fair mix
+VISIT_BYTES = 1 << 20  # worth a connection in any case
 
 
 class Shares:
@@ -17,11 +24,22 @@ class Shares:
         self._random = random
         self._shares: dict[int, float] = {}
         self._credits: dict[int, float] = {}
+        self._luck: dict[int, float] = {}  # in this burst's draw
+        self._burst_bytes = 0
 
-    def set_appetites(self, appetites: Mapping[int, float]) -> None:
+    def set_appetites(self, appetites: Mapping[int, float], backlog: int = 0, feeders: int = 0) -> None:
         """Of the groups that can be reached. If none has any, they share alike."""
         hungry = {group: appetite for group, appetite in appetites.items() if appetite > 0}
         hungry = hungry or dict.fromkeys(appetites, 1.0)
+        if not backlog:
+            self._luck, self._burst_bytes = {}, 0
+        visits = ceil(
+            max(VISITORS * len(hungry) / max(1, feeders), (self._burst_bytes + backlog) / VISIT_BYTES)
+        )
+        if 2 * visits <= len(hungry):
+            for group in hungry.keys() - self._luck.keys():
+                self._luck[group] = self._random.expovariate(1)
+            hungry = dict.fromkeys(nsmallest(visits, hungry, lambda g: self._luck[g] / hungry[g]), 1.0)
         total = sum(hungry.values())
         self._shares = {group: appetite / total for group, appetite in hungry.items()}
         for group in hungry:
@@ -37,5 +55,6 @@ class Shares:
     def paid(self, to: int, nbytes: int) -> None:
         credits = self._credits
         credits[to] -= nbytes
+        self._burst_bytes += nbytes
         for group, share in self._shares.items():
             credits[group] = min(MAX_CREDIT_BYTES, max(-MAX_CREDIT_BYTES, credits[group] + share * nbytes))

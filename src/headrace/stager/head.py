@@ -1,7 +1,8 @@
 """A group's branch of the control tree: orders fan out through it, and statuses are gathered.
 
 The keeper makes a stager a head by dialling it, and always has two in each group. A head decides
-nothing and stores nothing that matters, so when one pauses the other has already done its work.
+nothing and stores nothing that matters. The first carries every order and status. The spare carries one
+of each a beat, so when the first pauses the group slows to the beat until the keeper exchanges them.
 """
 
 from collections.abc import Callable
@@ -79,7 +80,9 @@ class Head(Receiver):
         finished = len(status.bundles) > len(before.bundles) or (
             status.bundles and status.version > before.version
         )
-        return bool(finished) and not any(other.working for other in statuses)
+        # Those who were in the last round say nothing until they offer in this one.
+        awaited = (other.working or (other.bundles and other.version < status.version) for other in statuses)
+        return bool(finished) and not any(awaited)
 
     def _flush(self) -> None:
         if self._unsent and self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:

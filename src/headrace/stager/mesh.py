@@ -12,7 +12,7 @@ from headrace.core.host import Link, Receiver
 from headrace.core.messages import Bye, Message, Slice
 from headrace.stager.view import View
 
-IDLE_S = 30.0
+IDLE_S, CROWDED_IDLE_S = 30.0, 1.0
 MAX_BACKLOG_MODELS = 4
 
 
@@ -58,7 +58,10 @@ class Mesh(Receiver):
             if link.backlog > limit or (link in self._dialled and peer not in view.members):
                 link.close()
                 self.on_down(link)
-        if view.clock() - self._swept_at > IDLE_S:
+        # One layout needs a row and a column of links. Any more are left over from earlier layouts.
+        groups = view.layout.groups
+        crowded = bool(groups) and len(self._current) > len(groups) + len(groups[view.group])
+        if view.clock() - self._swept_at > (CROWDED_IDLE_S if crowded else IDLE_S):
             for peer in [peer for peer in self._current if peer not in self._busy]:
                 self._current.pop(peer).send(Bye())
             self._busy, self._swept_at = set(), view.clock()

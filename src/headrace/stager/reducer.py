@@ -78,7 +78,7 @@ class Reducer:
                 inputs = self._inputs.setdefault(self._base, {})
                 attempt.follow(order.plan, view.routes, view.me, view.group, inputs, self._send)
                 if attempt.digest:
-                    view.changed()
+                    self._report_holding()
 
     def _scatter(self, bundle: int) -> None:
         view, routes = self._view, self._routes
@@ -184,7 +184,13 @@ class Reducer:
         self.pieces += 1
         self._progress_at = view.clock()
         if attempt.digest != digest and not self._deliver():
-            view.changed()
+            self._report_holding()
+
+    def _report_holding(self) -> None:
+        """The keeper waits for two holders. The owners are enough; the rest can wait for the beat."""
+        routes = self._routes
+        if routes is None or self._view.me in routes.owners or len(routes.owners) <= 2:
+            self._view.changed()
 
     def _deliver(self) -> bool:
         """Nobody applies a result until it has been decided."""

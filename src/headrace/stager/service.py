@@ -12,7 +12,7 @@ from headrace.wire.run import Run, node_name
 
 log = logging.getLogger(__name__)
 
-MAX_FEEDER_LINKS = 24
+MAX_FEEDER_LINKS = 20
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 MAX_TRAINERS = 256
 

@@ -63,7 +63,7 @@ class Stager(Receiver):
             case "orders":
                 self._uplink.accept_keeper(link)
             case "reports":
-                self._uplink.accept_head(link)
+                self._uplink.accept_head(link, message.sender)
 
     def _obey(self, order: Order, layout: Layout) -> None:
         view, before = self.view, self.view.order

@@ -192,6 +192,8 @@ class Trainers(Receiver):
                 seat.began_on_time = base == view.version and late_s < 0.5 * seat.turnaround_s
             case Offer(batch=batch) if batch in seat.batches:
                 self._on_offer(seat, message)
+                if seat.offered_on == view.version and not self._offers.loose:
+                    return  # its bundle has just been reported, or its miss can wait for the beat
             case Abandon(batch, why) if batch in seat.batches:
                 self._on_abandon(seat, seat.batches.pop(batch), why)
             case Reached():
@@ -201,7 +203,16 @@ class Trainers(Receiver):
                 self._on_saved(message, payload)
             case Leave():
                 seat.leaving, seat.wants = seat.version, 0
-        view.changed()
+        if not (isinstance(message, Begin | Reached) and self._is_expected(seat)):
+            view.changed()
+
+    def _is_expected(self, seat: Seat) -> bool:
+        """It was in the last round and is on its way to this one, which the keeper assumes anyway."""
+        return (
+            seat.offered_on == seat.version - 1 == self._view.version - 1
+            and not seat.misses
+            and bool(seat.batches)
+        )
 
     def on_down(self, link: Link) -> None:
         if seat := self.seats.pop(link, None):

@@ -1,6 +1,6 @@
 """How a stager hears orders and answers them. It never needs to know which keeper is active.
 
-Orders arrive from the group's heads, twice over. A stager that hears none knocks on the keepers in turn.
+Orders arrive from the group's two heads. A stager that hears none knocks on the keepers in turn.
 """
 
 from collections.abc import Callable
@@ -31,6 +31,9 @@ class Uplink(Receiver):
         self._heads: list[Head] = []  # our own duty as a head, for each keeper that has dialled us
         self._layouts: dict[Link, Layout | None] = {}  # the last from each head, if it has us in it
         self._used_at: dict[Link, float] = {}
+        self._senders: dict[Link, int] = {}
+        self._beats: dict[Link, int] = {}  # of the last order that came on each
+        self._answered = (0, 0)  # the last term and beat
         self._quickest: Link | Head | None = None
         self._page_links: set[Link | Head] = set()  # the ways by which pages have gone
         self._knocks: dict[Link, float] = {}
@@ -41,15 +44,26 @@ class Uplink(Receiver):
         head: Head = Head(self._view, link, lambda order, layout: self._obey(head, order, layout))
         self._heads.append(head)
 
-    def accept_head(self, link: Link) -> None:
-        link.receiver = self
+    def accept_head(self, link: Link, sender: int) -> None:
+        link.receiver, self._senders[link] = self, sender
         self._layouts[link], self._used_at[link] = None, self._view.clock()
 
     def send_status(self, status: Status) -> None:
-        for link in self._layouts:
+        """A beat is answered through both heads. Between beats the first will do, while it is heard."""
+        first = self._view.order.first_head if self._view.order else 0
+        links = [
+            link
+            for link, beat in self._beats.items()
+            if self._senders[link] == first and beat >= status.beat - 1
+        ]
+        heads = self._heads if first == self._view.me else []
+        if (status.term, status.beat) != self._answered or not (links or heads):
+            links, heads = list(self._layouts), self._heads
+        self._answered = status.term, status.beat
+        for link in links:
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(status)
-        for head in self._heads:
+        for head in heads:
             head.pass_up(status)
 
     def send_pages(self) -> None:
@@ -88,7 +102,7 @@ class Uplink(Receiver):
                 placed = any(member.id == self._view.me for member in layout.members())
                 self._layouts[link] = layout if placed else None
             case Order() if (known := self._layouts.get(link)) and message.epoch == known.epoch:
-                self._used_at[link] = self._view.clock()
+                self._used_at[link], self._beats[link] = self._view.clock(), message.beat
                 self._obey(link, message, known)
             case Expelled(stager) if link in self._knocks and stager == self._view.me:
                 self._on_end(True)
@@ -96,7 +110,7 @@ class Uplink(Receiver):
                 self._on_end(False)
 
     def on_down(self, link: Link) -> None:
-        for table in (self._layouts, self._used_at, self._knocks):
+        for table in (self._layouts, self._used_at, self._senders, self._beats, self._knocks):
             table.pop(link, None)
         self._lose_way(link)
 
