@@ -21,6 +21,7 @@ from headrace.core.records import Bundle, Contribution, Held, Offered, Page, pac
 from headrace.core.tickets import Lot, Span
 from headrace.producer.custody import block_samples
 from headrace.producer.sender import TURN_BYTES
+from headrace.producer.shares import reach
 from headrace.producer.uplink import FANOUT, Uplink
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run
@@ -58,7 +59,7 @@ class Traffic:
 
     @property
     def block(self) -> int:
-        return block_samples(LOT_SAMPLES, LOT_SAMPLES * SAMPLE_BYTES, self.stagers)
+        return block_samples(LOT_SAMPLES, LOT_SAMPLES * SAMPLE_BYTES, reach(self.stagers, self.feeders))
 
     def stager_ids(self) -> list[int]:
         return (scramble(np.arange(self.stagers), 1) + 1).tolist()

@@ -14,7 +14,7 @@ from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, Hello, Message, Taken
 from headrace.producer.backlog import Backlog
 from headrace.producer.custody import Parcel
-from headrace.producer.shares import Shares
+from headrace.producer.shares import Shares, reach
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
@@ -78,7 +78,7 @@ class Sender(Receiver):
             self._group_of = {member.id: g for g, group in enumerate(layout.groups) for member in group}
             self._failures = {stager: f for stager, f in self._failures.items() if stager in self._group_of}
         self._appetites = appetites if len(appetites) == len(layout.groups) else [1.0] * len(layout.groups)
-        self._quiet, self._trainers, self._feeders = set(quiet), trainers, feeders
+        self._quiet, self._trainers, self._feeders = set(quiet), reach(trainers, feeders), feeders
         # Where the stagers' places are scarce, take only a fair share of them, and hold none idle.
         fair = LINKS_A_STAGER * len(self._group_of) // max(1, feeders)
         self._max_links = min(self._most_links, max(2, fair))

@@ -19,6 +19,11 @@ VISITORS = 256  # feeders that a group should hear from in a burst: enough for a
 VISIT_BYTES = 1 << 20  # worth a connection in any case
 
 
+def reach(trainers: int, feeders: int) -> int:
+    """How many trainers a lot should be spread over. Among many feeders, few: its blocks can be large."""
+    return trainers if feeders <= VISITORS else ceil(trainers * VISITORS / feeders)
+
+
 class Shares:
     def __init__(self, random: Random) -> None:
         self._random = random
