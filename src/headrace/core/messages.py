@@ -82,7 +82,7 @@ class Bulletin(Message):
     trainers: int
     quiet: list[int]  # stagers not to send to
     durable: dict[int, int]  # the last durable page of feeders under the receiver, itself included
-    feeders: int = 0
+    feeders: Int31 = 0
 
 
 class FeederReport(Struct, array_like=True):

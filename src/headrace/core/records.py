@@ -7,7 +7,7 @@ naming the one before. The *head*, one key in etcd, names the last segment.
 
 import zlib
 from enum import StrEnum
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -259,6 +259,8 @@ class Head(Struct, frozen=True):
 
 MAX_PAGE_BYTES = 1 << 30  # unpacked
 
+T = TypeVar("T")
+
 _encode = msgspec.msgpack.Encoder().encode
 _rows = msgspec.msgpack.Decoder(list[Row])
 _spans = msgspec.msgpack.Decoder(list[Span])
@@ -269,20 +271,24 @@ def pack_rows(rows: list[Row]) -> bytes:
 
 
 def unpack_rows(packed: bytes) -> list[Row]:
-    """Raises ValueError if they make no sense."""
+    return _unpack(packed, _rows)
+
+
+def pack_spans(spans: list[Span]) -> bytes:
+    return zlib.compress(_encode(spans), 1)
+
+
+def unpack_spans(packed: bytes) -> list[Span]:
+    return _unpack(packed, _spans)
+
+
+def _unpack(packed: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+    """Raises ValueError if it makes no sense."""
     try:
         unpacker = zlib.decompressobj()
         encoded = unpacker.decompress(packed, MAX_PAGE_BYTES)
         if not unpacker.eof:
             raise ValueError("it is cut short, or far too long")
-        return _rows.decode(encoded)
+        return decoder.decode(encoded)
     except (zlib.error, msgspec.MsgspecError, RecursionError) as error:
         raise ValueError(str(error)) from None
-
-
-def pack_spans(spans: list[Span]) -> bytes:
-    return _encode(spans)
-
-
-def unpack_spans(packed: bytes) -> list[Span]:
-    return _spans.decode(packed)
