@@ -102,7 +102,11 @@ class Fold:
 
     def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
         receipt = bundle.receipt or self._receipts.get(bundle.id)
-        spans = records.unpack_spans(receipt) if receipt else []
+        try:
+            spans = records.unpack_spans(receipt) if receipt else []
+        except ValueError as error:
+            self.flaws.append(f"{self.describe(bundle.stager)} wrote a senseless receipt: {error}.")
+            return
         for span in spans:
             if self._fits(span):
                 self.lots[span.lot].used.append((span.lo, span.hi, version))
