@@ -54,6 +54,58 @@ mix over short windows, wrong arguments, and the refusal of an optimizer that is
 - **A slow disk is `strace`'s delay on `fsync`**, since etcd makes its system calls without libc, out of a shim's reach.
   For the same reason etcd's wall clock is never skewed; its monotonic clock is, by a time namespace.
 
+## What it found
+
+`python -m benchmarks chaos` on seeds 1 to 10, in 17 runs, while the system was being fixed: 439 faults landed, 376 of
+them at the moment aimed for. No sample was unaccounted for, and the longest block was 32 ms (4.0 s raw, in a rank that
+was paused inside `put`). The machine was shared, and often fully busy.
+
+| Seed | Faults | Violations in the last run | Longest recovery, s | Healed goodput | Earlier runs |
+|---|---|---|---|---|---|
+| 1 | 27 | 0 | 1.5 | 1.18 | Bugs 1 and 2; then bug 3, with goodput 0.69 |
+| 2 | 29 | 0 | 3.2 | 1.03 | |
+| 3 | 27 | 0 | 2.6 | 1.23 | Bug 1 |
+| 4 | 28 | 0 | 1.5 | 1.00 | Bug 1 |
+| 5 | 29 | 0 | 1.2 | 0.88 | Stuck (see below); then bug 3 |
+| 6 | 28 | 0 | 1.6 | 0.96 | |
+| 7 | 28 | 0 | 7.3 | **0.62** | Stuck (see below) |
+| 8 | 29 | 0 | 3.2 | 0.98 | |
+| 9 | 28 | 0 | 3.2 | **0.65** | |
+| 10 | 28 | 0 | 3.3 | 0.97 | |
+
+1. **P2: a sample reported as `rolled_back` was used.** A stager that outlived a restore went on replaying samples of the
+   undone versions into surviving ones. The audit passed, since receipts name only fresh samples. Fixed.
+2. **P3: a trainer went back**, from version 1335 to 1328, by being healed from an older snapshot. Fixed.
+3. **P3: a load was never recorded**, though the trainer's next gradients were committed: the record died with its
+   stager. Loads now travel with the next contribution.
+4. **Slow, not wrong:** with one keeper rejoining from an empty disk and the active one killed, no version came for 7.3 s.
+
+The goodputs below 0.8 miss the target. They appear to measure the machine: the median round of two independent runs
+rose and fell together by the wall clock, between 64 and 139 ms. The result now says how busy the machine was.
+
+The two stuck runs were our own doing: the source was edited under them, and restarted processes spoke a newer protocol.
+Run the benchmark from a copy that nobody is editing.
+
+`tests/observer/test_planted.py` plants ten bugs (a slow put, a lost gradient, other weights, a skipped version, a disk
+that forgets a commit, a gradient applied twice, a lost slice, a wrong weight, a flipped bit, a spill to disk). Each is
+caught under its own promise.
+
+## Checks that were changed
+
+- **"A load never goes back"** fired as bug 2. The promise allows any recorded load, so it was replaced for a while with
+  "never trains at an older version than it has held". The system was then fixed, and the first check was put back. Seed
+  6 and the first runs of seeds 3, 4, 5 and 7 had the weaker one.
+- **Bias by rank and kind** fired on records that a test had cut short. It holds only without faults, and a machine named
+  by `--truncated` now counts as a fault. No real run was affected.
+- Before they ever fired, two checks were fitted to `docs/ledger.md`: after a crash of everything, the surviving history
+  ends at the last commit; and the audit's complaint about raw blocking time is left to our own P1 check, if our raw
+  figure was over the limit too.
+- After the first two runs, the workload was made harder: trainers added for a fault are sent away again, because they had
+  piled up to 13 and thinned the overload.
+
+One known gap: a step that a rank dropped whole, with only a count (`Unrecorded`), would be reported as unaccounted for.
+No run came near that.
+
 ## On separate machines
 
 Start `python -m observer.simulation` and `python -m observer.training` as ranks and trainers, with Headrace's variables,
@@ -61,3 +113,5 @@ Start `python -m observer.simulation` and `python -m observer.training` as ranks
 `OBSERVER_SYNC=1` if that directory can lose power. `touch $OBSERVER_RECORDS/orders/finish` ends a machine's ranks. Then
 gather the records, and run `python -m observer check RECORDS... --run RUN_DIR`, and on each machine
 `python -m observer scan DIRS...`. Copy a machine's records before destroying it, and name it with `--truncated HOST`.
+
+So far the checker and its allowance for lost records have been tried only on one machine's records.
