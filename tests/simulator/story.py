@@ -18,6 +18,7 @@ from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
 NEXT_VERSION_S, EVERYBODY_S, CLOSE_S, EXIT_S = 10.0, 40.0, 20.0, 15.0
+LONGEST_S = 600.0
 LOOK_EVERY_S = 0.1
 
 
@@ -90,7 +91,7 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
         return "" if noted else f"the run is still {truth.head.phase}"
 
     def stuck(versions: int) -> str:
-        return unclosed() if len(truth.decided) == versions else ""
+        return unclosed() if len(truth.updates) == versions or world.now > LONGEST_S else ""
 
     def lingering() -> str:
         return ", ".join(
@@ -99,7 +100,7 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
 
     # Draining takes as long as there are samples, and every version uses some up.
     while unclosed():
-        _await(world, CLOSE_S, partial(stuck, len(truth.decided)))
+        _await(world, CLOSE_S, partial(stuck, len(truth.updates)))
     # A process that was away while the run closed may have nobody left to tell it so.
     if scenario.ending != "amid_faults":
         _await(world, EXIT_S, lingering)

@@ -184,6 +184,7 @@ class Rounds:
         bundles = [bundle for bundle in bundles if self._counts(bundle)]
         offered = sum(len(bundle.contributions) for bundle in bundles)
         if not offered:
+            self.record_state()  # so that the stagers can turn those bundles down
             return False
         if offered > self._offered:
             self._first_at, self._latest_at = self._first_at if self._offered else now, now

@@ -54,13 +54,20 @@ class Offers:
         view = self._view
         assert view.order is not None
         if view.version == self._base and not view.closing:
-            return
+            return self._turn_down_strays(view.order.state)
         for bundle, group in self._bundled.items():
             for pending in group:
                 (self._hit if bundle in view.order.used else self._miss)(pending)
         for pending in self.loose:
             self._miss(pending)
         self.bundles, self.loose, self._bundled, self._base = [], [], {}, view.version
+
+    def _turn_down_strays(self, state: int) -> None:
+        """A bundle from other weights than those on record never counts, so it must not wait to."""
+        for bundle in [bundle for bundle in self.bundles if state and bundle.state != state]:
+            self.bundles.remove(bundle)
+            for pending in self._bundled.pop(bundle.id):
+                self._miss(pending)
 
     def _bundle(self) -> None:
         """Replicas that disagree are never summed: the keeper takes only the majority's bundles."""
