@@ -56,7 +56,8 @@ class Orders(Receiver):
         self._serial += 1
         statuses = {status.stager: status for status in rounds.statuses()}
         silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(statuses, scribe.head)
-        commit = published.head.commit
+        # Only a published commit is shown, but the one to load must go with the head's version and state.
+        commit, latest = published.head.commit, scribe.head.commit
         self._dismiss(self.links.keys() - roster.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             chosen = self._choose_heads(group, silent)
@@ -90,7 +91,7 @@ class Orders(Receiver):
                 snapshot_donors={
                     s.stager: d for s in own if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
-                checkpoint=commit.file if commit and any(status.blank for status in own) else None,
+                checkpoint=latest.file if latest and any(status.blank for status in own) else None,
                 restore=scribe.books.restore,
                 hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
             )

@@ -202,7 +202,8 @@ class Follower(Generic[BatchT]):
         self._arrive(decision.version, self._replica.digest(), "update")
         self._apply_s = self._now() - started
         # Starting far into a round would miss it, and the next one too. Waiting for the next costs less.
-        in_step = self._outcome is None or self._outcome.version == decision.version
+        # An offer that counts hears so before its update; one that has not heard yet came too late.
+        in_step = self._outcome is not None and self._outcome.version == decision.version
         if not in_step and started - update.decided_at > 0.25 * self._compute_s + 0.005:
             self.sit_out_until = update.decided_at + 2 * (self._compute_s + self._apply_s)
 
