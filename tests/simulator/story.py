@@ -129,7 +129,7 @@ def _require_progress(site: Site) -> float:
 def _await(world: World, bound_s: float, complaint: Callable[[], str]) -> None:
     give_up_at = world.now + bound_s
     while said := complaint():
-        if world.now > give_up_at:
+        if world.now + LOOK_EVERY_S / 2 > give_up_at:
             raise Broken("Recovery", f"after {bound_s:.0f} s without a fault, {said}")
         world.run(LOOK_EVERY_S)
 

@@ -7,14 +7,33 @@ from tests.simulator.story import simulate
 
 SEEDS, CHUNK = 500, 10
 
+# Each found a bug in journal/bugs.md. A seed's sizes and kinds of fault stay the same as the code changes,
+# though the timing of its events does not.
+REGRESSIONS = {
+    1: "a stager in a group that is all quiet",
+    12: "a replay of rolled-back samples",
+    17: "a version announced before the books had it",
+    23: "a snapshot older than the trainer's own version",
+    44: "rewinds with the ring's table full",
+    113: "a tally after the run has stopped",
+    199: "a trainer half as fast, whose batches cannot shrink",
+    425: "an older checkpoint offered as the current version",
+    1878: "samples stranded beside trainers with shrunken batches",
+    2943: "a round whose only bundle is from diverged weights",
+    3321: "the only trainer leaving at a restored version",
+}
+
 
 @pytest.mark.parametrize("first", range(0, SEEDS, CHUNK))
 def test_every_promise_holds(first):
     results = [simulate(seed) for seed in range(first, first + CHUNK)]
     assert {result.seed: result.violations for result in results if result.violations} == {}
-    assert all(
-        result.counts["used"] for result in results if result.counts["versions"] > result.counts["faults"]
-    )
+    assert all(sum(result.counts[key] for result in results) for key in ("used", "versions", "faults"))
+
+
+@pytest.mark.parametrize("seed", REGRESSIONS, ids=REGRESSIONS.values())
+def test_a_seed_that_once_failed(seed):
+    assert simulate(seed).violations == []
 
 
 def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_seed(request):

@@ -118,9 +118,17 @@ class TrainingLoop(Receiver):
                 self._wake(follower.sit_out_until)
             return False
         size = sum(len(part.span) for part in parts) / self._scenario.batch
-        compute_s = self._scenario.compute_s * self.slowness * (0.2 + 0.8 * size)
-        process.after(compute_s * process.random.uniform(0.95, 1.05), lambda: self._step(parts))
+        self._compute(
+            parts, self._scenario.compute_s * (0.2 + 0.8 * size) * process.random.uniform(0.95, 1.05)
+        )
         return True
+
+    def _compute(self, parts: list[Part], work_s: float) -> None:
+        """A second at a time, so that a spell of slowness ends when its fault does."""
+        if (left_s := work_s - 1 / self.slowness) > 0:
+            self._process.after(1, lambda: self._compute(parts, left_s))
+        else:
+            self._process.after(work_s * self.slowness, lambda: self._step(parts))
 
     def _step(self, parts: list[Part]) -> None:
         self._meddle("during")

@@ -59,7 +59,7 @@ class Truth:
         self.seen_commit = -1
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
         self.ruined_until = 0.0  # till when word may be about that no checkpoint can be read
-        self._witnesses: defaultdict[int, list[Gradient]] = defaultdict(list)  # by state
+        self._witnesses: defaultdict[int, dict[int, Gradient]] = defaultdict(dict)  # by state
         self._solved: dict[tuple[int, bytes], Step] = {}
         self._random = np.random.default_rng(world.random.getrandbits(32))
 
@@ -84,11 +84,16 @@ class Truth:
 
     def new_gradient(self, trainer: int, number: int, state: int, parts: list[Part]) -> Vector:
         rivals, pattern = self._witnesses[state], np.zeros(self.spec.elements, self.spec.dtype)
-        pattern[2 * len(rivals) % len(pattern)] = 1
+        witness = len(rivals)
+        if 2 * witness == len(pattern):
+            # All are taken, so reuse one that was turned down: if that turns up, no mean will fit.
+            witness = next((n for n, rival in rivals.items() if rival.told == 0), next(iter(rivals)))
+            del rivals[witness]
+        pattern[2 * witness] = 1
         pattern[1::2] = self._random.integers(1, 100, len(pattern) // 2)
         samples = sum(len(part.span) for part in parts)
         self.gradients[trainer, number] = Gradient(trainer, number, state, parts, samples, samples * pattern)
-        rivals.append(self.gradients[trainer, number])
+        rivals[witness] = self.gradients[trainer, number]
         return pattern
 
     def stepped(self, before: int, update: Vector, after: int, glitch: bool) -> None:
@@ -102,10 +107,8 @@ class Truth:
             self.glitched.add(before)
 
     def _solve(self, before: int, update: Vector) -> list[Gradient]:
-        rivals, witnesses = self._witnesses[before], self.spec.elements // 2
-        # If there were ever more gradients than witnesses, the earliest have long since been turned down.
-        latest = {n % witnesses: gradient for n, gradient in enumerate(rivals)}
-        found = [latest[n] for n in np.flatnonzero(update[::2]).tolist() if n in latest]
+        rivals = self._witnesses[before]
+        found = [rivals[n] for n in np.flatnonzero(update[::2]).tolist() if n in rivals]
         if found:
             mean = np.sum([gradient.vector for gradient in found], axis=0)
             mean /= sum(gradient.samples for gradient in found)

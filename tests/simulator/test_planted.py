@@ -1,0 +1,153 @@
+"""A bug is planted in a production machine, and the checker of the promise that it breaks must say so.
+
+The ledger's own audit does not count here: these are the checks against the ground truth.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.core.diary import Diary
+from headrace.core.messages import Verdict
+from headrace.core.records import Reason
+from headrace.keeper.checkpoints import Checkpoints
+from headrace.keeper.peers import Peers
+from headrace.keeper.roster import Roster
+from headrace.keeper.scribe import Scribe, Swap
+from headrace.producer.budget import Budget
+from headrace.stager import attempt
+from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.offers import Offers
+from headrace.stager.trainers import Trainers
+from headrace.trainer.follower import Follower
+from tests.simulator.story import simulate
+
+SEEDS = 150
+PLANTS = []
+
+
+def plant(promise, words, first_seed=0):
+    """`first_seed` only saves time: it skips runs in which the bug has no occasion to show."""
+
+    def register(function):
+        PLANTS.append(pytest.param(function, promise, words, first_seed, id=function.__name__))
+        return function
+
+    return register
+
+
+def wrap(patch, owner, name, wrapper):
+    original = getattr(owner, name)
+    patch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+
+
+@plant("P1", "blocked", first_seed=89)
+def a_put_ignores_its_deadline(patch):
+    patch.setattr(Budget, "allowance_s", lambda self, kind: 100.0)
+
+
+@plant("P1", "unaccounted")
+def evictions_are_not_written_down(patch):
+    wrap(patch, Diary, "drop", lambda drop, *args: args[-1] is Reason.BUFFER_FULL or drop(*args))
+
+
+@plant("P1", "untrue")
+def evictions_are_blamed_on_the_keep_rate(patch):
+    wrap(patch, Diary, "drop", lambda drop, self, span, nbytes, _: drop(self, span, nbytes, Reason.KEEP_RATE))
+
+
+@plant("P1", "light load")
+def a_buffer_evicts_when_it_has_room(patch):
+    def add(original, self, *block):
+        self._unseen.capacity = 4096
+        original(self, *block)
+
+    wrap(patch, ReplayBuffer, "add", add)
+
+
+@plant("P2", "were trained on", first_seed=12)
+def rolled_back_samples_are_replayed(patch):
+    patch.setattr(ReplayBuffer, "forget_used_after", lambda self, version: None)
+
+
+@plant("P2", "as fresh")
+def used_samples_go_back_among_the_unseen(patch):
+    def mark_used(original, self, draws, version):
+        return self.give_back(draws) if version == 2 else original(self, draws, version)
+
+    wrap(patch, ReplayBuffer, "mark_used", mark_used)
+
+
+@plant("P2", "not those that were put")
+def a_batch_is_freed_while_its_trainer_may_read_it(patch):
+    def deal(original, self, seat):
+        original(self, seat)
+        for draw in seat.batches[self._batches].draws:
+            draw.stock.columns.data = draw.stock.columns.data[:0].copy()
+
+    wrap(patch, Trainers, "_deal_to", deal)
+
+
+@plant("P3", "tampered")
+def a_replica_is_not_checked_after_user_code(patch):
+    patch.setattr(Follower, "_check", lambda self: self._sound)
+
+
+@plant("P3", "not decided")
+def a_swap_that_timed_out_is_taken_for_done(patch):
+    def on_answer(original, self, revision):
+        original(self, self._send.args[0] + 1 if revision is None else revision)
+
+    wrap(patch, Swap, "_on_answer", on_answer)
+
+
+@plant("P4", "before enough disks")
+def a_commit_is_published_before_it_is_noted(patch):
+    patch.setattr(Peers, "when_noted", lambda self, head, action: self._host.after(0, action))
+
+
+@plant("P4", "not that version's state")
+def a_checkpoint_gets_the_number_of_the_version_before(patch):
+    def on_message(original, self, link, message, payload):
+        older = (
+            replace(message, version=message.version - 1) if len(payload) and message.version == 9 else None
+        )
+        original(self, link, older or message, payload)
+
+    wrap(patch, Checkpoints, "on_message", on_message)
+
+
+@plant("P5", "weighted mean")
+def one_slice_counts_a_gradient_twice(patch):
+    wrap(patch, attempt, "add", lambda add, terms, *rest: add(terms + terms[2:3], *rest))
+
+
+@plant("P5", "told 0")
+def an_applied_gradient_is_called_missed(patch):
+    def hit(original, self, pending):
+        pending.seat.link.send(Verdict(pending.offer.number, 0))
+        original(self, pending)
+
+    wrap(patch, Offers, "_hit", hit)
+
+
+@plant("P5", "told 0", first_seed=17)
+def a_version_is_announced_before_the_books_have_it(patch):
+    def decide(original, self, *arguments):
+        original(self, *arguments)
+        self._changes = self._changes[1:] + self._changes[:1]
+
+    wrap(patch, Scribe, "decide", decide)
+
+
+@plant("Recovery", "without a fault")
+def a_dead_stager_is_never_declared_lost(patch):
+    patch.setattr(Roster, "_expel", lambda self, stager: None)
+
+
+@pytest.mark.parametrize(("bug", "promise", "words", "first_seed"), PLANTS)
+def test_a_planted_bug_is_caught(monkeypatch, bug, promise, words, first_seed):
+    bug(monkeypatch)
+    found = (
+        violation for seed in range(first_seed, first_seed + SEEDS) for violation in simulate(seed).violations
+    )
+    assert any(name == promise and words in sentence for name, sentence in found)
