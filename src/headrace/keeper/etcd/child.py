@@ -16,8 +16,8 @@ MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
 NOT_THE_DATAS_FAULT = (b"address already in use", b"no space left", b"too many open files")
 
 SETTINGS = {
-    "heartbeat-interval": 30,
-    "election-timeout": 300,
+    "heartbeat-interval": 20,
+    "election-timeout": 200,
     "pre-vote": "true",
     # Nobody reads an old revision. The "revision" mode would compact only every five minutes.
     "auto-compaction-mode": "periodic",

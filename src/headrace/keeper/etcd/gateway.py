@@ -1,6 +1,6 @@
 """The keeper's Store, over etcd's JSON gateway.
 
-Calls go to one member, at first our own. A steady probe of its status says who leads, and moves us on when
+Calls go to one member: at first our own, then each new leader. A steady probe of its status moves us on when
 it is silent or leaderless. A proposal that was forwarded to a leader who then paused is never answered, so
 calls are given up at a short deadline, or as soon as the probe sees a new term. A call that may have been
 sent is never sent again: its caller hears None, and reads to learn what happened.
@@ -19,8 +19,8 @@ from headrace.keeper.ports import HEAD_KEY, Contents
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run
 
-PROBE_EVERY_S = 0.1
-MIN_DEADLINE_S, MAX_DEADLINE_S = 0.4, 5.0
+PROBE_EVERY_S, HASTY_PROBE_EVERY_S = 0.1, 0.02
+MIN_PROBE_DEADLINE_S, MIN_DEADLINE_S, MAX_DEADLINE_S = 0.2, 0.4, 5.0
 SLOWEST_BYTES_PER_S = 4e6
 REFUSAL_DELAY_S = 0.02  # so that a caller who retries at once does not spin
 SHUN_LEADER_S = 2.0
@@ -31,16 +31,14 @@ HEAD = HEAD_KEY.encode()
 class Deadline:
     """Doubles when it is missed, and sinks back towards a few times what calls take."""
 
-    def __init__(self) -> None:
-        self.seconds = MIN_DEADLINE_S
+    def __init__(self, least_s: float) -> None:
+        self.seconds = self._least_s = least_s
 
     def learn(self, call: Call, now: float) -> None:
         if call.timed_out:
             self.seconds = min(2 * self.seconds, MAX_DEADLINE_S)
         elif call.answer is not None:
-            self.seconds = min(
-                max(MIN_DEADLINE_S, 0.8 * self.seconds, 3 * (now - call.began)), MAX_DEADLINE_S
-            )
+            self.seconds = min(max(self._least_s, 0.8 * self.seconds, 3 * (now - call.began)), MAX_DEADLINE_S)
 
 
 class Gateway:
@@ -49,8 +47,8 @@ class Gateway:
         self._host, self._member = host, index
         self._peer_urls = [address.url for address in peer_addresses(run)]
         self._pool = Pool(client_addresses(run), write_credentials(run, index).client_context(), host)
-        self._deadline, self._probe_deadline = Deadline(), Deadline()
-        self._timeouts = 0
+        self._deadline, self._probe_deadline = Deadline(MIN_DEADLINE_S), Deadline(MIN_PROBE_DEADLINE_S)
+        self._timeouts = self._followed_term = 0
         self._keepers: dict[int, int] = {}  # by member id
         self._term, self._term_seen_at = 0, 0.0
         self._last_leader: int | None = None
@@ -88,12 +86,15 @@ class Gateway:
             if call.answer is not None:
                 done(call.answer)
                 return
-            if not call.sent or not call.timed_out or self._timeouts >= TIMEOUTS_BEFORE_MOVING:
+            failed = not call.sent or not call.timed_out or self._timeouts >= TIMEOUTS_BEFORE_MOVING
+            if failed and not call.abandoned:
                 self._leave(call.member)
             if not call.sent and members_left and self._host.now() < give_up_at:
                 attempt(members_left)
             else:
-                self._host.after(0 if call.timed_out else REFUSAL_DELAY_S, lambda: done(None))
+                self._host.after(
+                    0 if call.timed_out or call.abandoned else REFUSAL_DELAY_S, lambda: done(None)
+                )
 
         attempt(len(self._peer_urls))
 
@@ -119,14 +120,17 @@ class Gateway:
             if call.timed_out and self._member != call.member:  # it has been silent ever since these began
                 self._pool.abandon(lambda other: other.member == call.member and other.began > call.began)
         else:
-            if term > self._term:
-                self._pool.abandon(lambda other: other.began < self._term_seen_at)
+            if term > self._term > 0:  # even a call made a moment ago may have gone to the old leader
+                self._pool.abandon(lambda _: True)
             self._term, self._term_seen_at, self._last_leader = term, call.began, self.leader
             if self.leader is None:
                 listing = Call(call.member, "/v3/cluster/member/list", b"{}", self._on_members)
                 self._pool.start(listing, self._probe_deadline.seconds)
                 return
-        self._host.after(PROBE_EVERY_S, self._probe)
+            if term > self._followed_term:  # only once, since the leader may be out of our reach
+                self._member, self._followed_term = self.leader, term
+        waiting = not leader_id or self._pool.is_busy
+        self._host.after(HASTY_PROBE_EVERY_S if waiting else PROBE_EVERY_S, self._probe)
 
     def _on_members(self, call: Call) -> None:
         seats = [seat for seat in parse_seats(call.answer or {}) if seat.peer_url in self._peer_urls]

@@ -28,6 +28,7 @@ class Call:
     answer: Answer | None = None
     sent: bool = False  # if not, it certainly had no effect
     timed_out: bool = False
+    abandoned: bool = False  # by us, which says nothing against the member
 
 
 class Pool:
@@ -45,6 +46,10 @@ class Pool:
         for member in range(len(addresses)):
             self._resolve(member)
 
+    @property
+    def is_busy(self) -> bool:
+        return bool(self._busy)
+
     def start(self, call: Call, deadline_s: float) -> None:
         """`call.done` follows exactly once, and never before this returns."""
         call.began = self._host.now()
@@ -61,6 +66,7 @@ class Pool:
 
     def abandon(self, is_hopeless: Callable[[Call], bool]) -> None:
         for call in list(filter(is_hopeless, self._busy)):
+            call.abandoned = True
             self._fail(call)
 
     def _channel_to(self, member: int) -> Channel | None:
