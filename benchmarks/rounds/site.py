@@ -18,6 +18,10 @@ from benchmarks.harness.drive import ROOT
 
 STEP_S = 0.25
 PATIENCE_S = 180.0
+ENVIRONMENT = {
+    "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")])),
+    "OMP_NUM_THREADS": "1",
+}
 
 
 @contextmanager
@@ -29,14 +33,14 @@ def scratch(prefix: str) -> Iterator[Path]:
     shutil.rmtree(directory)
 
 
+def number_trainers(name: str, argv: list[str]) -> list[str]:
+    return [*argv, name.removeprefix("trainer-")] if name.startswith("trainer-") else argv
+
+
 def start_run(
     directory: Path, training: Sequence[str], trainers: int, samples_per_s: int, settings: dict[str, Any]
 ) -> "headrace.LocalRun":
     """Each trainer has its own stager. `training` is a module and its arguments; its index is added."""
-
-    def number(name: str, argv: list[str]) -> list[str]:
-        return [*argv, name.removeprefix("trainer-")] if name.startswith("trainer-") else argv
-
     return headrace.LocalRun(
         directory / "run",
         simulation=[sys.executable, "-m", __name__, str(directory), str(samples_per_s)],
@@ -45,11 +49,8 @@ def start_run(
         stagers=trainers,
         keepers=3,
         settings={"staging": {"unseen_mb": 4, "reservoir_mb": 4}, "training": settings},
-        env={
-            "PYTHONPATH": os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")])),
-            "OMP_NUM_THREADS": "1",
-        },
-        wrap=number,
+        env=ENVIRONMENT,
+        wrap=number_trainers,
     )
 
 
