@@ -12,7 +12,7 @@ from headrace.core.records import Reason
 from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.peers import Peers
 from headrace.keeper.roster import Roster
-from headrace.keeper.scribe import Scribe, Swap
+from headrace.keeper.scribe import Swap
 from headrace.producer.budget import Budget
 from headrace.stager import attempt
 from headrace.stager.buffer import ReplayBuffer
@@ -128,15 +128,6 @@ def an_applied_gradient_is_called_missed(patch):
         original(self, pending)
 
     wrap(patch, Offers, "_hit", hit)
-
-
-@plant("P5", "told 0", first_seed=17)
-def a_version_is_announced_before_the_books_have_it(patch):
-    def decide(original, self, *arguments):
-        original(self, *arguments)
-        self._changes = self._changes[1:] + self._changes[:1]
-
-    wrap(patch, Scribe, "decide", decide)
 
 
 @plant("Recovery", "without a fault")

@@ -1,0 +1,35 @@
+"""A race that few seeds reach, set up by hand on the simulator's store and disk."""
+
+import msgspec
+
+from headrace.core.records import Decision, Head, Version
+from headrace.keeper.peers import Peers
+from headrace.keeper.ports import HEAD_KEY
+from headrace.keeper.scribe import Scribe
+from headrace.keeper.vault import Vault
+from tests.simulator.network import Network
+from tests.simulator.storage import Consensus, Disk, Platter, Store
+from tests.simulator.world import Process, World
+
+
+def test_whoever_shares_a_swap_with_a_version_finds_it_in_the_books():
+    def nothing(*_):
+        pass
+
+    world = World(seed=0, trace=False)
+    network = Network(world, latency_s=1e-3)
+    host, consensus = Process(network, "keeper", "keeper", nothing), Consensus(network, 1, nothing)
+    consensus.swap(0, {HEAD_KEY: msgspec.msgpack.encode(Head(decision=Decision(0, restores=0)))}, [])
+    disk = Disk(Platter(), host, nothing)
+    peers = Peers(host, disk, ("keeper:7400",), 0)
+    store, vault = Store(consensus, host), Vault(host, disk, peers)
+    scribe = Scribe(host, store, vault, peers, consensus.read(""), nothing, nothing)
+    seen = []
+
+    scribe.confirm(nothing)  # while this is in flight, the next two queue up for one swap
+    scribe.record_state(
+        0, 7, lambda: seen.append((scribe.head.decision.version, scribe.books.uncommitted[:]))
+    )
+    scribe.decide(Version(Decision(1, base_state=7), [], 0.0), 0, nothing)
+    world.run(1.0)
+    assert seen == [(1, [(1, 0)])]
