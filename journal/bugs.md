@@ -17,3 +17,21 @@ Found by `tests/hostile/`, or by reading the code in order to write it. See [hos
 | A stager took a snapshot from a trainer that it had not asked | Reading | It is ignored |
 | One senseless page made the whole ledger unreadable, and could unpack without bound | A hostile file | It is a violation in the audit; unpacking is capped |
 | Unsigned roll calls were dropped without a word | Attacking every port | They are logged |
+
+## The simulator
+
+Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md](simulator.md).
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **A gradient that was in a version was called missed, and its samples were trained on again.** One swap carried a version and a record of the state before it; the record's callback sent out orders before the books had the version. It needed no fault. | P5, P2 and the audit, in 11 of the first 500 seeds (17) | A version's callback runs first in its swap |
+| **Samples reported as `rolled_back` were replayed into versions that survive**, by stagers that outlived a restore | P2 (12); the observer too | Every order names the latest restore; stagers forget what was first used after its checkpoint, and revoke dealt replays |
+| A stager crashed when a round was planned while its whole group was quiet | An exception, in 9 of the first 40 seeds (1) | A quiet member waits for nobody |
+| A joiner was sent the last *published* checkpoint labelled as the current version, and gave up, blaming the user's model | Recovery (425) | The checkpoint to load comes from the same head as the version |
+| A trainer half as fast, with batches too small to shrink, never contributed: it took each late offer for a sign that it was in step | Recovery (199) | Only an offer that has been told it counts is in step |
+| A round whose only bundle came from diverged weights never ended, so the run never drained | Recovery (2943) | The state goes on record, and stagers turn such bundles down at once |
+| A stager with no trainer kept its samples for ever if its neighbours' batches had shrunk: their appetite looked like a full buffer's | Recovery (1878) | The keeper says who is hungry, by fill alone |
+| A trainer leaving at a restored version waited 10 s for a commit that could not come | Recovery (3321) | It is let go at once |
+| A healed replica could be sent a snapshot older than the version that it had held | P3 (23) | Stagers know each trainer's furthest version, and ask for that or later |
+| With the ring's table too full to record a rewind, drops were counted under the old incarnation and the new one's were unaccounted for | P1 (44) | Incarnations queue for a slot, each with its own tally |
+| With the table full and the run stopped, a receipt said `run_ended` and the ledger `ring_full` | P1 (113) | Both say `ring_full` |
