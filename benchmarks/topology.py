@@ -14,7 +14,7 @@ import os
 import shutil
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -25,7 +25,7 @@ import psutil
 import headrace
 from benchmarks.harness import checks
 from benchmarks.harness.drive import ROOT
-from benchmarks.harness.evidence import Claims, Evidence, gather_ranks, gather_trainers, join
+from benchmarks.harness.evidence import Claims, Evidence, Offer, gather_ranks, gather_trainers, join
 from benchmarks.harness.faults import Strike
 from benchmarks.harness.model import digest
 from benchmarks.harness.records import Desk
@@ -231,6 +231,7 @@ def judge(trial: Trial, evidence: Evidence) -> dict[str, Any]:
         "participation": round(len(offers) / max(1, len(steady)) / trial.trainers, 3),
         "mean_batch": round(sum(offer.size for offer in offers) / max(1, len(offers)), 1),
         "gap_ms": [round(gap) for gap in np.percentile(gaps_ms, [10, 50, 90, 100])],
+        "round_ms": _timeline_ms(offers),
     }
     if trial.loses_group:
         after = times[(end <= times) & (times < trial.seconds)]
@@ -239,6 +240,16 @@ def judge(trial: Trial, evidence: Evidence) -> dict[str, Any]:
         figures["in_step_at_end"] = sum(any(m.version in last for m in t.moves) for t in evidence.trainers)
     found = _in_parallel(evidence, [(_findings, check) for check in CHECKS])
     return figures | {"failures": [text for texts in found for text in texts]}
+
+
+def _timeline_ms(offers: list[Offer]) -> dict[str, list[int]]:
+    """In the median round: when the first, middle and last trainer got so far, from the first offer."""
+    rounds = defaultdict(list)
+    for offer in offers:
+        rounds[offer.version].append((offer.step.offered, offer.step.ended))
+    spreads = [np.percentile(times, [0, 50, 100], axis=0).T - min(times)[0] for times in rounds.values()]
+    medians = (np.median(spreads or [np.zeros((2, 3))], axis=0) * 1000).round().astype(int).tolist()
+    return dict(zip(("offered", "applied"), medians, strict=True))
 
 
 def measure(trial: Trial, directory: Path) -> dict[str, Any]:

@@ -11,7 +11,6 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Literal
 
-import numpy as np
 from msgspec import Struct
 
 from headrace.core.bounds import Name, Process
@@ -37,7 +36,7 @@ class ModelSpec(Struct, frozen=True, array_like=True):
 
     @property
     def nbytes(self) -> int:
-        return self.elements * np.dtype(self.dtype).itemsize
+        return self.elements * (8 if self.dtype == "float64" else 4)
 
 
 class Layout(Struct, frozen=True, array_like=True):
