@@ -128,11 +128,20 @@ class Orders(Receiver):
 
         heads = sorted((m for m in row if m in self.links), key=lambda m: (m in silent, unheard(m)))
         good = [head for head in heads if head not in silent or now - tried_at(head) < trial_s][:HEADS]
+        # The first to join became both heads and owners. Where some sum nothing, relieve them in turn.
+        routes = self._rounds.routes
+        owners = row[-routes.slices :] if routes else []
+        if len(good) == HEADS and not any(head in silent or unheard(head) for head in good):
+            relieved = next((head for head in good if head in owners), None)
+            if relieved and any(m not in owners and m not in silent and m not in heads for m in row):
+                good.remove(relieved)
         if len(good) >= min(HEADS, len(row)):
             return good
         # A group that is all silent may only be cut off from its heads, so its members are tried in turn.
         spares = [m for m in row if m not in heads and now - tried_at(m) > self._roster.beat_s * 2]
-        for spare in sorted(spares, key=lambda m: (m in silent, tried_at(m)))[: HEADS - len(good)]:
+        for spare in sorted(spares, key=lambda m: (m in silent, m in owners, tried_at(m)))[
+            : HEADS - len(good)
+        ]:
             link = self.links[spare] = self._host.dial(self._roster.seen[spare].member.address, self)
             link.send(Hello(0, spare, "orders"))
             self._tried_at[spare] = now

@@ -60,6 +60,10 @@ class Sender(Receiver):
         self._points: dict[int, float] = {}  # by group: see backlog.py
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
         self._answer_s = 0.0  # how long a dial usually takes
+        self._timeouts = 0  # dials in a row, to any stager
+        self._reachable: tuple[set[int], dict[int, float]] | None = (
+            None  # who is avoided, and the appetites left
+        )
         self._ticking = self._pumping = False
 
     @property
@@ -83,6 +87,7 @@ class Sender(Receiver):
         fair = LINKS_A_STAGER * len(self._group_of) // max(1, feeders)
         self._max_links = min(self._most_links, max(2, fair))
         self._idle_s = IDLE_S if fair >= self._most_links else TICK_S
+        self._reachable = None
         for lane in list(self._lanes.values()):
             if lane.stager not in self._group_of:
                 self._close(lane)
@@ -107,7 +112,7 @@ class Sender(Receiver):
             self.on_down(link)
             return
         if not lane.up:
-            lane.up = True
+            lane.up, self._timeouts = True, 0
             self._answer_s += 0.2 * (now - lane.heard_at - self._answer_s)
         while lane.taken < message.blocks:
             parcel = lane.unanswered.popleft()
@@ -197,15 +202,11 @@ class Sender(Receiver):
 
     def _share_out(self) -> None:
         avoided = self._avoided()
-        self._shares.set_appetites(
-            {
-                g: self._appetites[g]
-                for g, group in enumerate(self._layout.groups)
-                if any(member.id not in avoided for member in group)
-            },
-            self._backlog.load,
-            self._feeders,
-        )
+        if self._reachable is None or self._reachable[0] != avoided:
+            rows = enumerate(self._layout.groups)
+            reachable = [g for g, row in rows if not avoided or any(m.id not in avoided for m in row)]
+            self._reachable = avoided, {g: self._appetites[g] for g in reachable}
+        self._shares.set_appetites(self._reachable[1], self._backlog.load, self._feeders)
 
     def _tick(self) -> None:
         self._ticking = False
@@ -214,8 +215,11 @@ class Sender(Receiver):
         for lane in list(self._lanes.values()):
             silent_s = now - lane.heard_at
             if not lane.up:
-                # Ever more patient with each stager, or a slow network would never get a link at all.
-                if silent_s > patience_s * (1 + self._failures.get(lane.stager, (0, 0))[0]):
+                # Ever more patient, with each stager and with all, or when everything is slow the dials
+                # themselves would keep it so.
+                failures = self._failures.get(lane.stager, (0, 0))[0] + self._timeouts // self._max_links
+                if silent_s > patience_s * (1 + failures):
+                    self._timeouts = min(self._timeouts + 1, 16 * self._max_links)
                     self._fail(lane)
             elif lane.unanswered and silent_s > patience_s:
                 self._set_aside(lane)
