@@ -107,6 +107,7 @@ class End:
         self.frames: deque[Frame | None] = deque()
         self.up = self.known = self.closed = self._ended = False
         self.due_at, self.missed_turns, self._nbytes = 0.0, 0, 0
+        self._held, self._held_turns = False, 0
         self._placed: tuple[Cargo, Bytes] | None = None
         self._listener: Listener | None = None
 
@@ -129,6 +130,12 @@ class End:
         peer._nbytes += nbytes
         if self.up:
             peer.expect(2 if isinstance(message, Cargo) else 1)
+
+    def hold(self, held: bool) -> None:
+        self._held = held
+        if not held:
+            turns, self._held_turns = self._held_turns, 0
+            self.expect(turns)
 
     def close(self) -> None:
         network = self._network
@@ -170,6 +177,9 @@ class End:
     def arrive(self) -> None:
         network = self._network
         if not self.frames:
+            return
+        if self._held:
+            self._held_turns += 1
             return
         if network.cuts and network.blocks(self.peer.process.machine, self.process.machine):
             if not self.missed_turns:

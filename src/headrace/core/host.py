@@ -33,6 +33,9 @@ class Link(Protocol):
         copied: the link holds a reference until they are sent, and they must not change till then.
         """
 
+    def hold(self, held: bool) -> None:
+        """While held, a link that is up is not read, though what was read before may still be delivered."""
+
     def close(self) -> None:
         """Drop the link and whatever is queued. The receiver hears nothing more, not even `on_down`."""
 

@@ -10,11 +10,13 @@ from collections import deque
 TARGET_FILL, START_FILL = 0.7, 0.9
 MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
 MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
+MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no step goes unseen
 
 
 class Throttle:
     def __init__(self, rate: float) -> None:
         self.rate = rate
+        self._idle_at = float("-inf")
         self._history: deque[tuple[float, int, float]] = deque(maxlen=4096)
 
     def update(
@@ -22,6 +24,8 @@ class Throttle:
     ) -> None:
         """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate."""
         history = self._history
+        if not history or (not history[-1][2] and used_bytes == history[0][1]):
+            self._idle_at = now
         history.append((now, used_bytes, fill))
         while len(history) > 2 and now - history[1][0] >= max(MIN_WINDOW_S, 2 * step_s):
             history.popleft()
@@ -29,6 +33,8 @@ class Throttle:
         elapsed_s = now - history[0][0]
         if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and peak < START_FILL):
             return
-        intake = (used_bytes - history[0][1]) / elapsed_s
+        # Time in which there was nothing to train on says nothing of what training can take.
+        intake = (used_bytes - history[0][1]) / max(min(elapsed_s, now - self._idle_at), 0.1)
         gain = max(capacity / max(MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
-        self.rate = min(1.0, max(0.0, (intake + (TARGET_FILL - min(peak, 1.5)) * gain) / demand))
+        supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
+        self.rate = min(1.0, supply / demand)

@@ -16,6 +16,7 @@ from headrace.core.messages import Block, Message, Taken
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import MAX_COUNT, Span
 from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.gate import Gate
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -45,7 +46,7 @@ class Inlet(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if not isinstance(message, Block) or self._view.closing:
-            return link.close()
+            return self._close()
         if len(payload) > TRUSTED_BYTES:
             private, payload = payload, self._view.memory.take(len(payload))
             payload[:] = private
@@ -55,8 +56,15 @@ class Inlet(Receiver):
             columns = Columns(message.schema, len(message.span), payload)
         except ValueError as error:
             log.warning("Refused a block: %s", error)
-            return link.close()
+            return self._close()
         self._dealer.receive(Arrival(message, columns, self._view.host.now() - message.age_s, self))
+
+    def on_down(self, link: Link) -> None:
+        self._dealer.gate.forget(link)
+
+    def _close(self) -> None:
+        self.link.close()
+        self.on_down(self.link)
 
     def take(self) -> None:
         if self._taken == self._answered:
@@ -131,6 +139,7 @@ class Dealer:
     def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
         self._view, self._on_samples = view, on_samples
         self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
+        self.gate = Gate(view, self._on_gate_open)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._outlets: dict[int, Outlet] = {}
         self._credit: dict[int, float] = {}  # bytes that each member is owed
@@ -146,8 +155,10 @@ class Dealer:
             link.close()
         else:
             Inlet(self, self._view, link)
+            self.gate.watch(link)
 
     def receive(self, arrival: Arrival) -> None:
+        self.gate.note_arrival(arrival.block.age_s)
         if arrival.block.hop > 1:
             self._keep(arrival)
         else:
@@ -179,7 +190,7 @@ class Dealer:
 
     def _deal(self) -> None:
         view = self._view
-        while self._queue and not view.diary.full:
+        while self._queue and not view.diary.full and not self.gate.shut:
             arrival = self._queue[0]
             peer = self._choose(len(arrival.columns.data) + 1)
             if peer is None:
@@ -195,6 +206,12 @@ class Dealer:
             onward = Block(block.check, block.span, block.schema, 2, view.host.now() - arrival.born)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take()
+
+    def _on_gate_open(self) -> None:
+        for outlet in self._outlets.values():
+            if not outlet.down:  # its gate was shut too: it has not stalled
+                outlet.waiting_since = self._view.clock()
+        self._deal()
 
     def _retry(self) -> None:
         self._retry_due = False

@@ -37,7 +37,12 @@ class Stager(Receiver):
         self._reducer = Reducer(view, self._log.add)
         self._offers = Offers(view, self._dealer.buffer, self._on_bundle)
         self.trainers: Trainers = Trainers(
-            view, self._dealer.buffer, self._offers, self._log, lambda *saved: self._donor.on_saved(*saved)
+            view,
+            self._dealer.buffer,
+            self._dealer.gate,
+            self._offers,
+            self._log,
+            lambda *saved: self._donor.on_saved(*saved),
         )
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)

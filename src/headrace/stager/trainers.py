@@ -28,6 +28,7 @@ from headrace.core.messages import (
 )
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
 from headrace.stager.seat import Dealt, Seat
 from headrace.stager.updates import JOINING_UPDATES, UpdateLog
@@ -46,12 +47,13 @@ class Trainers(Receiver):
         self,
         view: View,
         buffer: ReplayBuffer,
+        gate: Gate,
         offers: Offers,
         log: UpdateLog,
         on_saved: Callable[[Snapshot, Bytes], None],
     ) -> None:
         self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
-        self._on_saved = on_saved
+        self._gate, self._on_saved = gate, on_saved
         self.seats: dict[Link, Seat] = {}
         self._batches = 0
         self._committed = -1
@@ -188,6 +190,7 @@ class Trainers(Receiver):
                 return self.deal()
             case Begin(_, base):
                 seat.base = base
+                self._gate.open()
                 late_s = seat.heard_at - view.opened_at
                 seat.began_on_time = base == view.version and late_s < 0.5 * seat.turnaround_s
             case Offer(batch=batch) if batch in seat.batches:
@@ -248,6 +251,8 @@ class Trainers(Receiver):
         usual_s = seat.turnaround_s or took_s
         seat.turnaround_s = min(took_s, 1.25 * usual_s) if took_s > usual_s else (usual_s + took_s) / 2
         seat.base, seat.offered_on, seat.compute_s = -1, offer.base, offer.compute_s
+        if self._buffer.ready >= 2 * sum(draw.hi - draw.lo for draw in dealt.draws):
+            self._gate.shut_for(offer.compute_s)
         self._offers.add(seat, dealt, offer, more_expected=bool(self.working()))
 
     def _on_abandon(self, seat: Seat, dealt: Dealt, why: str) -> None:

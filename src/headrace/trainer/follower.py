@@ -120,6 +120,7 @@ class Follower(Generic[BatchT]):
             return None
         (self._current, batch), self._next = self._next, None
         self._send(Begin(self._current.batch, self.version))
+        self.want(self._size)  # dealt while we compute, and copied while the sum is under way
         self._began_at, self._unchecked = self._now(), True
         return batch
 
@@ -139,7 +140,6 @@ class Follower(Generic[BatchT]):
                 number, compute_s = self._offers, self._compute_s
                 self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
         self._replica.discard()
-        self.want(self._size)  # the next batch is copied while the sum is under way
 
     def abandon(self, why: Literal["skipped", "unused"]) -> None:
         if self._current:

@@ -56,7 +56,7 @@ class SocketLink:
         self._tell_listener: Callable[[SocketLink], None] | None = None
         self._known = True  # to the receiver, which is then owed an on_down
         self._sending = True
-        self._finishing = self._awaits_room = self._will_read_on = self._ticking = False
+        self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
         self._ticks = 0
         network.links.add(self)
         self._keep_ticking()
@@ -73,6 +73,15 @@ class SocketLink:
             self._outbox.add(message, payload)
             if self.proved and not self._awaits_room:
                 self._write()
+
+    def hold(self, held: bool) -> None:
+        if self._sock is None or not self.proved or held == self._held:
+            return
+        self._held = held
+        if held:
+            self._loop.unwatch(self._sock.fileno())
+        else:
+            self._loop.watch(self._sock.fileno(), self._on_readable)
 
     def close(self) -> None:
         if self.closed:
@@ -228,7 +237,7 @@ class SocketLink:
         self._will_read_on = False
         allowance = BYTES_A_TURN
         for _ in range(READS_A_TURN):
-            if (sock := self._sock) is None:
+            if (sock := self._sock) is None or self._held:
                 return
             try:
                 count = self._inbox.read(sock) if self._inbox else len(sock.recv(READ_BYTES))

@@ -1,0 +1,45 @@
+"""The keep rate against a model of the buffers: bursts come in, and training drains them evenly."""
+
+import pytest
+
+from headrace.keeper.throttle import Throttle
+
+TICK_S = 0.25
+
+
+def play(overload: float, step_s: float, buffer_s: float, trainers_from_s: float = 0.0):
+    """Training takes one unit a second. Returns each step's keep rate, and how much was evicted and used."""
+    throttle, rates, held, used, evicted = Throttle(1.0), [], 0.0, 0.0, 0.0
+    for tick in range(-20, round(200 * step_s / TICK_S)):
+        now, overflow = tick * TICK_S, 0.0
+        if tick >= 0 and tick % round(step_s / TICK_S) == 0:
+            rates.append(throttle.rate)
+            held += throttle.rate * overload * step_s
+            overflow = max(0.0, held - buffer_s)
+            held, evicted = held - overflow, evicted + overflow
+        demand = overload * 1e6 if len(rates) > 1 else 0.0
+        throttle.update(now, round(used * 1e6), (held + overflow) / buffer_s, buffer_s * 1e6, demand, step_s)
+        taken = min(held, TICK_S) if now >= trainers_from_s else 0.0
+        held, used = held - taken, used + taken
+    return rates, evicted, used
+
+
+@pytest.mark.parametrize("overload", [1.5, 3, 10])
+@pytest.mark.parametrize(("step_s", "buffer_s"), [(0.25, 1), (0.5, 6), (20, 40)])
+def test_overload_is_shed_at_the_source_at_a_steady_rate_that_keeps_training_busy(overload, step_s, buffer_s):
+    rates, evicted, used = play(overload, step_s, buffer_s)
+    assert rates[100:] == pytest.approx([1 / overload] * 100, rel=0.05)
+    assert min(rates) > 0.5 / overload
+    assert evicted < 0.05 * (overload - 1) * 200 * step_s
+    assert used > 0.97 * 200 * step_s
+
+
+def test_a_light_load_loses_nothing_even_if_trainers_come_late():
+    rates, evicted, _ = play(0.5, 0.5, 6, trainers_from_s=8)
+    assert (min(rates), evicted) == (1.0, 0.0)
+
+
+def test_with_no_trainers_nothing_is_kept_until_they_come():
+    rates, _, _ = play(3, 0.5, 6, trainers_from_s=40)
+    assert max(rates[10:80]) == 0
+    assert rates[150:] == pytest.approx([1 / 3] * 50, rel=0.05)
