@@ -43,7 +43,7 @@ class Checks:
     def p1(self) -> Iterator[str]:
         """The simulation is not blocked, and every drop is reported with its true reason."""
         truth, ledger, calm = self._truth, self.ledger, self._site.scenario.calm
-        if truth.longest_block_s > MAX_BLOCK_S:
+        if round(truth.longest_block_s, 9) > MAX_BLOCK_S:
             yield f"a step was blocked for {truth.longest_block_s:.3f} s"
         known = {Lot(*lot) for lot in ledger.lots()}
         for lot in known - truth.puts.keys():

@@ -19,6 +19,7 @@ REGRESSIONS = {
     199: "a trainer half as fast, whose batches cannot shrink",
     425: "an older checkpoint offered as the current version",
     1878: "samples stranded beside trainers with shrunken batches",
+    2407: "healthy stagers expelled as the beat quickened",
     2943: "a round whose only bundle is from diverged weights",
     3321: "the only trainer leaving at a restored version",
 }

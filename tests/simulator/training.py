@@ -10,6 +10,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Deal, Message, Part
+from headrace.core.records import Phase
 from headrace.trainer.follower import Follower
 from tests.simulator.model import Replica
 from tests.simulator.scenario import Scenario
@@ -79,8 +80,9 @@ class TrainingLoop(Receiver):
         self._truth.saw_commit(self.follower.committed)
 
     def _give_up(self, error: HeadraceError) -> None:
-        """The library may refuse a loop that meddles, and must when the checkpoint is gone."""
-        if not self._meddled and self._process.now() > self._truth.ruined_until:
+        """It may refuse a loop that meddles or that missed the end, and must if no checkpoint is left."""
+        too_late = self._scenario.ending == "amid_faults" and self._truth.head.phase is Phase.CLOSED
+        if not (self._meddled or too_late) and self._process.now() > self._truth.ruined_until:
             raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
         self._process.world.say(f"gives up: {error}")
         self._process.exit()

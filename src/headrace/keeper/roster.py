@@ -112,7 +112,9 @@ class Roster:
 
     def expel_the_lost(self, busy: Callable[[int], bool]) -> None:
         horizon = self._clock() - max(self._config.run.lost_after_s, 4 * self.patience_s)
-        lost = [s for s, seen in self.seen.items() if seen.answered_at < horizon and s in self._members]
+        # Silence begins with the first beat left unanswered: beats may have been further apart than this.
+        overdue = next((at for at in reversed(self._beat_times.values()) if at < horizon), horizon)
+        lost = [s for s, seen in self.seen.items() if seen.answered_at < overdue and s in self._members]
         if lost := [stager for stager in lost if not busy(stager)]:
             for stager in lost:
                 self._expel(stager)

@@ -50,6 +50,9 @@ class Offers:
             wait_s = max(MIN_WAIT_S, 0.1 * seat.turnaround_s)
             self._view.host.after(wait_s, lambda: self._bundle() if self.loose is loose else None)
 
+    def involves(self, seat: Seat) -> bool:
+        return any(pending.seat is seat for group in self._bundled.values() for pending in group)
+
     def on_order(self) -> None:
         view = self._view
         assert view.order is not None

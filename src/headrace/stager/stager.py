@@ -166,4 +166,6 @@ class Stager(Receiver):
     def _end(self, expelled: bool) -> None:
         if not self._ended:
             self._ended = True
+            if not expelled:
+                self.trainers.dismiss_all()
             self._on_end(expelled)

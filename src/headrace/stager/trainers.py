@@ -35,6 +35,7 @@ from headrace.stager.updates import JOINING_UPDATES, UpdateLog
 from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0
+NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
     "use the same code, settings, PyTorch build and kind of processor as its first trainer, "
@@ -106,6 +107,12 @@ class Trainers(Receiver):
         for seat in self.seats.values():
             if not all(draw.fresh for dealt in seat.batches.values() for draw in dealt.draws):
                 self._revoke(seat)
+
+    def dismiss_all(self) -> None:
+        """The run has closed. A plain dismissal says that an offer with no verdict is in no version."""
+        for seat in self.seats.values():
+            if not seat.dismissed:
+                self._dismiss(seat, NO_VERDICT if seat.orphaned_offer or self._offers.involves(seat) else "")
 
     def oblige(self, seat: Seat) -> None:
         """Start the clock on a trainer that is about to owe us an answer."""
@@ -323,11 +330,12 @@ class Trainers(Receiver):
     def _close(self) -> None:
         """A trainer is let go once it has been sent the last version, or the run has closed without that."""
         view = self._view
-        closed = view.order is not None and view.order.phase is Phase.CLOSED
         for seat in self.seats.values():
             self._revoke(seat)
-            if not seat.dismissed and (closed or (seat.sent == view.version and not seat.orphaned_offer)):
+            if not seat.dismissed and seat.sent == view.version and not seat.orphaned_offer:
                 self._dismiss(seat)
+        if view.order is not None and view.order.phase is Phase.CLOSED:
+            self.dismiss_all()
 
     def _write(self, seat: Seat, what: TrainerNews, version: int, state: int = 0) -> None:
         if not self._view.diary.signed_off:

@@ -191,6 +191,8 @@ class Follower(Generic[BatchT]):
                 self.dismissed = True
                 if error:
                     raise HeadraceError(error)
+                if self._offers and self._outcome is None:  # its stager may be gone before it can say so
+                    self._outcome = Outcome("missed", self._offers)
 
     def _apply(self, update: Update) -> None:
         decision = update.decision
