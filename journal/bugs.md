@@ -35,3 +35,5 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | A healed replica could be sent a snapshot older than the version that it had held | P3 (23) | Stagers know each trainer's furthest version, and ask for that or later |
 | With the ring's table too full to record a rewind, drops were counted under the old incarnation and the new one's were unaccounted for | P1 (44) | Incarnations queue for a slot, each with its own tally |
 | With the table full and the run stopped, a receipt said `run_ended` and the ledger `ring_full` | P1 (113) | Both say `ring_full` |
+| **Healthy stagers were all declared lost** when the beat quickened after a slow spell: their silence was counted from the last beat answered, and no other had been sent | Recovery (2407) | Silence is counted from the first beat left unanswered |
+| A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
