@@ -8,6 +8,7 @@ result after it; a reader takes an intent with no result as "may or may not have
 import os
 import secrets
 import socket
+import time
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -91,6 +92,7 @@ class Stepped(Event):
     version: int | None
     holds: int
     fresh: int
+    time: float = msgspec.field(default_factory=time.time)
 
 
 class Moved(Event):
@@ -101,6 +103,7 @@ class Moved(Event):
     state: State
     gradient: str = ""
     witness: list[bytes] = []
+    time: float = msgspec.field(default_factory=time.time)
 
 
 class SawCommit(Event):

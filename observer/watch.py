@@ -31,8 +31,8 @@ def alive(process: psutil.Process) -> bool:
 class Usage:
     """Peaks by sampling, so a spike between two samples is missed."""
 
-    def __init__(self, run: Path) -> None:
-        self._run = run.resolve()
+    def __init__(self, run: Path, *logs: Path) -> None:
+        self._searched = [directory.resolve() for directory in (run, *logs)]
         self._peaks: dict[str, records.Usage] = {}
         self._processes: dict[psutil.Process, str] = {}
         self._shared: set[str] = set()
@@ -59,21 +59,25 @@ class Usage:
         maps = Path(f"/proc/{process.pid}/maps").read_text()
         self._shared |= set(re.findall(r"/dev/shm/\S+", " ".join([maps, *targets])))
         for target, writable in targets.items():
-            elsewhere = not target.startswith((str(self._run), "/dev/", "/memfd:", "/proc/"))
+            elsewhere = not target.startswith((*map(str, self._searched), "/dev/", "/memfd:", "/proc/"))
             if writable and target.startswith("/") and elsewhere and "__pycache__" not in target:
                 self._written.add((name, target))
 
+    def peaks(self) -> list[records.Usage]:
+        return list(self._peaks.values())
+
     def findings(self) -> Iterator[records.Event]:
         """To be asked once the run is over."""
-        yield from self._peaks.values()
+        yield from self.peaks()
         for process, name in self._processes.items():
             if alive(process):
                 yield records.Litter(f"{name} was left running")
         for path in self._shared:
             if os.path.exists(path):
                 yield records.Litter(f"shared memory was left behind: {path}")
-        for path in samples_on_disk(self._run):
-            yield records.Litter(f"sample bytes reached the disk: {path}")
+        for directory in self._searched:
+            for path in samples_on_disk(directory):
+                yield records.Litter(f"sample bytes reached the disk: {path}")
         for name, path in self._written:
             if name.startswith(("feeder", "stager")):  # they hold samples, and have no business with files
                 yield records.Litter(f"{name} wrote to {path}")
