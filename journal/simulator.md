@@ -1,0 +1,53 @@
+# The simulator
+
+**The problem.** The fault paths are races among five kinds of process. A run on real processes takes a minute, hits a
+given window by luck, and cannot be repeated. The system ran cleanly end to end while one simulated run in fifty applied
+a gradient and told its trainer that it had missed.
+
+**The choice.** Each role's decisions are handed a `Host`, so `tests/simulator/` hands them another: one queue of events,
+one clock, one seed. Only the thin shells are replaced: sockets, etcd, files, PyTorch and the loop in `trainer.py`.
+
+```
+python -m tests.simulator --seeds 0:1500 --jobs 10
+python -m tests.simulator --seeds 17:18 --trace [--messages 8.0:8.2]
+```
+
+A seed draws a size, settings and a few kinds of fault. Faults fire for 4 to 12 s, then all end. A new version must come
+within 10 s; every trainer must contribute, every rank be staged and a commit be made within 40 s more; then the run is
+stopped, must drain, close and leave no process behind. Some runs are stopped amid the faults, and some are resumed and
+go through it all again. Every 20th seed has a light load and no faults, every 50th up to 64 trainers, every 1,000th 512.
+
+| Option | Chosen | Why |
+|---|---|---|
+| Real sizes, or scaled constants | Scaled | A vector of 100 numbers is summed in up to 16 slices, and five feeders make a deep relay tree |
+| Every kind of fault in every run, or a few | 2, 4, 8 or all | Rare faults pile up; one kind strikes the sender or receiver of a chosen message |
+| Least squares for P5, or exact witnesses | Exact | A 1 of its own and small integers: an update must equal the weighted mean bit for bit |
+| Pass messages as objects, or encode them | Encode | Sharing an object would hide a mutation, and a type that the wire refuses |
+| Leave the cycle collector on | Off | It would free shared memory at moments that depend on the seeds run before |
+
+The true used set is not taken from any record. The final checkpoint's bytes name a state, each state has the step that
+made it, and each step's update is solved for its gradients. `test_planted.py` plants 14 bugs, at least one a promise,
+and each must be named by that promise's own checker, without the ledger's audit.
+
+**Speed**, on a busy 32-core machine: 1,500 seeds took 113 s with 9 jobs, for 39 M events and 25,000 faults. One seed with
+512 trainers took 12 s. The bugs are in [bugs.md](bugs.md). The first 40 seeds found three, and the rarest took 2,400.
+
+## Wrong guesses, all of them the simulator's own
+
+- Blocks were scaled down and the feeders' starting credit was not, so one group got everything for a minute.
+- A trainer's Unix socket was broken under two live processes, which the kernel does not do. The trainer then wrote its
+  gradient into memory that the stager had freed and reused. The design does rely on this: a trainer's link goes down
+  only with one of its ends.
+- A fortyfold slow step that began before the healing outlasted the 10 s bound. Slowness now ends with its fault.
+- Witnesses were reused in turn. A trainer that is cut off can offer hundreds of times on one base, so now only the
+  witness of a gradient that was turned down is reused.
+- A trainer told that no checkpoint is readable was counted as wronged 22 ms after a copy was put back. It now has 2 s.
+- Any two replicas were required to agree at once. If one of two optimizers goes wrong there is no majority, and either
+  result may become the version. In that case only, the check is that just one is built on, loaded or saved.
+
+## What it does not cover
+
+etcd itself, which is one linearizable store here; frames and handshakes; bfloat16 gradients; a crash in the middle of a
+callback; and the cost of computing, since handling a message takes no time. So it says nothing about speed or stragglers,
+and of P1's 500 ms it checks only the deadline's arithmetic. A seed repeats exactly for one commit: any change to the
+machines moves its events, so a kept seed preserves a run's size and kinds of fault, not its race.
