@@ -122,7 +122,11 @@ class Routes:
         return [piece for piece in range(self.slices) if self.owner(group, piece) == member]
 
     @cached_property
-    def owners(self) -> set[int]:
+    def owners_by_group(self) -> dict[int, set[int]]:
         if self.slices >= self._width:
-            return {member for row in self.present for member in row}
-        return {self.owner(group, piece) for group in self.groups for piece in range(self.slices)}
+            return {group: set(self.present[group]) for group in self.groups}
+        return {group: {self.owner(group, piece) for piece in range(self.slices)} for group in self.groups}
+
+    @cached_property
+    def owners(self) -> set[int]:
+        return set().union(*self.owners_by_group.values())

@@ -187,6 +187,7 @@ class Status(Message):
     # Its part in the sum.
     attempt: int
     update: int  # the digest of that attempt's result, once it has all of it
+    share: int  # the part of that digest that its own slices make up, once it has those
     pieces: int  # slices received, ever
     waiting: tuple[int, list[int]]  # the earliest stage that lacks input, and from whom
     # Its log of updates.

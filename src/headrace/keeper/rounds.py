@@ -2,7 +2,7 @@
 
     open     trainers offer; the round closes when all expected are in, or a quorum and a short grace
     planned  one attempt is being summed; if a stager that it needs goes quiet, it is planned afresh
-    decided  two stagers hold the result, and one swap in etcd has made it the next version
+    decided  two stagers or two groups hold the result, and one swap in etcd has made it the next version
 
 Nobody applies an undecided result, so abandoning an attempt is always safe.
 """
@@ -10,13 +10,14 @@ Nobody applies an undecided result, so abandoning an attempt is always safe.
 import statistics
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from headrace.core.config import Config
 from headrace.core.host import Host
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
 from headrace.core.records import Bundle, Decision, Version
+from headrace.keeper.copies import Copies
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
 
@@ -34,7 +35,7 @@ class Planned:
     needs: set[int]  # contributors and owners
     pieces: int
     progress_at: float
-    holders: dict[int, int] = field(default_factory=dict)  # the digest that each reports
+    copies: Copies
 
 
 class Rounds:
@@ -87,8 +88,8 @@ class Rounds:
     def on_statuses(self, statuses: list[Status]) -> None:
         if planned := self.planned:
             for status in statuses:
-                if status.attempt == planned.attempt and status.update:
-                    planned.holders[status.stager] = status.update
+                if status.attempt == planned.attempt:
+                    planned.copies.hear(status.stager, status.update, status.share)
             self._decide_if_held(planned)
         elif self._offered or any(status.bundles for status in statuses):
             self._wake(0)
@@ -229,7 +230,7 @@ class Rounds:
         samples = sum(c.samples for bundle in bundles for c in bundle.contributions)
         plans = [Plan(attempt, groups, samples, own) for own in by_group]
         needs = routes.owners | {bundle.stager for bundle in bundles}
-        self.planned = Planned(attempt, self._state, bundles, plans, needs, -1, self._clock())
+        self.planned = Planned(attempt, self._state, bundles, plans, needs, -1, self._clock(), Copies(routes))
         # After the orders have gone out, so that the disks and the sum work at the same time.
         self._host.after(0, lambda: self._file_receipts(attempt))
 
@@ -256,11 +257,12 @@ class Rounds:
         return True
 
     def _decide_if_held(self, planned: Planned) -> None:
-        if self.deciding or self.frozen or not planned.holders:
+        if self.deciding or self.frozen:
             return
-        update, holders = Counter(planned.holders.values()).most_common(1)[0]
-        if holders < 2 and len(self._roster.seen) - len(self.quiet | self._roster.silent()) > 1:
-            return
+        if not (update := planned.copies.digest(stagers=2)):
+            update = planned.copies.digest(stagers=1)
+            if not update or len(self._roster.seen) - len(self.quiet | self._roster.silent()) > 1:
+                return
         contributions = [c for bundle in planned.bundles for c in bundle.contributions]
         samples = planned.plans[0].samples
         loss = sum(c.loss * c.samples for c in contributions) / samples

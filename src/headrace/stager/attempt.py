@@ -5,10 +5,14 @@
     stage 2   the root sends the mean to the other owners, and each owner to its group
 
 Each slice moves on as soon as its inputs are there. The plan names the inputs, so every slice has the
-same contributors, and nothing made in one attempt is used in another.
+same contributors, and nothing made in one attempt is used in another. A result's digest is the exclusive
+or of a mark for each slice, so the keeper can work it out from the owners' shares before anyone has it all.
 """
 
-from collections.abc import Callable
+import struct
+from collections.abc import Callable, Iterable
+from functools import reduce
+from operator import xor
 
 import numpy as np
 
@@ -19,6 +23,9 @@ from headrace.core.messages import Plan, Slice
 from headrace.stager.sums import Vector, add
 
 Inputs = dict[tuple[int, int, int], Vector]  # by bundle and bounds
+Send = Callable[[int, Slice, Vector], None]
+
+_MARK = struct.Struct("<QQ")
 
 
 class Attempt:
@@ -28,6 +35,7 @@ class Attempt:
         self.number, self.base, self._model, self._memory = number, base, model, memory
         self.result: Vector = memory.take(model.nbytes).view(model.dtype)
         self.digest = 0  # set once the result is whole
+        self.share = 0  # set once it has all the slices that this stager owns: their part of the digest
         self.part: _Part | None = None
         self.sums: dict[tuple[int, int], Vector] = {}  # by first element and group
         self.checks: dict[int, int] = {}  # of the result's slices, by first element
@@ -36,9 +44,9 @@ class Attempt:
 
     def follow(
         self, plan: Plan, routes: Routes, me: int, group: int, inputs: Inputs,
-        send: Callable[[int, Slice, Vector], None],
+        send: Send, send_soon: Send,
     ) -> None:  # fmt: skip
-        self.part = _Part(self, plan, routes, me, group, inputs, send, self._memory)
+        self.part = _Part(self, plan, routes, me, group, inputs, send, send_soon, self._memory)
         self.part.start()
 
     def place(self, message: Slice) -> Bytes | None:
@@ -64,7 +72,10 @@ class Attempt:
         if self.part:
             self.part.spread(lo)
         if not self._missing:
-            self.digest = checksum(np.array([self.checks[lo] for lo in sorted(self.checks)], "<u8")) or 1
+            self.digest = self.digest_of(self.checks)
+
+    def digest_of(self, slices: Iterable[int]) -> int:
+        return reduce(xor, (checksum(_MARK.pack(lo, self.checks[lo])) for lo in slices)) or 1
 
     def release(self) -> None:
         """Shared memory is freed by reference count, so the cycle with the part must be broken."""
@@ -76,12 +87,13 @@ class _Part:
 
     def __init__(
         self, attempt: Attempt, plan: Plan, routes: Routes, me: int, group: int, inputs: Inputs,
-        send: Callable[[int, Slice, Vector], None], memory: Memory,
+        send: Send, send_soon: Send, memory: Memory,
     ) -> None:  # fmt: skip
         self._attempt, self._plan, self._routes, self._me, self._group = attempt, plan, routes, me, group
-        self._inputs, self._send, self._memory = inputs, send, memory
+        self._inputs, self._send, self._send_soon, self._memory = inputs, send, send_soon, memory
         self._owned = {routes.bounds(piece)[0]: piece for piece in routes.owned_by(group, me)}
         self._unsummed = set(self._owned) if plan.bundles else set()
+        self._unspread = len(self._owned)
 
     def start(self) -> None:
         for lo in list(self._attempt.checks):
@@ -123,14 +135,21 @@ class _Part:
         if lo not in self._owned:
             return
         piece, routes, attempt = self._owned[lo], self._routes, self._attempt
-        peers = routes.present[self._group]
-        if routes.root(piece) == self._me:
-            peers = [routes.owner(group, piece) for group in routes.groups if group != self._group] + peers
         hi = routes.bounds(piece)[1]
-        message = Slice(attempt.checks[lo], 2, attempt.base, attempt.number, 0, lo, hi)
-        for peer in peers:
+        message, mean = (
+            Slice(attempt.checks[lo], 2, attempt.base, attempt.number, 0, lo, hi),
+            attempt.result[lo:hi],
+        )
+        for group in routes.groups if routes.root(piece) == self._me else ():
+            if group != self._group:
+                self._send(routes.owner(group, piece), message, mean)
+        # The decision waits for the columns, but not for this.
+        for peer in routes.present[self._group]:
             if peer != self._me:
-                self._send(peer, message, attempt.result[lo:hi])
+                self._send_soon(peer, message, mean)
+        self._unspread -= 1
+        if not self._unspread:
+            attempt.share = attempt.digest_of(self._owned)
 
     def waiting(self) -> tuple[int, list[int]]:
         """The earliest stage at which an input is missing, and the stagers that owe one."""

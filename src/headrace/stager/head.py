@@ -75,6 +75,10 @@ class Head(Receiver):
     def _is_urgent(self, before: Status, status: Status, order: Order) -> bool:
         """Whether the round may be waiting for just this: a group's last gradient, or its first results."""
         statuses = [other for mate, other in self._latest.items() if mate not in order.quiet]
+        if status.share and status.share != before.share and (routes := self._view.routes):
+            sharers = {other.stager for other in statuses if other.share and other.attempt == status.attempt}
+            if sharers >= routes.owners_by_group.get(self._view.group, set()):
+                return True
         if status.update and status.update != before.update:
             return sum(other.update == status.update for other in statuses) <= 2
         finished = len(status.bundles) > len(before.bundles) or (

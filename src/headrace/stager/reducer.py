@@ -24,8 +24,11 @@ MAX_ATTEMPTS = 4  # the decided one, the planned one, and those whose plan is st
 
 
 class Reducer:
-    def __init__(self, view: View, on_update: Callable[[Decision, Vector], None]) -> None:
-        self._view, self._on_update = view, on_update
+    def __init__(
+        self, view: View, on_update: Callable[[Decision, Vector], None], report: Callable[[], None]
+    ) -> None:
+        """`report` sends a status at once."""
+        self._view, self._on_update, self._report = view, on_update, report
         self.mesh = Mesh(view, self._place, self._on_slice, self._on_broken)
         self.pieces = 0
         self._progress_at = 0.0
@@ -39,12 +42,13 @@ class Reducer:
         self._scattered: set[tuple[int, int, int, int]] = set()
         self._sent: dict[int, list[tuple[int, Slice, Vector]]] = {}  # by attempt, in case a link breaks
         self._broken: set[int] = set()
+        self._unhurried: list[tuple[int, Slice, Vector]] = []
 
     @property
-    def holding(self) -> tuple[int, int]:
-        """The planned attempt, and its result's digest if we have all of it."""
+    def holding(self) -> tuple[int, int, int]:
+        """The planned attempt, and the digests of its result and of our share, as far as we have them."""
         attempt = self._attempts.get(self._planned)
-        return self._planned, attempt.digest if attempt else 0
+        return (self._planned, attempt.digest, attempt.share) if attempt else (self._planned, 0, 0)
 
     @property
     def stalled(self) -> bool:
@@ -76,9 +80,10 @@ class Reducer:
             self._prune()
             if attempt := self._attempt(self._planned, self._base):
                 inputs = self._inputs.setdefault(self._base, {})
-                attempt.follow(order.plan, view.routes, view.me, view.group, inputs, self._send)
-                if attempt.digest:
-                    self._report_holding()
+                attempt.follow(
+                    order.plan, view.routes, view.me, view.group, inputs, self._send, self._send_soon
+                )
+                self._report_news(attempt, 0, 0)
 
     def _scatter(self, bundle: int) -> None:
         view, routes = self._view, self._routes
@@ -103,6 +108,18 @@ class Reducer:
         self._sent.setdefault(message.attempt, []).append((peer, message, values))
         if peer not in self._broken:
             self.mesh.send(peer, message, values)
+
+    def _send_soon(self, peer: int, message: Slice, values: Vector) -> None:
+        """Once the slices that have arrived already are dealt with."""
+        if not self._unhurried:
+            self._view.host.after(0, self._send_unhurried)
+        self._unhurried.append((peer, message, values))
+
+    def _send_unhurried(self) -> None:
+        unhurried, self._unhurried = self._unhurried, []
+        for peer, message, values in unhurried:
+            if message.attempt in self._attempts:
+                self._send(peer, message, values)
 
     def _on_broken(self, peer: int) -> None:
         if peer not in self._broken:
@@ -166,7 +183,7 @@ class Reducer:
         if message.stage > 0:
             if (attempt := self._attempt(message.attempt, message.base)) is None:
                 return
-            digest = attempt.digest
+            before = attempt.digest, attempt.share
             attempt.receive(message, payload)
         else:
             if message.base < self._base:
@@ -179,18 +196,21 @@ class Reducer:
             attempt = self._attempts.get(self._planned)
             if attempt is None or attempt.part is None or attempt.base != message.base:
                 return
-            digest = attempt.digest
+            before = attempt.digest, attempt.share
             attempt.part.sum_bundles(message.lo)
         self.pieces += 1
         self._progress_at = view.clock()
-        if attempt.digest != digest and not self._deliver():
-            self._report_holding()
+        self._report_news(attempt, *before)
 
-    def _report_holding(self) -> None:
-        """The keeper waits for two holders. The owners are enough; the rest can wait for the beat."""
+    def _report_news(self, attempt: Attempt, digest: int, share: int) -> None:
+        """The keeper waits for two copies. The owners' news is enough; the rest can wait for the beat."""
         routes = self._routes
-        if routes is None or self._view.me in routes.owners or len(routes.owners) <= 2:
-            self._view.changed()
+        if attempt.digest != digest:
+            wanted = routes is None or self._view.me in routes.owners or len(routes.owners) <= 2
+            if not self._deliver() and wanted:
+                self._view.changed()
+        if attempt.share != share and attempt.base == self._base and routes and len(routes.groups) > 1:
+            self._report()
 
     def _deliver(self) -> bool:
         """Nobody applies a result until it has been decided."""

@@ -34,7 +34,7 @@ class Stager(Receiver):
         self._on_end = on_end
         self._dealer = Dealer(view, lambda: self.trainers.deal())
         self._log = UpdateLog(view, lambda: self.trainers.send_updates())
-        self._reducer = Reducer(view, self._log.add)
+        self._reducer = Reducer(view, self._log.add, self._send_status)
         self._offers = Offers(view, self._dealer.buffer, self._on_bundle)
         self.trainers: Trainers = Trainers(
             view,
@@ -129,7 +129,7 @@ class Stager(Receiver):
         fill = self._dealer.buffer.fill
         self._peak_fill = max(self._peak_fill, fill)
         room = max(0.0, 1 - fill)
-        attempt, update = self._reducer.holding
+        attempt, update, share = self._reducer.holding
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -151,6 +151,7 @@ class Stager(Receiver):
             orphans={seat.trainer: seat.orphaned_offer for seat in active if seat.orphaned_offer},
             attempt=attempt,
             update=update,
+            share=share,
             pieces=self._reducer.pieces,
             waiting=self._reducer.waiting(),
             log=self._log.newest_run,

@@ -1,0 +1,40 @@
+"""Whether an attempt's result would outlive any one node, and so may be decided.
+
+A copy is a stager that has the whole result, or a group whose owners each have their own slices of it.
+Such a group needs nobody else to finish, and does so while the decision is being made durable. Two stagers
+or two groups are enough; one of each is not, since the stager may be in the group.
+"""
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import reduce
+from operator import xor
+
+from headrace.core.layout import Routes
+
+
+class Copies:
+    def __init__(self, routes: Routes) -> None:
+        self._groups = routes.owners_by_group.values()
+        self._wholes: dict[int, int] = {}
+        self._shares: dict[int, int] = {}
+
+    def hear(self, stager: int, whole: int, share: int) -> None:
+        """The digests that a stager reports, each 0 until it has that much."""
+        if whole:
+            self._wholes[stager] = whole
+        if share:
+            self._shares[stager] = share
+
+    def digest(self, stagers: int) -> int:
+        """Of the result, if two groups or so many stagers agree on it; else 0."""
+        by_groups = [
+            reduce(xor, map(self._shares.__getitem__, owners)) or 1
+            for owners in self._groups
+            if owners <= self._shares.keys()
+        ]
+        return _agreed(by_groups, 2) or _agreed(self._wholes.values(), stagers)
+
+
+def _agreed(digests: Iterable[int], needed: int) -> int:
+    return next((digest for digest, count in Counter(digests).most_common(1) if count >= needed), 0)
