@@ -30,7 +30,8 @@ from benchmarks.stream_hop import measure_hop
 
 NEEDED_MB_S = 586  # by each of 512 trainers, to keep up with 300 GB/s
 WARM_UP_S, COOL_DOWN_S, HOP_S = 3.0, 0.5, 1.5
-MIX_BATCHES = 8  # a short window
+STEP_BYTES = 32 << 20  # of a feeder, unless a batch is smaller
+SHORT_BYTES = 256 << 20  # a short window of a trainer's samples
 ROLES = "benchmarks.stream_roles"
 
 
@@ -39,12 +40,13 @@ def plan(size: str, options: argparse.Namespace) -> Workload:
     uneven = {"spread": 0.3, "heavy_ranks": 2, "heavy_factor": 8.0} if options.uneven else {}
     ranks = 4 * nodes if options.uneven else nodes
     batch = max(1, batch_bytes // (kind.row_bytes * (kind.mean_rows or 1)))
-    staging = {"group_size": 4, "unseen_mb": int(16 * options.batch_mb), "reservoir_mb": 1}
+    step_bytes = min(STEP_BYTES, batch_bytes)
+    staging = {"group_size": 4, "unseen_mb": int(8 * options.batch_mb), "reservoir_mb": 1}
     return Workload(
         seed=1,
         seconds=WARM_UP_S + options.seconds + COOL_DOWN_S,
         keepers=3,
-        simulation=Simulation(ranks, nodes, step_s=1, step_mb=nodes * batch_bytes / MB, **uneven),
+        simulation=Simulation(ranks, nodes, step_s=1, step_mb=nodes * step_bytes / MB, **uneven),
         kinds=(kind,),
         training=Training(nodes, nodes, 256, batch, compute_ms=0, replay_share=0, checkpoint_every_s=20),
         settings={"staging": staging | tomllib.loads("\n".join(options.staging))},
@@ -131,17 +133,14 @@ def mix(workload: Workload, trainers: list[list[Keys]]) -> dict[str, float]:
     """The total variation between the ranks of a trainer's samples and of those offered, chance included."""
     offered = workload.counts(0)[:, 0] / workload.counts(0).sum()
 
-    def distance(batches: list[Keys]) -> float:
-        got = np.bincount(key_part(join(batches), "rank"), minlength=len(offered))
+    def distance(keys: Keys) -> float:
+        got = np.bincount(key_part(keys, "rank"), minlength=len(offered))
         return float(np.abs(got / max(1, got.sum()) - offered).sum() / 2)
 
-    short = [distance(own[at : at + MIX_BATCHES]) for own in trainers for at in _starts(len(own))]
-    figures = {"whole": max(map(distance, trainers)), "short_mean": np.mean(short), "short": max(short)}
+    whole, few = [join(own) for own in trainers], SHORT_BYTES / workload.sample_bytes
+    short = [distance(part) for keys in whole for part in np.array_split(keys, max(1, len(keys) // few))]
+    figures = {"whole": max(map(distance, whole)), "short_mean": np.mean(short), "short": max(short)}
     return {name: round(float(value), 3) for name, value in figures.items()}
-
-
-def _starts(batches: int) -> range:
-    return range(0, max(1, batches - MIX_BATCHES + 1), MIX_BATCHES)
 
 
 def _report(label: str, run: dict[str, Any], verbose: bool) -> None:
@@ -154,7 +153,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=list(SIZES), help="the first is judged")
     parser.add_argument("--seconds", type=float, default=6, help="of each window, after a warm-up")
     parser.add_argument("--nodes", type=int, default=8, help="feeders, and as many stagers and trainers")
-    parser.add_argument("--batch-mb", type=float, default=32, help="and a feeder's step is as large")
+    parser.add_argument("--batch-mb", type=float, default=128, help="large, so that rounds are not the limit")
     parser.add_argument("--uneven", action="store_true", help="four ranks a feeder, two of all 8x as heavy")
     parser.add_argument("--staging", nargs="+", default=[], metavar="KEY=VALUE", help="for run.toml")
     parser.add_argument("--no-peer", action="store_true", help="leave out SST")
@@ -167,7 +166,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     sizes, held = {}, True
     for size in reversed(options.sizes):  # so that the judged one is printed last
         workload, peer = plan(size, options), None
-        hop = measure_hop(options.nodes, int(options.batch_mb * (1 << 20)), HOP_S)
+        hop = measure_hop(options.nodes, STEP_BYTES, HOP_S)
         ours = run_ours(workload, directory / size)
         _report(f"{size} ours", ours, size == options.sizes[0])
         if sst.INSTALLED and not options.no_peer:

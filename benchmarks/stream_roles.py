@@ -1,6 +1,6 @@
 """The ranks and trainers of `stream`, for Headrace and for its peer alike.
 
-The ranks put as fast as the trainers use their samples, and stay a fixed number of steps ahead of them.
+The ranks put as fast as the trainers use their samples, and stay a fixed number of batches ahead of them.
 So nothing need be dropped, and no rate has to be guessed.
 """
 
@@ -15,7 +15,7 @@ import headrace
 from benchmarks.harness.records import Checked, Desk, Problem, Put, Ready
 from benchmarks.harness.samples import Keys, Source, Verifier
 
-STEPS_AHEAD = 6
+BATCHES_AHEAD = 4  # for each trainer
 POLL_S = 0.004
 
 
@@ -24,12 +24,13 @@ def simulate(desk: Desk, name: str, put: Callable[[int, int, dict[str, Any]], ob
     source, counts = Source(workload, rank), workload.counts(0)
     count, step_samples = int(counts[rank, 0]), int(counts.sum())
     used = desk.counters("used", workload.training.trainers)
+    ahead = BATCHES_AHEAD * workload.training.batch * workload.training.trainers
     with source.lot(0, 0, count):
         pass  # allocates the arrays
     notebook.write(Ready(rank))
     ends_at, step = desk.await_announcement() + workload.seconds, 0
     while time.monotonic() < ends_at:
-        if used.sum() < (step + 1 - STEPS_AHEAD) * step_samples:
+        if used.sum() + ahead < (step + 1) * step_samples:
             time.sleep(POLL_S)
             continue
         with source.lot(step, 0, count) as arrays:
@@ -62,7 +63,9 @@ class Checker:
 def rank_bytes(desk: Desk, rank: int) -> int:
     """Room for a rank whose samples are used later than the others'."""
     workload = desk.workload()
-    return int(2 * STEPS_AHEAD * workload.counts(0)[rank, 0] * workload.sample_bytes)
+    training, counts = workload.training, workload.counts(0)
+    ahead_bytes = BATCHES_AHEAD * training.batch * training.trainers * workload.sample_bytes
+    return int(1.5 * ahead_bytes * counts[rank, 0] / counts.sum())
 
 
 def our_rank(desk: Desk, name: str) -> None:

@@ -213,3 +213,20 @@ def test_demand_is_reported_once_a_period_is_known(world):
     world.until(lambda: world.keeper.reports[feeder.id].step_s)
     report = world.keeper.reports[feeder.id]
     assert report.step_s >= 0.2 and 0 < report.demand <= 8000 / report.step_s * 1.001
+
+
+@pytest.mark.parametrize("links", [2, 16])
+def test_a_large_step_goes_directly_to_every_stager_and_a_small_one_is_left_to_be_dealt(make_world, links):
+    world = make_world(f"[staging]\nfeeder_links = {links}", groups=2, members=4)
+    world.feeder()
+    ranks = [world.producer(rank) for rank in range(2)]
+    small = ranks[0].put(0, kind="small", x=noise((64, 256), "f4"))
+    world.until(lambda: small.staged)
+    assert not any(block.direct for stager in world.stagers for block, _ in stager.blocks)
+    for step in (1, 2, 3):
+        receipts = [out.put(step, x=noise((1024, 4096), "f4")) for out in ranks]
+        world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts))
+    for stager in world.stagers:
+        for rank in range(2):
+            got = sum(len(b.span) for b, _ in stager.blocks if b.direct and b.span.lot.rank == rank)
+            assert got > 0.25 * 3 * 1024 / 8

@@ -29,7 +29,7 @@ NOTES = {
     "unseen_mb": "Each stager's room for samples that have not been trained on yet.",
     "reservoir_mb": "Each stager's room for seen samples from the whole run, which are replayed.",
     "group_size": "Stagers in a group; 0 picks it from their number.",
-    "feeder_links": "How many stagers a feeder sends to at a time.",
+    "feeder_links": "The most stagers that a feeder sends to at a time.",
     "replay_share": "The share of each batch that is replayed.",
     "checkpoint_every_s": "The interval between committed checkpoints.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; beyond it they load a snapshot.",

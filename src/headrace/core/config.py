@@ -61,7 +61,7 @@ class StagingSettings(Section, frozen=True):
     unseen_mb: Positive = 256.0
     reservoir_mb: Positive = 256.0
     group_size: Count = 0  # 0 picks it from the number of stagers
-    feeder_links: Annotated[int, Meta(ge=1, le=64)] = 4
+    feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
 
 
 class TrainingSettings(Section, frozen=True):

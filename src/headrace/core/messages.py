@@ -47,6 +47,7 @@ class Block(Cargo):
     schema: bytes
     hop: Int31  # the receiver's: 1 when it comes from a feeder
     age_s: Amount
+    direct: bool = False  # its feeder goes round every stager, so it need not be dealt
 
 
 class Taken(Message):

@@ -117,13 +117,16 @@ class Feeder:
         periods = [source.demand.step_s for source in running if source.demand.step_s]
         stopped = news is not None and news.phase != Phase.RUNNING
         unread = not self._diary.signed_off and any(source.reader.unread for source in running)
+        keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
+        demand = float(sum(source.demand.rate(now, keep_rate) for source in running))
+        self._sender.step_bytes = demand * keep_rate * step_s
         return FeederReport(
             self.id,
             self._name,
             self._diary.durable,
             self._diary.pages_to_send(now),
-            demand=float(sum(source.demand.rate(now, news.keep_rate if news else 1.0) for source in running)),
-            step_s=median(periods) if periods else 0.0,
+            demand=demand,
+            step_s=step_s,
             open_ranks=len(running),
             drained=stopped and self._sender.drained and not unread,
             blocked_ms=self._blocked_ms,

@@ -3,10 +3,15 @@
 A link is dialled, answered with Taken(0), fed until its group is owed nothing or its member has had its
 turn, and closed once every block is answered. A link that stops answering is *set aside*: it stays open,
 because closing it would put its blocks in doubt, but another takes its place. No block is ever sent twice.
+
+Where a step is large enough to give every stager a worthwhile turn, that is all the shuffle that is needed,
+and the blocks are *direct*. If there are links enough for all, they then stay open and a turn is one block.
+With smaller steps, turns are long, and the stager deals the blocks along its row.
 """
 
 from collections import deque
 from dataclasses import dataclass, field
+from math import inf
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import AwakeClock, Host, Link, Receiver
@@ -18,6 +23,7 @@ from headrace.producer.shares import Shares, reach
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
+MIN_DIRECT_BYTES, MAX_DIRECT_BYTES = 1 << 20, 8 << 20  # of a turn; a shorter one is not worth a dial
 MAX_SET_ASIDE = 8
 LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
 TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
@@ -50,14 +56,14 @@ class Sender(Receiver):
         self._max_links, self._idle_s = max_links, IDLE_S
         self._clock = AwakeClock(host, 2 * TICK_S)
         self._shares = Shares(host.random)
-        self._lanes: dict[Link, _Lane] = {}
+        self._lanes: dict[Link, _Lane] = {}  # the one that was last sent to comes last
         self._layout = Layout()
         self._group_of: dict[int, int] = {}
         self._appetites: list[float] = []
         self._quiet: set[int] = set()
         self._trainers = self._feeders = 0
-        self._turns: dict[int, int] = {}  # by group: the member to try next
-        self._points: dict[int, float] = {}  # by group: see backlog.py
+        self._turns: dict[int, list[Member]] = {}  # by group: the members that have yet to have theirs
+        self._points: dict[int, float] = {}  # by group, or for direct blocks by stager: see backlog.py
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
         self._answer_s = 0.0  # how long a dial usually takes
         self._timeouts = 0  # dials in a row, to any stager
@@ -65,6 +71,7 @@ class Sender(Receiver):
             None  # who is avoided, and the appetites left
         )
         self._ticking = self._pumping = False
+        self.step_bytes = 0.0  # what the node usually keeps of a step
 
     @property
     def busy(self) -> bool:
@@ -78,7 +85,7 @@ class Sender(Receiver):
         self, layout: Layout, appetites: list[float], quiet: list[int], trainers: int, feeders: int = 0
     ) -> None:
         if layout is not self._layout:
-            self._layout = layout
+            self._layout, self._turns, self._points = layout, {}, {}
             self._group_of = {member.id: g for g, group in enumerate(layout.groups) for member in group}
             self._failures = {stager: f for stager, f in self._failures.items() if stager in self._group_of}
         self._appetites = appetites if len(appetites) == len(layout.groups) else [1.0] * len(layout.groups)
@@ -131,13 +138,13 @@ class Sender(Receiver):
 
     def _pump(self) -> None:
         self._pumping = False
+        if self._backlog.load and len(self._lanes) < len(self._group_of) and self._turn()[1] == inf:
+            for group in self._shares.owed(self._backlog.load):
+                while member := self._next_member(group):
+                    self._dial(member)
         while self._backlog.load:
             owed = self._shares.owed(self._backlog.load)
-            claims = [
-                (owed.get(self._group_of[lane.stager], 0), lane)
-                for lane in self._lanes.values()
-                if lane.has_room
-            ]
+            claims = [(owed.get(group, 0), lane) for group, lane in self._due().items() if lane.has_room]
             most, lane = max(claims, key=lambda claim: claim[0], default=(0, None))
             if lane is None or most <= 0:
                 self._rotate(owed)
@@ -147,10 +154,27 @@ class Sender(Receiver):
             self._ticking = True
             self._host.after(TICK_S, self._tick)
 
+    def _due(self) -> dict[int, _Lane]:
+        """Each group's next link. We wait for it, or the first to answer would get all of a small burst."""
+        return {
+            self._group_of[lane.stager]: lane
+            for lane in reversed(self._lanes.values())
+            if not lane.retired and (lane.up or lane.stager not in self._failures)
+        }
+
+    def _turn(self) -> tuple[bool, float]:
+        """Whether blocks are direct now, and how much a link is sent before it makes way for another."""
+        share = max(self.step_bytes, self._backlog.load) / len(self._group_of)
+        if share < MIN_DIRECT_BYTES:
+            return False, TURN_BYTES
+        return True, inf if len(self._group_of) <= self._max_links else min(share, MAX_DIRECT_BYTES)
+
     def _send(self, lane: _Lane) -> None:
         group = self._group_of[lane.stager]
-        point = self._points.get(group) or self._host.random.random()
-        self._points[group] = (point + GOLDEN_RATIO) % 1
+        direct, turn_bytes = self._turn()
+        mixed_for = lane.stager if direct else group
+        point = self._points.get(mixed_for) or self._host.random.random()
+        self._points[mixed_for] = (point + GOLDEN_RATIO) % 1
         parcel = self._backlog.cut(point, self._trainers)
         if parcel is None:
             return
@@ -159,15 +183,17 @@ class Sender(Receiver):
         lane.unanswered.append(parcel)
         lane.unanswered_bytes += parcel.nbytes
         lane.sent_bytes += parcel.nbytes
-        lane.retired = lane.sent_bytes >= TURN_BYTES
+        self._lanes[lane.link] = self._lanes.pop(lane.link)
+        lane.retired = lane.sent_bytes >= turn_bytes and len(self._layout.groups[group]) > 1
         self._shares.paid(group, parcel.nbytes + len(parcel.span))
         age_s = max(0.0, self._host.now() - parcel.lot.put_at)
-        lane.link.send(
-            Block(checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s), *parcel.parts
-        )
+        block = Block(checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s, direct)
+        lane.link.send(block, *parcel.parts)
 
     def _rotate(self, owed: dict[int, float]) -> None:
         """Dial the groups that are owed most, and make room by retiring links to those owed nothing."""
+        if len(self._lanes) == len(self._group_of):
+            return
         feeding = {
             lane.link: self._group_of[lane.stager] for lane in self._lanes.values() if not lane.retired
         }
@@ -178,9 +204,12 @@ class Sender(Receiver):
             if self._active() >= self._max_links and sated:
                 self._retire(sated.pop())
             if self._active() < self._max_links and (member := self._next_member(group)):
-                link = self._host.dial(member.intake, self)
-                link.send(Hello(self._feeder, member.id, "samples"))
-                self._lanes[link] = _Lane(link, member.id, self._clock())
+                self._dial(member)
+
+    def _dial(self, member: Member) -> None:
+        link = self._host.dial(member.intake, self)
+        link.send(Hello(self._feeder, member.id, "samples"))
+        self._lanes[link] = _Lane(link, member.id, self._clock())
 
     def _active(self) -> int:
         return sum(not lane.aside for lane in self._lanes.values())
@@ -188,12 +217,13 @@ class Sender(Receiver):
     def _next_member(self, group: int) -> Member | None:
         members = self._layout.groups[group]
         avoided = self._avoided() | {lane.stager for lane in self._lanes.values()}
-        start = self._turns.get(group) or self._host.random.randrange(len(members))
-        for turn in range(start, start + len(members)):
-            if members[turn % len(members)].id not in avoided:
-                self._turns[group] = turn + 1
-                return members[turn % len(members)]
-        return None
+        turns = self._turns.setdefault(group, [])
+        if all(member.id in avoided for member in turns):
+            # A new order each time round, or a member could always get the same part of the burst.
+            turns[:] = self._host.random.sample(members, len(members))
+        if chosen := next((member for member in turns if member.id not in avoided), None):
+            turns.remove(chosen)
+        return chosen
 
     def _avoided(self) -> set[int]:
         now = self._host.now()

@@ -1,5 +1,6 @@
 """The second hop of the shuffle: blocks from feeders are dealt along the row, by appetite.
 
+A direct block is mixed already, and stays here unless this stager has much less appetite than its row.
 A block is passed on whole, with the checksum that its feeder gave it, and is never sent twice: if the
 link breaks before the answer, the diary says that it is in doubt.
 """
@@ -25,6 +26,7 @@ WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
 TRUSTED_BYTES = 16 * MB
 MAX_CREDIT_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 REDIAL_S = 0.2
+CONTENT = 0.7  # with this much of the row's mean appetite, a stager keeps every direct block
 
 
 class Inlet(Receiver):
@@ -82,6 +84,7 @@ class Arrival:
     columns: Columns
     born: float
     inlet: Inlet
+    stays: bool = False  # it still queues, because answers only count blocks
 
 
 class Outlet(Receiver):
@@ -162,6 +165,7 @@ class Dealer:
         if arrival.block.hop > 1:
             self._keep(arrival)
         else:
+            arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
             self._deal()
 
@@ -192,7 +196,7 @@ class Dealer:
         view = self._view
         while self._queue and not view.diary.full and not self.gate.shut:
             arrival = self._queue[0]
-            peer = self._choose(len(arrival.columns.data) + 1)
+            peer = view.me if arrival.stays else self._choose(len(arrival.columns.data) + 1)
             if peer is None:
                 if not self._retry_due:
                     self._retry_due = True
@@ -206,6 +210,15 @@ class Dealer:
             onward = Block(block.check, block.span, block.schema, 2, view.host.now() - arrival.born)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take()
+
+    def _wants_more(self) -> bool:
+        """By chance, so that what is kept and what is dealt are the same mix."""
+        view = self._view
+        if view.order is None:
+            return False
+        appetites = view.order.appetites
+        bar = CONTENT * sum(appetites.values()) * view.host.random.random()
+        return appetites.get(view.me, 0.0) * len(appetites) > bar
 
     def _on_gate_open(self) -> None:
         for outlet in self._outlets.values():
