@@ -35,6 +35,7 @@ from headrace.stager.updates import JOINING_UPDATES, UpdateLog
 from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0
+LONG_COMPUTE_S = 0.1
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
@@ -160,8 +161,14 @@ class Trainers(Receiver):
             self._empty_at = view.clock()
         if not buffer.ready or view.order is None or view.closing or view.diary.full:
             return
+        now = view.clock()
         hungry = [
-            s for s in self.seats.values() if s.wants and 0 <= s.sent <= view.version and not s.dismissed
+            s
+            for s in self.seats.values()
+            if s.wants
+            and (s.base < 0 or s.wanted_at <= now)
+            and 0 <= s.sent <= view.version
+            and not s.dismissed
         ]
         for seat in sorted(hungry, key=lambda seat: seat.wanted_at):
             if buffer.ready < buffer.fresh_in(seat.batch_size):
@@ -194,6 +201,11 @@ class Trainers(Receiver):
         match message:
             case WantBatch(size) if size > 0 and len(seat.batches) < 2:
                 seat.wants, seat.wanted_at = size, seat.heard_at
+                if seat.base >= 0 and seat.compute_s > LONG_COMPUTE_S:
+                    # It will not look before it has offered, and a round's two ends are busy enough.
+                    delay_s = min(seat.compute_s, seat.turnaround_s) * view.host.random.uniform(0.25, 0.5)
+                    seat.wanted_at += delay_s
+                    return view.host.after(delay_s, self.deal)
                 return self.deal()
             case Begin(_, base):
                 seat.base = base

@@ -57,6 +57,7 @@ class SocketLink:
         self._known = True  # to the receiver, which is then owed an on_down
         self._sending = True
         self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
+        self._parked = False  # held, and not watched
         self._ticks = 0
         network.links.add(self)
         self._keep_ticking()
@@ -75,12 +76,10 @@ class SocketLink:
                 self._write()
 
     def hold(self, held: bool) -> None:
-        if self._sock is None or not self.proved or held == self._held:
-            return
-        self._held = held
-        if held:
-            self._loop.unwatch(self._sock.fileno())
-        else:
+        """The loop is told only if something arrives meanwhile: most links are idle in most rounds."""
+        self._held = held and self.proved
+        if self._parked and not held and self._sock is not None:
+            self._parked = False
             self._loop.watch(self._sock.fileno(), self._on_readable)
 
     def close(self) -> None:
@@ -237,8 +236,11 @@ class SocketLink:
         self._will_read_on = False
         allowance = BYTES_A_TURN
         for _ in range(READS_A_TURN):
-            if (sock := self._sock) is None or self._held:
+            if (sock := self._sock) is None:
                 return
+            if self._held:
+                self._parked = True
+                return self._loop.unwatch(sock.fileno())
             try:
                 count = self._inbox.read(sock) if self._inbox else len(sock.recv(READ_BYTES))
             except BlockingIOError:
