@@ -88,7 +88,9 @@ Run the benchmark from a copy that nobody is editing.
 
 `tests/observer/test_planted.py` plants ten bugs (a slow put, a lost gradient, other weights, a skipped version, a disk
 that forgets a commit, a gradient applied twice, a lost slice, a wrong weight, a flipped bit, a spill to disk). Each is
-caught under its own promise.
+caught under its own promise. Those are planted at Headrace's edge. Five more patch its own code, and must be caught by a
+check other than its audit: a ring that makes a put wait (P1), a buffer that keeps used samples as unseen (P2), a stager
+that hands out other bits (P3), a commit that is announced and never stored (P4), an owner that adds a bundle twice (P5).
 
 ## Checks that were changed
 

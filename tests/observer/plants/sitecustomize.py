@@ -1,4 +1,4 @@
-"""Bugs planted in a real run, between the observed scripts and Headrace. PLANT names the one to plant.
+"""Bugs planted in a real run, in Headrace's own code or at its edge. PLANT names the one to plant.
 
 Python imports this file into every process that has its directory on PYTHONPATH.
 """
@@ -62,6 +62,67 @@ def in_a_trainer(headrace, plant):
         planted["previous"] = honest
         return original(self, loss)
 
+
+def a_put_that_waits():
+    from headrace.producer.writer import RingWriter
+
+    @around(RingWriter, "publish_lot")
+    def publish_lot(original, self, entry, chunks):
+        if entry.step == 5:
+            time.sleep(0.3)
+        return original(self, entry, chunks)
+
+
+def used_samples_stay_unseen():
+    from headrace.stager.buffer import ReplayBuffer
+
+    @around(ReplayBuffer, "mark_used")
+    def mark_used(original, self, draws, version):
+        return self.give_back(draws) if 5 <= version < 15 else original(self, draws, version)
+
+
+def a_stager_hands_out_other_bits():
+    from headrace.stager.updates import UpdateLog
+
+    @around(UpdateLog, "add")
+    def add(original, self, decision, vector):
+        if decision.version % 10 == 0 and os.environ["HEADRACE_NODE"] == "stager-1":
+            honest, vector = vector, self._view.memory.take(vector.nbytes).view(vector.dtype)
+            vector[:] = honest
+            vector.view("u4")[:] ^= 1
+        original(self, decision, vector)
+
+
+def a_commit_is_never_stored():
+    from headrace.keeper.vault import Vault
+
+    @around(Vault, "put")
+    def put(original, self, file, data, done, abandoned):
+        if file.kind == "checkpoint" and file.number > 20:
+            return self._host.after(0, done)
+        return original(self, file, data, done, abandoned)
+
+
+def an_owner_adds_a_bundle_twice():
+    from headrace.stager import attempt
+
+    def add(terms, out, model, lo, divisor=1, original=attempt.add):
+        return original([*terms, terms[-1]] if divisor == 1 else terms, out, model, lo, divisor)
+
+    attempt.add = add
+
+
+INSIDE = {
+    "waiting put": ("observer.simulation", a_put_that_waits),
+    "used stays unseen": ("stager", used_samples_stay_unseen),
+    "other bits": ("stager", a_stager_hands_out_other_bits),
+    "unstored commit": ("keeper", a_commit_is_never_stored),
+    "bundle added twice": ("stager", an_owner_adds_a_bundle_twice),
+}
+if inside := INSIDE.get(os.environ["PLANT"]):
+    program, patch = inside
+    if program in sys.orig_argv:
+        patch()
 
 planted = {}
 for script, plant_in in (("observer.simulation", in_a_rank), ("observer.training", in_a_trainer)):
