@@ -18,6 +18,17 @@ Found by `tests/hostile/`, or by reading the code in order to write it. See [hos
 | One senseless page made the whole ledger unreadable, and could unpack without bound | A hostile file | It is a violation in the audit; unpacking is capped |
 | Unsigned roll calls were dropped without a word | Attacking every port | They are logged |
 
+## Keepers, late starts and missed ends
+
+| Bug | Found by | Fix |
+|---|---|---|
+| No version for 7.3 s when a keeper was killed while another rejoined from an empty disk. The roll call counted the running learner towards its bare majority, so the voter that was needed waited 6 s. | The observer (chaos seed 7) | Learners rank last in the roll call; see [etcd.md](etcd.md) |
+| etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
+| A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
+| A feeder, stager or trainer that was frozen or cut off while the run closed waited for ever, without a word | Reading | It ends if a keeper's directory shows the close, and else logs what it waits for |
+| A keeper killed before it had reopened a closed run was restarted without `--resume` | Reading | The launcher passes it until the disk shows that close undone |
+| With most keepers' disks lost, only their logs said so, and `headrace run` waited for ever | Reading | It is `error` in `status`; `run` and `stop` fail with it. The keepers stay up, or two empty ones would found a new cluster. |
+
 ## The simulator
 
 Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md](simulator.md).

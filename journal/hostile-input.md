@@ -28,13 +28,28 @@ match the ranks' and trainers' own notes, sample for sample.
 Random messages found the stopped run and one crash. The rest took attacks written from reading the code, since a
 random slice almost never fits the model, and five questions are no flood.
 
+## Callers that keep etcd waiting
+
+Of 150 silent connections on each of etcd's ports, the peer port had dropped all within 10 s; the client port held all at
+30 s, and logged none.
+
+| Option | Verdict |
+|---|---|
+| A flag | Its keep-alive flags apply only after the handshake. |
+| Clients on a Unix socket | Keepers must reach each other's members, to follow the leader and to rejoin. |
+| A gate in the keeper | One more hop on every swap, and a paused keeper would take its member with it. Not tried. |
+| The keeper borrows etcd's sockets, and shuts those that etcd has not written to for long | Chosen: it is on no path. |
+
+It looks twice a second. A caller gets 6 s on the client port and 12 s on the peer port, or 0.5 s if it has had no answer
+at all and over 64 are there. So a flood holds about a second's worth of connections. The first try gave the peer port 6 s
+too, and cut idle links between members; the test caught it, as it checks who is named in the log.
+
 ## What is not defended
 
 - **Plausible lies.** Whoever has the secret may stop the run, forge a block, or speak as a keeper. Telling those from
   the truth takes Byzantine agreement. A page of senseless rows is filed unopened, and then fails the audit.
-- **etcd's client port keeps silent connections.** Of 150 on each of its ports, the peer port had dropped all within
-  10 s; the client port held all at 30 s, and logged none. They can read nothing, but enough of them would use up etcd's
-  descriptors. Keep that port behind the cluster's firewall.
+- **etcd's ports, where `pidfd_getfd` is forbidden**, as in many containers. The keeper then warns once, and silent
+  connections to the client port stay. They can read nothing, but enough would use up etcd's descriptors.
 - **Squatting delays a node.** An abstract socket's name is public, and another user can take it while its owner is
   down. Ranks and trainers send such a listener not one byte, but the feeder or stager cannot start until it has gone.
 - `run.toml` and the launcher's logs are as readable as the umask makes them. They hold no secret.

@@ -1,18 +1,22 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
+from contextlib import ExitStack, suppress
 
 import psutil
 import pytest
 
+from headrace.keeper.etcd import member
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.child import MAX_LOG_BYTES, data_directory
 from headrace.keeper.etcd.member import WAIT_FOR_ALL_S
 from headrace.keeper.etcd.membership import NoAnswer, Peer
 from headrace.keeper.etcd.roll_call import Standing, starters
 from headrace.keeper.etcd.wal import Log, read_log
+from headrace.wire import logs
 
 
 def wipe(cluster, index):
@@ -134,6 +138,50 @@ def test_a_replacement_that_a_crash_cut_short_is_finished(trio, steps_done):
     assert trio.head() == b"first"
 
 
+@pytest.mark.parametrize("down", [(1,), (0, 1, 2)])
+def test_a_voter_that_returns_does_not_wait_for_a_learner_to_make_the_quorum(trio, monkeypatch, down):
+    monkeypatch.setattr(member, "WAIT_FOR_BARE_MAJORITY_S", float("inf"))  # it would hide a wrong choice
+    with monkeypatch.context() as slow_to_catch_up:
+        slow_to_catch_up.setattr(member.Member, "_become_voter", lambda _: False)
+        trio.kill(0)
+        wipe(trio, 0)
+        trio.start(0)
+        trio.until(lambda: (log := read_log(data_directory(trio.run, 0))) and log.last_index)
+        trio.kill(1)
+        trio.kill(*set(down) - {1})
+        trio.start(*down)
+        assert trio.head() == b"first"
+    assert len(trio.voters()) == 3
+
+
+@pytest.mark.parametrize("each", [2, 100])
+def test_strangers_that_keep_etcd_waiting_are_hung_up_on_and_nobody_else_is(trio, caplog, monkeypatch, each):
+    def hung_up(sock):
+        try:
+            return not sock.recv(4096, socket.MSG_DONTWAIT)
+        except OSError as error:
+            return not isinstance(error, BlockingIOError)
+
+    def all_gone():
+        for sock in trickling:
+            with suppress(OSError):
+                sock.send(b"\1")
+        trio.put(b"meanwhile")
+        return all(map(hung_up, strangers))
+
+    monkeypatch.setattr(logs, "QUIET_S", 0)  # so that every refusal is named
+    addresses = [client_addresses(trio.run)[0], peer_addresses(trio.run)[0]]
+    with ExitStack() as stack:
+        strangers = [stack.enter_context(socket.create_connection(address)) for address in addresses * each]
+        names, trickling = ["{}:{}".format(*sock.getsockname()) for sock in strangers], strangers[:2]
+        for sock in trickling:
+            sock.send(b"\x16\x03\x01\x3f\xff")  # a long TLS record begins
+        trio.until(all_gone)
+    trio.idle(0.1)
+    refused = {record.args[0] for record in caplog.records if "kept etcd waiting" in record.getMessage()}
+    assert set(names[::2]) <= refused <= set(names)  # etcd itself may be first, on the peer port
+
+
 def test_empty_members_do_not_found_a_cluster_beside_a_survivor(trio, caplog):
     trio.kill(0, 1)
     wipe(trio, 0)
@@ -170,6 +218,9 @@ def test_those_running_and_then_the_longest_logs_start():
     assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: waiting(2, 8)}, 3) == {0, 1}
     assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: running}, 3) == {0, 2}
     assert starters({0: waiting(3, 5), 1: empty, 2: empty}, 3) == set()
+    learner = Standing(True, Log(3, 9, 1), True, learner=True)
+    assert starters({0: learner, 1: waiting(2, 9), 2: running}, 3) == {1, 2}
+    assert starters({0: learner, 1: waiting(2, 9)}, 3) == {0, 1}
     assert starters({0: empty, 1: empty}, 3) == {0, 1}
     assert starters({0: empty, 1: empty}, 5) == set()
 

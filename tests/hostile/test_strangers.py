@@ -104,7 +104,9 @@ def test_no_port_lets_a_stranger_in_or_is_harmed_by_one(tmp_path):
                     crowd.enter_context(raw(address))
                 target.see_it_train()
                 until(lambda: target.local.status().get("live"))
-                # etcd accepts every one of them: journal/hostile-input.md.
-                assert name == "etcd" or target.processes[name].num_fds() < CROWD * len(found)
+                if name == "etcd":  # it accepts every one of them, and its keeper then hangs up
+                    until(lambda: "kept etcd waiting" in target.log("keeper-0"))
+                    until(lambda: target.processes["etcd"].num_fds() < CROWD)
+                assert target.processes[name].num_fds() < CROWD * len(found)
         assert target.local.status()["phase"] == "running"
         target.check_unharmed()

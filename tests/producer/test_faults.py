@@ -28,6 +28,40 @@ def test_a_feeder_that_starts_late_gets_what_fitted_and_hears_of_the_rest(make_w
     assert out.put(1, x=TILES).kept == 160
 
 
+@pytest.mark.parametrize("then", ["puts", "closes"])
+def test_late_feeders_take_the_ring_with_no_call_from_the_rank(world, then):
+    out = world.producer()
+    first = out.put(0, x=TILES[:5])
+    feeder = world.spawn()
+    world.until(lambda: len(world.delivered(first)) == 5)  # `staged` would be a call
+    world.until(lambda: first.staged)
+    feeder.kill()
+    feeder.wait()
+    second = out.put(1, x=TILES[:5])
+    world.spawn()
+    world.until(lambda: len(world.delivered(second)) == 5)
+    if then == "puts":
+        third = out.put(2, x=TILES[:5])
+        world.until(lambda: third.staged and len(world.delivered(third)) == 5)
+    assert not world.keeper.of(RankClosed)
+    out.close()
+    world.until(lambda: world.keeper.of(RankClosed))
+    world.run_for(0.3)
+    assert world.keeper.of(RankClosed) == [RankClosed(0, out.incarnation, "finished")]
+
+
+def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):
+    rank = world.spawn(
+        "import sys, time, pathlib, headrace; out = headrace.Producer(sys.argv[1], node='node');"
+        "pathlib.Path(sys.argv[1], 'open').touch(); time.sleep(300)"
+    )
+    world.until((world.directory / "open").exists)
+    world.spawn()
+    world.until(lambda: world.keeper.of(RankOpened))
+    rank.kill()
+    world.until(lambda: [row.how for row in world.keeper.of(RankClosed)] == ["died"])
+
+
 def test_a_paused_feeder_gets_the_ring_of_a_rank_that_has_long_gone(world):
     feeder = world.spawn()
     world.until(lambda: world.keeper.reports)

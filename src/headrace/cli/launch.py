@@ -21,6 +21,7 @@ from headrace.cli.ports import free_keepers
 from headrace.cli.rundir import Settings, claim_directory, create_run
 from headrace.cli.supervisor import Child, Supervisor
 from headrace.core.errors import HeadraceError
+from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
@@ -127,7 +128,7 @@ class LocalRun:
                 )
             if time.monotonic() > asked + 2:
                 status, asked = self.status(), time.monotonic()
-                if status.get("live") and status.get("error"):
+                if status.get("error"):
                     raise HeadraceError(status["error"])
             time.sleep(0.05)
         see_out(self._supervisor, self.directory)
@@ -157,9 +158,11 @@ class LocalRun:
 
     def _keeper(self, index: int) -> Child:
         name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
-        # Only at first: a keeper that is restarted just as the run closes must not open it again.
         child = self._make(name, [*argv, "--resume"], node=name, is_role=True)
-        child.later_argv = list(self._wrap(name, argv))
+        plain, run = list(self._wrap(name, argv)), Run.open(self.directory)
+        to_reopen = last_close(run)
+        # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.
+        child.later_argv = lambda: child.argv if to_reopen and last_close(run) == to_reopen else plain
         return child
 
     def _node(self, role: str, index: int) -> Child:

@@ -12,6 +12,7 @@ import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -33,7 +34,7 @@ class Child:
     log: Path
     is_role: bool = False  # one of Headrace's own processes, and not the user's code
     restart: bool = True
-    later_argv: list[str] | None = None  # for restarts, if they differ
+    later_argv: Callable[[], list[str]] | None = None  # asked at each restart
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
     code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
@@ -119,7 +120,7 @@ class Supervisor:
             self._start(child)
 
     def _start(self, child: Child) -> None:
-        argv = (child.starts and child.later_argv) or child.argv
+        argv = child.later_argv() if child.starts and child.later_argv else child.argv
         with child.log.open("ab") as log:
             child.process = subprocess.Popen(
                 [*self._tether, *argv],

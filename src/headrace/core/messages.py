@@ -251,7 +251,7 @@ class Snapshot(Cargo):
 
 
 class Unavailable(Message):
-    pass
+    error: Name = ""  # from a keeper, if it will stay so until somebody steps in
 
 
 # A stager and its trainers. Offsets are into the stager's shared memory.

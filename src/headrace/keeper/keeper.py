@@ -33,7 +33,9 @@ class Keeper(Receiver):
         index: int,
         resume: bool,
         on_closed: Callable[[], None],
+        store_error: Callable[[], str] = lambda: "",
     ) -> None:
+        self._store_error = store_error
         self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
         self._resume = resume  # until the run has been seen open
         self._peers = Peers(host, disk, config.run.keepers, index)
@@ -55,7 +57,7 @@ class Keeper(Receiver):
                 if self.term and not self.term.ended:
                     self.term.on_request(link, message)
                 else:
-                    turn_away(link, message)
+                    turn_away(link, message, self._store_error())
             case _:
                 link.close()
 

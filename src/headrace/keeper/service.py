@@ -21,7 +21,9 @@ def run_keeper(run: Run, index: int, resume: bool) -> None:
     start_logging("keeper", f"keeper-{index}")
     world, member = RealHost(run), Member(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
-    keeper = Keeper(world, Gateway(run, index, world), disk, run.config, index, resume, world.stop)
+    # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
+    store = Gateway(run, index, world)
+    keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
     world.listen(keepers[index], keeper, limit=MAX_LINKS)
     member.start()
     try:

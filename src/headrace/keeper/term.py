@@ -161,7 +161,7 @@ class Term:
             self._orders.broadcast(self._ending.last_samples, self._checkpoints.error)
 
 
-def turn_away(link: Link, message: Knock | Adopt | Ask | Stop) -> None:
+def turn_away(link: Link, message: Knock | Adopt | Ask | Stop, error: str = "") -> None:
     """The answer of a keeper that is not in charge."""
-    link.send(Redirect("") if isinstance(message, Adopt) else Unavailable())
+    link.send(Redirect("") if isinstance(message, Adopt) else Unavailable(error))
     link.finish()

@@ -35,7 +35,7 @@ def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
         "loss": losses[-1] if losses else None,
         "samples": ledger.totals(),
         "max_block_ms": ledger.max_block_ms(),
-        "error": None,
+        "error": replies.error or None,
     }
 
 
@@ -50,16 +50,18 @@ def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, 
     while True:
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
-        answer, alive = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
+        answer, alive, error = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.head, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
             if heard.phase is Phase.CLOSED:
                 return
-            if error := answer.status.get("error"):
-                raise HeadraceError(error)
+            if answer.status.get("error"):
+                raise HeadraceError(answer.status["error"])
             if not wait and heard.phase is not Phase.RUNNING:
                 return
+        elif error:
+            raise HeadraceError(error)
         elif not alive and _has_closed(run, heard):
             return
         elif time.monotonic() - heard_at > GIVE_UP_S:

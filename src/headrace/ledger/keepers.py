@@ -5,7 +5,7 @@ import time
 from queue import Empty, SimpleQueue
 from typing import NamedTuple
 
-from headrace.core.messages import Answer, Message
+from headrace.core.messages import Answer, Message, Unavailable
 from headrace.wire.blocking import Connection
 from headrace.wire.run import Run
 
@@ -13,6 +13,7 @@ from headrace.wire.run import Run
 class Replies(NamedTuple):
     answer: Answer | None  # the active keeper's
     alive: list[int]  # keepers that replied at all, the active one first
+    error: str = ""  # why none can take charge, if one of them knows
 
 
 def ask(run: Run, question: Message, timeout_s: float) -> Replies:
@@ -35,6 +36,7 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
         threading.Thread(target=ask_one, args=(index, address), daemon=True).start()
     deadline = time.monotonic() + timeout_s
     alive: list[int] = []
+    error = ""
     for _ in keepers:
         try:
             index, reply = replies.get(timeout=max(0.0, deadline - time.monotonic()))
@@ -44,4 +46,6 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
             return Replies(reply, [index, *alive])
         if reply is not None:
             alive.append(index)
-    return Replies(None, alive)
+        if isinstance(reply, Unavailable):
+            error = error or reply.error
+    return Replies(None, alive, error)

@@ -7,8 +7,9 @@ from collections.abc import Callable
 from functools import partial
 
 from headrace.core.errors import HeadraceError
+from headrace.ledger.vigil import Vigil
 from headrace.producer.feeder import Feeder
-from headrace.producer.handover import receive_ring, same_user, socket_address
+from headrace.producer.handover import find_rings, receive_ring, same_user, socket_address
 from headrace.producer.reader import RingReader
 from headrace.producer.source import Source
 from headrace.producer.uplink import FANOUT
@@ -29,6 +30,8 @@ def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     start_logging("feeder", node_name(node))
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
+    service.collect_rings()
+    Vigil(run).keep(real, lambda: not service.feeder.uplink.searching, real.stop)
     try:
         real.run()
     finally:
@@ -42,7 +45,7 @@ class FeederService:
     def __init__(
         self, host: RealHost, run: Run, node: str | None, ip: str, on_closed: Callable[[], None]
     ) -> None:
-        self._host, self._run = host, run
+        self._host, self._run, self._node = host, run, node
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
         try:
             self._listener.bind(socket_address(run, node))
@@ -55,10 +58,22 @@ class FeederService:
         self._listener.listen(socket.SOMAXCONN)
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[socket.socket, Source] = {}
+        self._collected: dict[int, Source] = {}  # by inode, until the rank offers the ring itself
         self._complain = Complaints()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
         self._listen()
+
+    def collect_rings(self) -> None:
+        """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""
+        for peer, inode, memory in find_rings(self._run, self._node):
+            try:
+                self._ranks[peer] = self._collected[inode] = self._attach(memory)
+            except ValueError as error:
+                self._complain("a ring", str(error))
+                peer.close()
+            else:
+                self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
         for peer in [*self._unproved, *self._ranks, self._listener]:
@@ -114,8 +129,8 @@ class FeederService:
 
     def _take_offer(self, peer: socket.socket) -> None:
         try:
-            memory = receive_ring(self._run, peer)
-            reader = RingReader(memory)
+            inode, memory = receive_ring(self._run, peer)
+            source = self._collected.pop(inode, None) or self._attach(memory)
         except BlockingIOError:
             return
         except (ValueError, OSError) as error:
@@ -123,7 +138,11 @@ class FeederService:
             self._hang_up(peer)
             return
         del self._unproved[peer]
-        self._ranks[peer] = self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
+        self._ranks[peer] = source
+
+    def _attach(self, memory: mmap.mmap) -> Source:
+        reader = RingReader(memory)
+        return self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
 
     def _empty(self, memory: mmap.mmap, start: int) -> None:
         """Give a finished ring's memory back, a little at a time: the rank may keep its mapping for long."""

@@ -51,6 +51,10 @@ class Uplink(Receiver):
         host.after(host.random.uniform(0, FIRST_BACKOFF_S), self._ask_keeper)
         host.after(host.random.uniform(0, FIRST_EVERY_S), self._beat)
 
+    @property
+    def searching(self) -> bool:
+        return not self.rooted and not self._stopped
+
     def stop(self) -> None:
         self._stopped = True
         self._children.drop_all()

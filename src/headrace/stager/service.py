@@ -4,6 +4,7 @@ import logging
 import os
 import sys
 
+from headrace.ledger.vigil import Vigil
 from headrace.stager.stager import Stager
 from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import start_logging
@@ -32,6 +33,14 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)
     stager.start(node_name(node), address, intake)
+    last_order = stager.view.order
+
+    def in_touch() -> bool:
+        nonlocal last_order
+        before, last_order = last_order, stager.view.order
+        return last_order is not before
+
+    Vigil(run).keep(world, in_touch, lambda: end(False))
     world.run()
     return endings[0]
 

@@ -15,6 +15,7 @@ from typing import Any
 from headrace.core.errors import HeadraceError
 from headrace.core.host import new_id
 from headrace.core.messages import Message
+from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch
 from headrace.trainer.follower import Follower, Outcome
 from headrace.trainer.replica import TorchReplica
@@ -26,7 +27,6 @@ log = logging.getLogger(__name__)
 
 RECONNECT_S = 0.05
 CONNECT_TIMEOUT_S = 10.0
-COMPLAIN_AFTER_S = 15.0
 LEAVE_TIMEOUT_S = 10.0
 
 
@@ -49,6 +49,7 @@ class Trainer:
         name: str | None = None,
     ) -> None:
         self._run, self._node = Run.open(run), node_name(node)
+        self._vigil = Vigil(self._run, f"`headrace stager` on node {self._node}")
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
         replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
@@ -157,7 +158,7 @@ class Trainer:
                 self._connection.send(message, *payload)
 
     def _connect(self) -> Connection:
-        complain_at = time.monotonic() + COMPLAIN_AFTER_S
+        look_at = time.monotonic() + LOOK_EVERY_S
         while True:
             try:
                 connection = Connection(
@@ -165,10 +166,15 @@ class Trainer:
                 )
                 break
             except OSError:
-                if time.monotonic() > complain_at:
-                    complain_at = float("inf")
-                    log.warning("Still waiting for a stager: start `headrace stager` on node %s", self._node)
+                if time.monotonic() > look_at:
+                    look_at = time.monotonic() + LOOK_EVERY_S
+                    if self._vigil.missed_the_end():
+                        raise HeadraceError(
+                            "The run closed without this trainer, whose model may be behind: "
+                            "take the final one from `headrace export`."
+                        ) from None
                 time.sleep(RECONNECT_S)
+        self._vigil.heard()
         assert connection.shared_fd is not None
         self._connection = connection
         self._follower.connected(self._send, ArenaView(connection.shared_fd).data)

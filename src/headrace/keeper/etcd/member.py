@@ -3,7 +3,8 @@
 Before each start it looks for a live quorum. If there is one, the member joins it: with its own data, or,
 if that is missing or etcd rejected it, under a new identity (remove, wipe, add as a learner, promote). If
 there is none, the roll call says whether it is one of those to start. Each step is worked out afresh from
-the disk and the quorum's list of members, so a crash between any two needs no record.
+the disk and the quorum's list of members, so a crash between any two needs no record. Only that it has no
+vote yet is noted in a file, since the roll call must know that when there is no quorum to ask.
 """
 
 import contextlib
@@ -16,6 +17,7 @@ from headrace.keeper.disk import HEAD_FILE
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
 from headrace.keeper.etcd.child import Child, data_directory
+from headrace.keeper.etcd.doorman import Doorman
 from headrace.keeper.etcd.membership import NoAnswer, Peer, Seat
 from headrace.keeper.etcd.roll_call import RollCall, Standing, starters
 from headrace.keeper.etcd.tls import write_credentials
@@ -26,9 +28,14 @@ logger = logging.getLogger(__name__)
 
 POLL_S = 0.05
 WAIT_FOR_ALL_S = 2.0
-WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which it is taken to be unable: one may be a learner, or damaged
+WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which it is taken to be unable: one may be damaged
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
+HOPELESS_AFTER_S = 3.0
+HOPELESS = (
+    "Most keepers have lost etcd's data, so this run cannot go on: "
+    "put their keeper directories back, or start a new run."
+)
 FOUNDING_TERM = 1  # of the entries that each founder writes by itself, before any election
 
 
@@ -37,6 +44,9 @@ class Member:
         """HeadraceError if there is no safe etcd."""
         self._binary, self._run, self._index = find_etcd(), run, index
         self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
+        self._learner_mark = self._data.with_name("etcd.learner")
+        self._ports = client_addresses(run)[index].port, peer_addresses(run)[index].port
+        self.error = ""  # why etcd cannot start until somebody steps in
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
         self._others = [address for i, address in enumerate(client_addresses(run)) if i != index]
@@ -89,16 +99,19 @@ class Member:
     def _standing(self) -> Standing:
         if self._running and not (self._log and self._has_history):
             self._look_at_disk()
-        return Standing(self._running, self._log, self._has_history)
+        return Standing(self._running, self._log, self._has_history, self._learner_mark.exists())
 
     def _await_turn(self, roll_call: RollCall) -> list[str] | None:
         """Returns the peer URLs of the live cluster to join, or None to start without one."""
-        began = able_since = time.monotonic()
+        began = able_since = hopeful_at = time.monotonic()
         heard_at = dict.fromkeys(range(self._members), began)
         self._timeout_s = MIN_TIMEOUT_S
         while not self._stopping.is_set():
             present, now = roll_call.ask(), time.monotonic()
             heard_at |= dict.fromkeys(present, now)
+            if len(present) < self._members or starters(present, self._members):
+                hopeful_at = now
+            self.error = HOPELESS if now - hopeful_at > HOPELESS_AFTER_S else ""
             idle = sum(not standing.running for standing in present.values())
             if idle <= self._members // 2 and (peer := self._find_quorum()):
                 try:
@@ -134,9 +147,12 @@ class Member:
             return [self._url]
         if seat and (seat.has_started or self._rejected):
             logger.warning("etcd's data here is missing, old or damaged: joining again as a new member")
+            self._learner_mark.touch()
             peer.remove(seat)
             seat = None
         self._log, self._rejected = None, False
+        if not seat or seat.is_learner:
+            self._learner_mark.touch()
         if not seat:
             peer.add_learner(self._url)
         return [other.peer_url for other in peer.seats()]
@@ -145,10 +161,12 @@ class Member:
         if not self._log and self._data.exists():
             shutil.rmtree(self._data)
         self._child = child = Child(self._binary, self._run, self._index, joining)
-        self._running, votes = True, not self._others
+        self._running, self.error, votes = True, "", not self._others
+        doorman = Doorman(child.process.pid, *self._ports)
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 child.trim_log()
+                doorman.look()
                 votes = votes or self._become_voter()
         finally:
             child.kill()
@@ -168,18 +186,17 @@ class Member:
                 logger.info("etcd here has caught up, and votes again")
         except NoAnswer:
             return False
+        self._learner_mark.unlink(missing_ok=True)
         return True
 
     def _explain_wait(self, present: dict[int, Standing], waited_s: float) -> None:
         if len(present) == self._members:
-            self._complain(
-                "Most keepers have lost etcd's data, so this run cannot go on: "
-                "put their keeper directories back, or start a new run."
-            )
+            self._complain(HOPELESS)
         elif waited_s > COMPLAIN_EVERY_S:
             absent = sorted(set(range(self._members)) - set(present))
             self._complain(
-                f"etcd is waiting for keepers {absent}: start them, and let TCP and UDP reach them."
+                f"etcd is waiting for keepers {absent}: start them, and let TCP and UDP reach them. "
+                "If they have exited because the run closed, end this keeper too."
             )
 
     def _complain(self, sentence: str) -> None:

@@ -14,6 +14,7 @@ from headrace.keeper.etcd.channel import Channel
 from headrace.wire.host import RealHost
 
 MAX_BUSY, MAX_IDLE = 4, 2
+MAX_IDLE_S = 3.0  # well before the member's doorman would take it for a stranger's
 
 Answer = dict[str, Any]
 
@@ -39,7 +40,7 @@ class Pool:
         }
         self._resolving: set[int] = set()
         self._busy: dict[Call, Channel] = {}  # the oldest first
-        self._idle: dict[Channel, int] = {}  # and its member
+        self._idle: dict[Channel, Call] = {}  # and the last call on it
         # The host watches only for reading, but an epoll is readable when any socket in it can go on.
         self._poller = select.epoll()
         host.watch(self._poller.fileno(), self._poll)
@@ -71,8 +72,8 @@ class Pool:
 
     def _channel_to(self, member: int) -> Channel | None:
         self._drop_closed()
-        for channel, its_member in self._idle.items():
-            if its_member == member:
+        for channel, last in self._idle.items():
+            if last.member == member:
                 del self._idle[channel]
                 return channel
         if not (where := self._resolved.get(member)):
@@ -95,7 +96,8 @@ class Pool:
     def _drop_closed(self) -> set[int]:
         """An idle channel has nothing to say but that it closed. Returns the other sockets that are ready."""
         ready = {fd for fd, _ in self._poller.poll(0)}
-        for channel in [channel for channel in self._idle if channel.fd in ready]:
+        stale = self._host.now() - MAX_IDLE_S
+        for channel in [c for c, last in self._idle.items() if c.fd in ready or last.began < stale]:
             del self._idle[channel]
             channel.close()
         return ready
@@ -115,7 +117,7 @@ class Pool:
         except (OSError, msgspec.DecodeError):
             self._fail(call)
             return
-        self._idle[channel] = call.member
+        self._idle[channel] = call
         if len(self._idle) > MAX_IDLE:
             stalest = next(iter(self._idle))
             del self._idle[stalest]

@@ -31,6 +31,7 @@ class Standing(msgspec.Struct, frozen=True):
     running: bool  # its etcd is
     log: Log | None  # as of its start, if it is running
     has_history: bool  # it knows that the cluster once had a leader
+    learner: bool = False  # it is being replaced, and has no vote yet
 
 
 def starters(present: dict[int, Standing], members: int, *, bare: bool = True) -> set[int]:
@@ -38,13 +39,13 @@ def starters(present: dict[int, Standing], members: int, *, bare: bool = True) -
     majority = members // 2 + 1
     if not any(standing.has_history for standing in present.values()):
         return set(present) if len(present) >= majority else set()
+    # A learner comes last, but counts: it may have been promoted just as the quorum was lost.
     ranked = sorted(
-        ((standing.running, standing.log[:2], index) for index, standing in present.items() if standing.log),
-        reverse=True,
+        ((not s.learner, s.running, s.log[:2], index) for index, s in present.items() if s.log), reverse=True
     )
     if len(ranked) < majority:
         return set()
-    return {index for _, _, index in (ranked[:majority] if bare else ranked)}
+    return {index for *_, index in (ranked[:majority] if bare else ranked)}
 
 
 class RollCall:

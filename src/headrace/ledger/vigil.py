@@ -1,0 +1,69 @@
+"""For a process that hears from no keeper, and cannot tell from silence whether the run is over.
+
+Keepers exit soon after a run closes, so one that was paused or cut off just then has nobody left to ask.
+If a keeper's directory is in sight, it says. But a run that had closed before the process began may be
+about to be resumed, and start order does not matter: then, as with no directory, it can only explain.
+"""
+
+import contextlib
+import logging
+from collections.abc import Callable
+
+from headrace.core.errors import HeadraceError
+from headrace.core.host import Host
+from headrace.core.records import FileRef, Phase
+from headrace.ledger.source import heads_on_disk
+from headrace.wire.run import Run
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 1.0
+FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
+
+
+def last_close(run: Run) -> FileRef | None:
+    """The ledger's final segment, if the disks here say that the run is closed. Each close has its own."""
+    with contextlib.suppress(HeadraceError):
+        head = max(heads_on_disk(run), key=lambda head: head.serial, default=None)
+        if head and head.phase is Phase.CLOSED:
+            return head.segment
+    return None
+
+
+class Vigil:
+    def __init__(self, run: Run, waiting_for: str = "") -> None:
+        """`waiting_for` names what is missing, if not the keepers."""
+        self._run, self._earlier_close = run, last_close(run)
+        self._waiting_for = waiting_for or f"a keeper in charge, at {', '.join(run.config.run.keepers)}"
+        self._looks = 0
+
+    def heard(self) -> None:
+        self._looks = 0
+
+    def missed_the_end(self) -> bool:
+        """Call every LOOK_EVERY_S while nothing is heard."""
+        close = last_close(self._run)
+        if close not in (None, self._earlier_close):
+            log.warning("The run closed while this process was out of touch")
+            return True
+        self._looks += 1
+        if self._looks % LOOKS_BETWEEN_COMPLAINTS == FIRST_COMPLAINT:
+            advice = (
+                "The run had closed already: start its keepers with --resume, or end this process."
+                if close
+                else "Start it, or end this process if `headrace status` beside a keeper says closed."
+            )
+            log.warning("Still waiting for %s. %s", self._waiting_for, advice)
+        return False
+
+    def keep(self, host: Host, in_touch: Callable[[], bool], on_closed: Callable[[], None]) -> None:
+        """For a process with a loop."""
+
+        def look() -> None:
+            if in_touch():
+                self.heard()
+            elif self.missed_the_end():
+                return on_closed()
+            host.after(LOOK_EVERY_S, look)
+
+        host.after(LOOK_EVERY_S, look)

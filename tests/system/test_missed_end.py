@@ -1,0 +1,68 @@
+"""Processes that have nobody left to tell them that the run is over, or that it cannot go on."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+import headrace
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
+
+QUICK = {"run": {"lost_after_s": 3}}
+
+
+def close_empty_run(directory, **counts):
+    with headrace.LocalRun(directory, feeders=0, stagers=0, **counts) as run:
+        until(lambda: run.status().get("live"))
+        headrace.stop(directory)
+        run.wait(PATIENCE_S)
+
+
+def test_those_frozen_while_the_run_closes_end_by_themselves(rig):
+    with rig.launch(trainers=2, stagers=2, feeders=2, settings=QUICK) as run:
+        rig.see_training("trainer-0", "trainer-1")
+        frozen = {name: run.pid(name) for name in ("feeder-1", "stager-1")}
+        for pid in frozen.values():
+            os.kill(pid, signal.SIGSTOP)
+        rig.notes.flag("finish")
+        until(lambda: run.closed)
+        os.kill(frozen["feeder-1"], signal.SIGCONT)
+        os.kill(frozen["stager-1"], signal.SIGCONT)
+        until(lambda: {*frozen, "trainer-1"} <= run.exit_codes().keys())
+        assert [run.exit_codes()[name] for name in frozen] == [0, 0]
+        assert "closed while this process was out of touch" in run.log_tail("feeder-1")
+        assert ["closed without this trainer" in note.error for note in rig.notes.read("refusal")] == [True]
+
+
+def test_a_role_started_on_a_closed_run_says_so_and_waits_for_the_resume(tmp_path):
+    close_empty_run(tmp_path)
+    command = [*HEADRACE, "stager", str(tmp_path), "--node", "early"]
+    with subprocess.Popen(command, env=os.environ | ENV, stderr=subprocess.PIPE, text=True) as stager:
+        try:
+            assert any("closed already: start its keepers with --resume" in line for line in stager.stderr)
+            with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
+                until(lambda: run.status().get("groups"))
+        finally:
+            stager.kill()
+
+
+def test_a_keeper_killed_before_it_has_reopened_the_run_still_reopens_it(tmp_path):
+    close_empty_run(tmp_path)
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
+        os.kill(run.pid("keeper-0"), signal.SIGKILL)
+        until(lambda: run.closed or run.status().get("phase") == "running")
+        assert not run.closed
+
+
+def test_status_says_when_most_keepers_have_lost_their_disks(tmp_path):
+    close_empty_run(tmp_path, keepers=3)
+    for index in (0, 1):
+        shutil.rmtree(tmp_path / f"keeper-{index}" / "etcd")
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
+        with pytest.raises(headrace.HeadraceError, match="Most keepers have lost"):
+            run.wait(PATIENCE_S)
+        assert "Most keepers have lost" in headrace.status(tmp_path)["error"]
+        with pytest.raises(headrace.HeadraceError, match="Most keepers have lost"):
+            headrace.stop(tmp_path)
