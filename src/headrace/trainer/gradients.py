@@ -13,7 +13,7 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-NORM_CHUNK = 1 << 15
+NORM_CHUNK, WRITE_CHUNK = 1 << 15, 1 << 16
 
 
 def as_real(tensor: Tensor) -> Tensor:
@@ -47,12 +47,14 @@ class Gradients:
             for p, view in zip(parameters, self._views, strict=True)
         ]
 
-    def write(self, out: NDArray[Any], samples: int) -> NDArray[Any]:
-        """Returns the gradients times `samples`, as they were before any rounding."""
+    def write(self, out: NDArray[Any], samples: int) -> float:
+        """Returns the sum of the squares of what was written, which is taken while each chunk is in cache."""
         flags = out[self._flags_at : self.elements]
         flags[:] = samples
-        values = self._mean if self.pairs else out[: self._flags_at]
-        for number, (parameter, (lo, hi, shape)) in enumerate(zip(self.parameters, self._slots, strict=True)):
+        values = out[: self._flags_at].view(np.uint16) if self.pairs else out[: self._flags_at]
+        values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
+        squares = 0.0
+        for number, (parameter, (lo, hi, _)) in enumerate(zip(self.parameters, self._slots, strict=True)):
             grad = parameter.grad
             if grad is None:
                 values[lo:hi] = flags[number] = 0
@@ -60,17 +62,21 @@ class Gradients:
             if grad.dtype != self._dtype or grad.layout is not torch.strided:
                 # Widen first: half precision would overflow in the product.
                 grad = as_real(grad.detach().to_dense()).to(self._dtype)
-            np.multiply(grad.numpy(force=True), samples, out=values[lo:hi].reshape(shape))
-        if self.pairs:
-            values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
-            self._packed(out).copy_(self._flat)
-        return values
+            source, target = grad.numpy(force=True).reshape(-1), values[lo:hi]
+            for at in range(0, hi - lo, WRITE_CHUNK):
+                place = target[at : at + WRITE_CHUNK]
+                scaled = self._mean[: len(place)] if self.pairs else place
+                np.multiply(source[at : at + WRITE_CHUNK], samples, out=scaled)
+                squares += float(np.einsum("i,i->", scaled, scaled))
+                if self.pairs:
+                    _as_bfloat16(place).copy_(self._flat[: len(place)])
+        return squares
 
     def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
         """Make a copy of the mean the parameters' gradients."""
         values = mean[: self._flags_at]
         if self.pairs:
-            self._flat.copy_(self._packed(mean))
+            self._flat.copy_(_as_bfloat16(values))
             values = self._mean
         scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
         if scale < 1:
@@ -84,8 +90,9 @@ class Gradients:
                     as_real(grad).copy_(view)
                 parameter.grad = grad.to_sparse(1) if self._sparse else grad
 
-    def _packed(self, vector: NDArray[Any]) -> Tensor:
-        return torch.from_numpy(vector[: self.pairs]).view(torch.bfloat16)
+
+def _as_bfloat16(packed: NDArray[Any]) -> Tensor:
+    return torch.from_numpy(packed).view(torch.bfloat16)
 
 
 def _norm(values: NDArray[Any]) -> float:

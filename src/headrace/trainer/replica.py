@@ -95,12 +95,12 @@ class TorchReplica:
                 "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
             )
         with np.errstate(all="ignore"):
-            gradients = self._gradients.write(vector, samples)
+            squares = self._gradients.write(vector, samples)
             for buffer, place in self._buffers:
                 buffer.write(vector[place], samples)
             changes = vector[self._gradients.elements :]
             # If even the squares have a finite sum, no sum of such vectors can overflow.
-            return math.isfinite(sum(np.einsum("i,i->", part, part) for part in (gradients, changes)))
+            return math.isfinite(squares + np.einsum("i,i->", changes, changes))
 
     def discard(self) -> None:
         self._clear_gradients()
