@@ -11,9 +11,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
 import headrace
 from benchmarks.harness.records import Checked, Desk, Problem, Put, Ready
-from benchmarks.harness.samples import Keys, Source, Verifier
+from benchmarks.harness.samples import Keys, Source, Verifier, key_part
 
 BATCHES_AHEAD = 4  # for each trainer
 POLL_S = 0.004
@@ -23,14 +25,14 @@ def simulate(desk: Desk, name: str, put: Callable[[int, int, dict[str, Any]], ob
     workload, notebook, rank = desk.workload(), desk.notebook(name), int(name.partition("-")[2])
     source, counts = Source(workload, rank), workload.counts(0)
     count, step_samples = int(counts[rank, 0]), int(counts.sum())
-    used = desk.counters("used", workload.training.trainers)
+    used, room = used_samples(desk), 0.9 * rank_bytes(desk, rank) / workload.sample_bytes
     ahead = BATCHES_AHEAD * workload.training.batch * workload.training.trainers
     with source.lot(0, 0, count):
         pass  # allocates the arrays
     notebook.write(Ready(rank))
     ends_at, step = desk.await_announcement() + workload.seconds, 0
     while time.monotonic() < ends_at:
-        if used.sum() + ahead < (step + 1) * step_samples:
+        if (step + 1) * step_samples > used.sum() + ahead or (step + 1) * count > used[:, rank].sum() + room:
             time.sleep(POLL_S)
             continue
         with source.lot(step, 0, count) as arrays:
@@ -43,9 +45,8 @@ class Checker:
     """Compares every byte that a trainer is given with what was put."""
 
     def __init__(self, desk: Desk, name: str) -> None:
-        workload, self._number = desk.workload(), int(name.partition("-")[2])
-        self.notebook, self._verifier = desk.notebook(name), Verifier(workload)
-        self._used = desk.counters("used", workload.training.trainers)
+        self.notebook, self._verifier = desk.notebook(name), Verifier(desk.workload())
+        self._used = used_samples(desk)[int(name.partition("-")[2])]
         self._cpu_s = 0.0
 
     def check(self, keys: Keys, fields: dict[str, Any]) -> None:
@@ -56,8 +57,14 @@ class Checker:
 
     def count(self, keys: Keys) -> None:
         self.notebook.write(Checked(time.monotonic(), keys.tobytes(), self._cpu_s))
-        self._used[self._number] += len(keys)
+        self._used += np.bincount(key_part(keys, "rank"), minlength=len(self._used))
         self._cpu_s = 0.0
+
+
+def used_samples(desk: Desk) -> np.ndarray:
+    """Shared counts, by trainer and rank."""
+    trainers, ranks = desk.workload().training.trainers, desk.workload().simulation.ranks
+    return desk.counters("used", trainers * ranks).reshape(trainers, ranks)
 
 
 def rank_bytes(desk: Desk, rank: int) -> int:
