@@ -56,6 +56,34 @@ def init(
 
 
 @app.command()
+def plan(
+    run_dir: RunDir,
+    feeders: Annotated[int, Option(min=1, help="Simulation nodes.")] = 4096,
+    ranks: Annotated[int, Option(min=1, help="On each simulation node.")] = 8,
+    step_mb: Annotated[float, Option(min=1e-6, help="What each simulation node offers a step.")] = 1460,
+    step_s: Annotated[float, Option(min=1e-6, help="The time between steps.")] = 20,
+    sample_kb: Annotated[float, Option(min=1e-3)] = 65.536,
+    trainers: Annotated[int, Option(min=1, max=16384, help="Each on a node with its own stager.")] = 512,
+    parameters: Annotated[int, Option(min=1, max=10**10)] = 1_000_000,
+    batch: Annotated[int, Option(min=1)] = 128,
+    compute_ms: Annotated[float, Option(min=0, help="For one batch.")] = 50,
+    link_gbit_s: Annotated[float, Option(min=1e-6, help="Each node's link, each way.")] = 25,
+    latency_ms: Annotated[float, Option(min=0, help="A round trip between two nodes.")] = 0.1,
+    as_json: Annotated[bool, Option("--json", help="For programs.")] = False,
+) -> None:
+    """Predict a job's sockets, memory, round time and drop rate, under this run's settings."""
+    import msgspec
+
+    from headrace.cli.plan import Job, Network, describe, predict
+
+    job = Job(
+        feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3, trainers, parameters, batch, compute_ms / 1e3
+    )
+    prediction = predict(Run.open(run_dir).config, job, Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3))
+    print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction))
+
+
+@app.command()
 def run(
     run_dir: RunDir,
     simulation: Annotated[str | None, Option(metavar="CMD", help="The command of one rank.")] = None,

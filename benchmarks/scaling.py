@@ -1,0 +1,70 @@
+"""Weak scaling on separate machines that share no file system, beside Gloo's all-reduce.
+
+Start `machine` once on every machine, by whatever means, with the same HEADRACE_SECRET, sizes and --start.
+Each leaves one small archive. Collect those in one directory, and `judge` it. A run of N trainers has N
+`training` machines, N / 4 `simulation` machines of 32 feeders, and one `keeper` machine for each address.
+`gloo`, on each training machine, leaves a file that `judge` reads too. The machines' clocks should agree
+within a few tens of milliseconds.
+"""
+
+import argparse
+from pathlib import Path
+from typing import Any
+
+from msgspec.structs import replace
+
+from benchmarks.harness.workload import WORKLOADS, Workload, load_workload
+from benchmarks.scaling_machine import FEEDERS_A_MACHINE, ROLES, run_machine
+
+
+def sized(options: argparse.Namespace) -> Workload:
+    workload = load_workload(options.workload)
+    feeders = workload.simulation.feeders // workload.training.trainers * options.trainers
+    return replace(
+        workload,
+        seconds=options.seconds or workload.seconds,
+        keepers=len(options.keepers),
+        simulation=replace(workload.simulation, ranks=feeders, feeders=feeders),
+        training=replace(workload.training, trainers=options.trainers, stagers=options.trainers),
+    )
+
+
+def parse(argv: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser("python -m benchmarks scaling", description=__doc__)
+    verbs = parser.add_subparsers(dest="verb", required=True)
+    machine = verbs.add_parser("machine", help="play one machine's part in a run")
+    gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
+    judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
+    for verb in (machine, gloo, judge):
+        verb.add_argument("records", type=Path, help="the directory of records")
+    for verb in (machine, gloo):
+        verb.add_argument("--index", type=int, required=True, help="among the machines of its role, from 0")
+        verb.add_argument("--trainers", type=int, required=True)
+        verb.add_argument("--workload", type=Path, default=WORKLOADS / "scaling.toml", metavar="FILE")
+    machine.add_argument(
+        "--role", choices=ROLES, required=True, help=f"{FEEDERS_A_MACHINE} feeders share one"
+    )
+    machine.add_argument(
+        "--keepers", type=lambda text: text.split(","), required=True, metavar="HOST:PORT,..."
+    )
+    machine.add_argument("--start", type=float, required=True, help="the Unix time at which the window opens")
+    machine.add_argument("--directory", type=Path, required=True, help="a new one, to work in")
+    machine.add_argument("--host", help="the address by which the others reach this machine")
+    machine.add_argument("--seconds", type=float, help="another length of window, for a quick look")
+    gloo.add_argument("--meet", required=True, metavar="HOST:PORT", help="a free port on machine 0")
+    judge.add_argument("--destroyed", type=int, default=0, help="training machines that left no records")
+    return parser.parse_args(argv)
+
+
+def main(argv: list[str]) -> dict[str, Any]:
+    options = parse(argv)
+    if options.verb == "machine":
+        return run_machine(sized(options), options)
+    # These two import PyTorch, which simulation machines need not have.
+    if options.verb == "gloo":
+        from benchmarks.scaling_gloo import all_reduce
+
+        return all_reduce(load_workload(options.workload).training.parameters, options)
+    from benchmarks.scaling_judge import judge
+
+    return judge(options.records, options.destroyed)

@@ -1,0 +1,202 @@
+"""Puts the machines' archives together as one run's evidence, for the goodput harness to judge.
+
+Each machine's times are shifted so that its window opens at 0. A machine that was destroyed took its
+notebook with it. The ledger's word for what it used is then held only to the size of its batches, and
+none of that counts as goodput.
+"""
+
+import dataclasses
+import json
+import math
+import tempfile
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+from zipfile import ZipFile
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.harness import figures
+from benchmarks.harness.checks import failures
+from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_ranks, gather_trainers, join
+from benchmarks.harness.faults import Strike
+from benchmarks.harness.records import Desk, Record
+from benchmarks.harness.watcher import Sweep
+from benchmarks.harness.workload import MB, Workload
+from benchmarks.scaling_machine import FEEDERS_A_MACHINE, ROLES, Report
+from headrace.ledger.history import Version
+
+TIMES = {"began", "ended", "asked", "dealt", "offered", "time"}  # the fields of records that are moments
+FROZEN_S = 1.5  # a machine whose watcher missed this long was paused
+
+
+class Machine:
+    def __init__(self, path: Path) -> None:
+        with ZipFile(path) as archive, tempfile.TemporaryDirectory() as scratch:
+            self.report = report = msgspec.msgpack.decode(archive.read("report"), type=Report)
+            (Path(scratch) / "notebooks").mkdir()
+            archive.extractall(scratch)
+            desk = Desk(Path(scratch))
+            self.workload = desk.workload()
+            self.notebooks: Notebooks = [(n, list(map(self._shift, own))) for n, own in desk.notebooks()]
+        self.sweeps = [
+            Sweep(
+                sweep["time"] - report.opens_at,
+                sweep["machine_cpu_s"],
+                *(Counter(sweep[name]) for name in ("sockets", "memory", "cpu_s")),
+            )
+            for sweep in report.sweeps
+        ]
+
+    def pauses(self) -> Iterator[Strike]:
+        for before, after in pairwise(self.sweeps):
+            if after.time - before.time > FROZEN_S and 0 < before.time < self.workload.seconds:
+                yield Strike("pause", list(self.report.starts), before.time, after.time)
+
+    def cores(self) -> dict[str, float]:
+        """Busy on average in the window, by role. "machine" includes the kernel's work for the network."""
+        first, last = (min(self.sweeps, key=lambda s: abs(s.time - at)) for at in (0, self.workload.seconds))
+        spent = {**(last.cpu_s - first.cpu_s), "machine": last.machine_cpu_s - first.machine_cpu_s}
+        return {role: seconds / (last.time - first.time) for role, seconds in spent.items()}
+
+    def _shift(self, record: Record) -> Record:
+        moments = TIMES.intersection(record.__struct_fields__)
+        return replace(record, **{name: getattr(record, name) - self.report.opens_at for name in moments})
+
+
+def read_claims(path: Path) -> Claims:
+    with ZipFile(path) as archive, archive.open("claims.npz") as arrays:
+        claims = msgspec.msgpack.decode(archive.read("claims")) | dict(np.load(arrays))
+    claims["reasons"] = Counter(claims["reasons"])
+    claims["incarnations"] = set(map(tuple, claims["incarnations"]))
+    claims["versions"] = [Version(*version) for version in claims["versions"]]
+    return Claims(**claims)
+
+
+def without_the_destroyed(evidence: Evidence, destroyed: int) -> tuple[Evidence, list[str]]:
+    """Their contributions are taken out of the claims, and their samples count as settled but not as used."""
+    claims, known = evidence.claims, {offer.trainer for offer in evidence.offers}
+    room, gone = Counter(), set()
+    for version in claims.versions:
+        for trainer, _, samples, _ in version.contributions:
+            if trainer not in known:
+                gone.add(trainer)
+                room[version.version] += samples
+    theirs = ~np.isin(claims.used, join(offer.fresh_keys for offer in evidence.offers if offer.version))
+    found = [f"{len(gone)} trainers in the ledger left no notebook"] if len(gone) > destroyed else []
+    if excess := Counter(claims.used_in[theirs].tolist()) - room:
+        found.append(f"{excess.total()} samples are marked used, but no trainer can have applied them")
+    claims = dataclasses.replace(
+        claims,
+        versions=[
+            v._replace(contributions=[c for c in v.contributions if c[0] in known]) for v in claims.versions
+        ],
+        used=claims.used[~theirs],
+        used_in=claims.used_in[~theirs],
+        dropped=join([claims.dropped, claims.used[theirs]]),
+    )
+    return dataclasses.replace(evidence, claims=claims), found
+
+
+def absences(machines: dict[str, list[Machine]], workload: Workload, destroyed: int) -> Iterator[str]:
+    simulating = math.ceil(workload.simulation.feeders / FEEDERS_A_MACHINE)
+    expected = (workload.keepers, simulating, workload.training.trainers - destroyed)
+    for role, count in zip(ROLES, expected, strict=True):
+        if len(machines[role]) != count:
+            yield f"{len(machines[role])} {role} machines left records, not {count}"
+
+
+def spread(values: Any) -> list[float]:
+    """The least, the median and the most."""
+    return np.percentile(values, [0, 50, 100]).round(2).tolist() if len(values) else []
+
+
+def round_figures(evidence: Evidence) -> dict[str, list[float]]:
+    """Each on one machine's clock. Whoever offers last waits for nobody, so the least wait is the round's."""
+    waits = defaultdict(list)
+    for offer in evidence.counted():
+        waits[offer.version].append(1000 * (offer.step.ended - offer.step.offered))
+    return {
+        "least_wait_ms": spread([min(each) for each in waits.values()]),
+        "wait_ms": spread([np.median(each) for each in waits.values()]),
+        "version_gap_ms": spread(figures.bystander_gaps_ms(evidence)),
+    }
+
+
+def gloo_figures(records: Path) -> dict[str, Any] | None:
+    if not (parts := [json.loads(path.read_text()) for path in records.glob("gloo-*.json")]):
+        return None
+    waits = np.array([part["waits_ms"] for part in parts])
+    return {
+        "right": all(part["right"] and part["trainers"] == len(parts) for part in parts),
+        "least_wait_ms": spread(waits.min(0)),
+        "wait_ms": spread(np.median(waits, 0)),
+    }
+
+
+def machine_figures(machines: list[Machine]) -> dict[str, Any]:
+    cores = [machine.cores() for machine in machines]
+    return {
+        "memory_mb": spread([max(sweep.memory.total() for sweep in m.sweeps) / MB for m in machines]),
+        "cores": {role: spread([each.get(role, 0) for each in cores]) for role in cores[0]},
+    }
+
+
+def judge(records: Path, destroyed: int) -> dict[str, Any]:
+    machines = {role: [Machine(path) for path in records.glob(f"{role}-*.zip")] for role in ROLES}
+    everyone = [machine for some in machines.values() for machine in some]
+    workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
+    evidence = Evidence(
+        workload=workload,
+        opens_at=0.0,
+        error=next((machine.report.error for machine in everyone if machine.report.error), ""),
+        ranks=gather_ranks(notebooks),
+        trainers=gather_trainers(notebooks),
+        strikes=[pause for machine in machines["training"] for pause in machine.pauses()],
+        sweeps=[sweep for machine in everyone for sweep in machine.sweeps],
+        pss_bytes=0,
+        starts={name: count for machine in everyone for name, count in machine.report.starts.items()},
+        claims=read_claims(records / "keeper-0.zip"),
+    )
+    failed = list(absences(machines, workload, destroyed))
+    if destroyed:
+        evidence, found = without_the_destroyed(evidence, destroyed)
+        failed += found
+    failed += failures(evidence)
+
+    diagnostics = figures.diagnostics(evidence)
+    for label, value in diagnostics.items():
+        if not label.startswith(("memory", "PSS", "CPU")):  # those take all the sweeps for one machine's
+            print(f"{label:28}{value}")
+    statuses = [status for machine in machines["keeper"] for status in machine.report.statuses]
+    at_opening = max((s for s in statuses if s["at_s"] <= 0), key=lambda s: s["at_s"], default={})
+    goodput, offered = figures.goodput_bytes_s(evidence), figures.offered_bytes_s(evidence)
+    raw_ms, own_ms = figures.blocks_ms(evidence)
+    return {
+        "trainers": workload.training.trainers,
+        "goodput_mb_s_a_trainer": round(goodput / MB / workload.training.trainers, 3),
+        "goodput_share": round(goodput / min(offered, workload.capacity_bytes_s), 4),
+        "drop_rate": round(1 - goodput / offered, 4),  # of the window: what was not used by its end
+        "participation": round(figures.participation(evidence), 3),
+        "selection_bias": figures.selection_bias(evidence)["rank"],
+        **round_figures(evidence),
+        "max_version_gap_ms": round(float(figures.version_gaps_ms(evidence).max()), 1),
+        "max_block_ms": round(float(own_ms.max()), 1),
+        "max_block_raw_ms": round(float(raw_ms.max()), 1),
+        "sockets": dict(figures.peak_sockets(evidence)),
+        "machines": {role: machine_figures(some) for role, some in machines.items()},
+        "joined_at_opening": {role: at_opening.get(role) for role in ("trainers", "feeders")},
+        "goodput_mb_s_over_time": diagnostics["goodput over time, MB/s"],
+        "samples": diagnostics["samples"],
+        "dropped": diagnostics["dropped"],
+        "paused": [[s.names[0], round(s.began, 1), round(s.ended, 1)] for s in evidence.strikes],
+        "destroyed": destroyed,
+        "restarts": evidence.restarts(),
+        "gloo": gloo_figures(records),
+        "promises_held": not failed,
+        "failures": failed,
+    }

@@ -1,0 +1,168 @@
+"""One machine of a scaling run: it starts its own processes, watches them, and packs up what they wrote.
+
+It has a desk and a run directory of its own, and hears from no other machine. The first keeper's machine
+also follows the run's status, and at the end reads the ledger, so that the ledger itself need not travel.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+from zipfile import ZIP_LZMA, ZipFile
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+import headrace
+from benchmarks.harness.records import Desk
+from benchmarks.harness.watcher import Watcher
+from benchmarks.harness.workload import Workload
+
+ROOT = Path(__file__).parent.parent
+ROLES = ("keeper", "simulation", "training")
+FEEDERS_A_MACHINE = 32
+END_PATIENCE_S = 90.0
+STATUS_EVERY_S, RESTART_AFTER_S = 2.0, 0.5
+LOG_TAIL_BYTES = 20_000
+
+Command = tuple[list[str], dict[str, str]]  # with what it adds to the environment
+
+
+class Report(Struct):
+    """What a machine saw of its own processes. Times are on its own monotonic clock."""
+
+    role: str
+    index: int
+    opens_at: float
+    error: str
+    starts: dict[str, int]
+    sweeps: list[dict[str, Any]]
+    statuses: list[dict[str, Any]]  # each with `at_s`, from the window's opening
+
+
+def commands(workload: Workload, desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
+    def verb(role: str, *arguments: str) -> Command:
+        return [sys.executable, "-m", "headrace", role, str(desk.run), *arguments], {}
+
+    def pair(service: str, user: str, number: int, **env: str) -> dict[str, Command]:
+        node, name = f"{service}-{number}", f"{user}-{number}"
+        script = [sys.executable, "-m", f"benchmarks.harness.{user}", str(desk.directory), name]
+        return {
+            node: verb(service, "--node", node, *(["--host", options.host] if options.host else [])),
+            name: (script, {"HEADRACE_RUN": str(desk.run), "HEADRACE_NODE": node, **env}),
+        }
+
+    index = options.index
+    if options.role == "keeper":
+        return {f"keeper-{index}": verb("keeper", "--index", str(index))}
+    if options.role == "training":
+        return pair("stager", "trainer", index, HEADRACE_NAME=f"trainer-{index}")
+    found, ranks = {}, workload.simulation.ranks
+    for rank in range(ranks)[index * FEEDERS_A_MACHINE :][:FEEDERS_A_MACHINE]:
+        found |= pair("feeder", "rank", rank, HEADRACE_RANK=str(rank), HEADRACE_RANKS=str(ranks))
+    return found
+
+
+class Processes:
+    """Each is started again after any exit but 0, except a rank, which would repeat its load."""
+
+    def __init__(self, commands: dict[str, Command], logs: Path) -> None:
+        self._commands, self._logs = commands, logs
+        self.starts = dict.fromkeys(commands, 0)
+        self.running = {name: self._start(name) for name in commands}
+
+    def pids(self) -> dict[str, int]:
+        return {name: process.pid for name, process in list(self.running.items())}
+
+    def tend(self) -> None:
+        for name, process in list(self.running.items()):
+            if process.poll() and not name.startswith("rank-"):
+                self.running[name] = self._start(name)
+            elif process.returncode is not None:
+                del self.running[name]
+
+    def kill(self) -> None:
+        for process in self.running.values():
+            process.kill()
+            process.wait()
+
+    def _start(self, name: str) -> subprocess.Popen[bytes]:
+        argv, own = self._commands[name]
+        path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
+        env = os.environ | {"PYTHONPATH": path, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"} | own
+        self.starts[name] += 1
+        with open(self._logs / f"{name}.log", "ab") as log:
+            return subprocess.Popen(argv, env=env, stdout=log, stderr=log)
+
+
+def write_settings(workload: Workload, run: Path, keepers: list[str]) -> None:
+    settings = workload.run_settings()
+    settings["run"]["keepers"] = keepers
+    settings.setdefault("simulation", {})["ranks"] = workload.simulation.ranks
+    lines = []
+    for section, values in settings.items():
+        lines += [f"[{section}]", *(f"{k} = {msgspec.json.encode(v).decode()}" for k, v in values.items())]
+    run.mkdir()
+    (run / "run.toml").write_text("\n".join(lines) + "\n")
+
+
+def follow_status(run: Path, opens_at: float, statuses: list[dict[str, Any]]) -> None:
+    while not statuses or statuses[-1]["phase"] != "closed":
+        time.sleep(STATUS_EVERY_S)
+        with suppress(headrace.HeadraceError, OSError):
+            status = headrace.status(run)
+            quiet = sum(member["quiet"] for group in status.get("groups", ()) for member in group)
+            brief = {key: status.get(key) for key in ("phase", "version", "trainers", "feeders", "keep_rate")}
+            statuses.append(brief | {"quiet": quiet, "at_s": round(time.monotonic() - opens_at, 1)})
+
+
+def pack_claims(archive: ZipFile, desk: Desk, workload: Workload) -> None:
+    from benchmarks.harness.evidence import gather_claims  # imports PyTorch
+
+    claims = vars(gather_claims(headrace.Ledger.open(desk.run), workload))
+    arrays = {name: claims.pop(name) for name in ("used", "used_in", "dropped")}
+    with archive.open("claims.npz", "w") as file:
+        np.savez(file, **arrays)
+    archive.writestr("claims", msgspec.msgpack.encode(claims | {"reasons": dict(claims["reasons"])}))
+
+
+def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, Any]:
+    if not os.environ.get("HEADRACE_SECRET"):
+        raise SystemExit("Set HEADRACE_SECRET, to the same on every machine.")
+    desk, logs = Desk(options.directory.resolve()), options.directory / "logs"
+    desk.set_up(workload)
+    logs.mkdir()
+    write_settings(workload, desk.run, options.keepers)
+    desk.announce(opens_at := options.start - time.time() + time.monotonic())
+    reads_ledger, statuses = (options.role, options.index) == ("keeper", 0), []
+    if reads_ledger:
+        threading.Thread(target=follow_status, args=(desk.run, opens_at, statuses), daemon=True).start()
+
+    processes = Processes(commands(workload, desk, options), logs)
+    try:
+        with Watcher(processes.pids) as watcher:
+            while processes.running and time.monotonic() < opens_at + workload.seconds + END_PATIENCE_S:
+                time.sleep(RESTART_AFTER_S)
+                processes.tend()
+    finally:
+        processes.kill()
+    error = f"{', '.join(list(processes.running)[:4])} did not end" if processes.running else ""
+
+    sweeps = [{k: dict(v) if isinstance(v, dict) else v for k, v in vars(s).items()} for s in watcher.sweeps]
+    report = Report(options.role, options.index, opens_at, error, processes.starts, sweeps, statuses)
+    options.records.mkdir(parents=True, exist_ok=True)
+    with ZipFile(options.records / f"{options.role}-{options.index}.zip", "w", ZIP_LZMA) as archive:
+        archive.writestr("report", msgspec.msgpack.encode(report))
+        for path in [desk.directory / "workload.json", *(desk.directory / "notebooks").iterdir()]:
+            archive.write(path, path.relative_to(desk.directory))
+        for path in logs.iterdir():
+            archive.writestr(f"logs/{path.name}", path.read_bytes()[-LOG_TAIL_BYTES:])
+        if reads_ledger:
+            pack_claims(archive, desk, workload)
+    return {"error": error}

@@ -1,0 +1,71 @@
+"""The planner's model, by what must follow from it whatever its constants are."""
+
+import json
+import re
+import subprocess
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.cli.plan import Job, Network, predict
+from headrace.cli.rundir import create_run
+from headrace.core.config import Config, parse_config
+
+SMALL = Job(64, 1, 6.3e6, 2.0, 65536, 8, 1_000_000, 128, 0.5)
+TARGET = Job(4096, 8, 1.46e9, 20.0, 65536, 512, 1_000_000, 128, 0.05)
+FAST = Network(3e9, 1e-4)
+
+
+def test_only_an_overload_drops_anything():
+    light = predict(Config(), replace(SMALL, step_bytes=1e5), FAST)
+    assert (light.drop_rate, light.goodput_mb_s, light.warnings) == (0, 3.2, [])
+    heavy = predict(Config(), SMALL, FAST)
+    assert heavy.goodput_mb_s == pytest.approx(8 * 64 * 65536 / heavy.cycle_ms / 1000, rel=0.01)
+    assert 2 / 3 < heavy.drop_rate < 0.7
+
+
+def test_a_large_model_costs_twice_its_size_on_the_wire_at_any_scale():
+    for trainers in (32, 128):
+        job = replace(SMALL, trainers=trainers, parameters=100_000_000)
+        slow, fast = (predict(Config(), job, Network(speed, 0)).round_ms for speed in (1e8, 1e15))
+        assert (slow - fast) / 1000 * 1e8 == pytest.approx(2 * 400e6, rel=0.05)
+
+
+def test_bfloat16_shortens_a_round_and_latency_lengthens_it():
+    halved = parse_config(b'training.wire_dtype = "bfloat16"')
+    usual = predict(Config(), SMALL, FAST).round_ms
+    assert (
+        predict(halved, SMALL, FAST).round_ms < usual < predict(Config(), SMALL, Network(3e9, 0.01)).round_ms
+    )
+
+
+def test_four_times_the_nodes_need_at_most_twice_the_sockets():
+    before = predict(Config(), TARGET, FAST).sockets
+    after = predict(Config(), replace(TARGET, feeders=16384, trainers=2048), FAST).sockets
+    assert before["stager"] < after["stager"]
+    assert all(after[role] <= 2 * count for role, count in before.items())
+
+
+def test_one_trainer_can_be_planned():
+    assert predict(Config(), replace(SMALL, trainers=1, feeders=1), FAST).groups == 1
+
+
+def test_doing_what_the_warnings_say_ends_them():
+    cramped = predict(parse_config(b"simulation.ring_mb = 8"), TARGET, FAST)
+    advice = [
+        re.search(r"raise (\S+) from \S+ to at least (\d+)", text).groups() for text in cramped.warnings
+    ]
+    assert {setting for setting, _ in advice} == {"staging.unseen_mb", "simulation.ring_mb"}
+    roomy = predict(parse_config("\n".join(f"{k} = {v}" for k, v in advice).encode()), TARGET, FAST)
+    assert (roomy.warnings, roomy.limit) == ([], "what the trainers take")
+    assert roomy.drop_rate < cramped.drop_rate
+    assert roomy.memory_mb["trainer"] > cramped.memory_mb["trainer"]
+
+
+def test_the_command_reads_the_run_and_its_options(tmp_path):
+    create_run(tmp_path, {"staging": {"group_size": 5, "unseen_mb": 1}})
+    command = [sys.executable, "-m", "headrace", "plan", tmp_path, "--trainers", "20"]
+    found = json.loads(subprocess.check_output([*command, "--json"]))
+    assert (found["groups"], found["width"], found["limit"]) == (4, 5, "staging.unseen_mb")
+    assert found["warnings"][0] in subprocess.check_output(command, text=True)
