@@ -1,6 +1,7 @@
 """What the ledger says, copied into plain values. Everything here is a claim, to be verified."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -40,12 +41,18 @@ class Claims:
     audit: list[str]
     saved_weights: str | None  # the digest of the latest checkpoint's
     unreadable: str | None  # or why there is none
+    used_by_source: dict[tuple[int, str], int] = field(default_factory=dict)  # as the report of bias has it
+
+    def in_open_range(self, lot: Lot) -> bool:
+        return any(
+            lot[:2] == (rank, incarnation) and lot[2] >= step for rank, incarnation, step in self.open_ranges
+        )
 
     @classmethod
-    def read(cls, run: Path) -> "Claims":
+    def read(cls, run: Path, put: Mapping[Lot, int]) -> "Claims":
         """A ledger that cannot be read claims nothing, and fails its audit."""
         try:
-            return cls._copy(headrace.Ledger.open(run), headrace.status(run)["live"])
+            return cls._copy(headrace.Ledger.open(run), headrace.status(run)["live"], put)
         except headrace.HeadraceError as error:
             totals = dict.fromkeys(("offered", "used", "in_flight", "open", "unaccounted"), 0)
             return cls(
@@ -65,7 +72,7 @@ class Claims:
             )
 
     @classmethod
-    def _copy(cls, ledger, live: bool) -> "Claims":
+    def _copy(cls, ledger, live: bool, put: Mapping[Lot, int]) -> "Claims":
         counts, fates = {}, {}
         for lot in ledger.lots():
             rank, incarnation, step, kind, count = lot
@@ -74,6 +81,12 @@ class Claims:
                 (Fate(fate.state, fate.reason, fate.version, fate.process), np.asarray(indices).tolist())
                 for fate, indices in ledger.fates(lot)
             ]
+        # A step dropped whole is only a count, so it has to be asked after. The totals hold the count to it.
+        for lot in put.keys() - counts.keys():
+            fate = ledger.fate(headrace.SampleId(*lot, 0))
+            if fate.state == "dropped":
+                counts[lot] = put[lot]
+                fates[lot] = [(Fate(fate.state, fate.reason, None, fate.process), list(range(put[lot])))]
         versions = [
             Version(
                 v.version,
@@ -96,6 +109,7 @@ class Claims:
             {(str(e.trainer), e.version) for e in ledger.trainer_events() if e.what == "loaded"},
             [f"{promise}: {sentence}" for promise, sentence in ledger.audit()],
             *_saved_weights(ledger),
+            {(row.rank, row.kind): round(row.used * row.offered) for row in ledger.bias()},
         )
 
 

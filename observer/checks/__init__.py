@@ -48,7 +48,9 @@ class Verdict:
 
 
 def check(directories: Iterable[Path], run: Path, truncated_hosts: Collection[str] = ()) -> Verdict:
-    return judge(History.read(directories, truncated_hosts), Claims.read(run))
+    history = History.read(directories, truncated_hosts)
+    put = {lot: asked.count for lot, [(asked, _), *_] in history.puts.items()}
+    return judge(history, Claims.read(run, put))
 
 
 def judge(history: History, claims: Claims) -> Verdict:

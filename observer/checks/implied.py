@@ -33,7 +33,10 @@ def intact(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
 
 
 def unbiased(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
-    """Position in a put stands for space, and must never matter. An outage may favour a rank or a kind."""
+    """Position in a put stands for space, and must never matter.
+
+    An outage may favour a rank or a kind, but then the report of bias must show it.
+    """
     by_position, by_source = defaultdict(Counter), defaultdict(Counter)
     for lot, [(asked, _), *_] in history.puts.items():
         half = asked.count // 2
@@ -50,6 +53,21 @@ def unbiased(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
             due = share * counts.total()
             if abs(counts[True] - due) > 0.2 * due + SIGMAS * math.sqrt(due):
                 yield f"{counts[True]} samples of {source} were used, where its share is {due:.0f}"
+    if claims.closed:
+        yield from _bias_is_reported(claims)
+
+
+def _bias_is_reported(claims: Claims) -> Iterator[str]:
+    """P2 holds the fates to the witnesses. A lot in an open range may have no share on record."""
+    least, most = Counter(), Counter()
+    for lot, fates in claims.fates.items():
+        used = sum(len(indices) for fate, indices in fates if fate.state == "used")
+        most[lot[0], lot[3]] += used
+        least[lot[0], lot[3]] += 0 if claims.in_open_range(lot) else used
+    for source in most.keys() | claims.used_by_source.keys():
+        told = claims.used_by_source.get(source, 0)
+        if not least[source] <= told <= most[source]:
+            yield f"{most[source]} samples of {source} were used, but the report of bias says {told}"
 
 
 def bounded(history: History, claims: Claims, truth: Truth) -> Iterator[str]:

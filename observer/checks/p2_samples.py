@@ -10,7 +10,7 @@ from observer import records
 from observer.checks.p1_blocking import LIMIT_MS
 from observer.claims import Claims, Fate
 from observer.history import History
-from observer.records import Lot, Sample
+from observer.records import Sample
 from observer.truth import Truth
 
 
@@ -47,15 +47,9 @@ def unaccounted(history: History, claims: Claims) -> list[Sample]:
     ]
     if claims.closed:
         for lot, [(asked, _), *_] in history.puts.items():
-            if lot not in claims.counts and not _in_open_range(claims, lot):
+            if lot not in claims.counts and not claims.in_open_range(lot):
                 samples += [(*lot, index) for index in range(asked.count)]
     return samples
-
-
-def _in_open_range(claims: Claims, lot: Lot) -> bool:
-    return any(
-        lot[:2] == (rank, incarnation) and lot[2] >= step for rank, incarnation, step in claims.open_ranges
-    )
 
 
 def _lots(history: History, claims: Claims) -> Iterator[str]:
@@ -107,7 +101,7 @@ def _false_fate(history: History, claims: Claims, truth: Truth, fate: Fate, samp
     used = {s[4]: min(truth.used_in(s)) for s in samples if truth.used_in(s)}
     if used and claims.closed:
         return f"these were used (index: version): {used}"
-    if fate.state == "open" and samples and not _in_open_range(claims, samples[0][:4]):
+    if fate.state == "open" and samples and not claims.in_open_range(samples[0][:4]):
         return "no open range covers it"
     if fate.state != "dropped":
         return ""

@@ -11,7 +11,9 @@ import pytest
 
 import headrace
 from observer import records
-from observer.checks import check
+from observer.checks import check, judge
+from observer.claims import Claims
+from observer.history import History
 from observer.run import ObservedRun
 from observer.workload import Workload
 
@@ -48,6 +50,13 @@ def test_records_that_a_lost_machine_cut_short_raise_no_alarm_once_declared(tmp_
         os.truncate(path, path.stat().st_size // 2)
     assert check([run.records], run.directory).violations.keys() >= {"P2", "P5"}
     assert check([run.records], run.directory, [socket.gethostname()]).violations == {}
+
+    # The allowance for faults must not excuse a report that hides bias.
+    claims = Claims.read(run.directory, {})
+    claims.used_by_source[0, "tiles"] += 1
+    assert judge(History.read([run.records], [socket.gethostname()]), claims).violations.keys() == {
+        "unbiased"
+    }
 
 
 @pytest.mark.parametrize(
