@@ -41,7 +41,8 @@ Seeds 0, 1 and 2. Loss is held-out error x1000. Goodput is fresh samples a secon
 | Overlap | 29.7, 30.4, 29.1 | 79.2, 81.8, 79.7 | 487, 483, 522 | 4146, 4111, 4441 |
 | Extrapolated | 24.9, 26.4, 25.5 | 70.9, 75.2, 74.5 | 483, 481, 520 | 4106, 4098, 4423 |
 
-The settings were chosen in one process, on a fourth seed (`python -m benchmarks retune`). At beta1 0.9:
+The settings were chosen in one process, on a fourth seed (`python -m benchmarks retune`). No overlap ran a little
+below its best rate there, to be safe. The first four columns are at beta1 0.9:
 
 | Loss at a rate of | 0.004 | 0.008 | 0.016 | 0.032 | Best of 16 to 24 settings | Best of 3 to 6, four times as long |
 |---|---|---|---|---|---|---|
@@ -73,9 +74,9 @@ variant tuned, overlap's loss is 26 to 33% higher, and 5 to 9% higher with extra
 - **The promises.** A gradient would be valid for two versions, so "applied at most once" would rest on the stager's
   bookkeeping as well as on the version number. "It learns" would need extrapolation, so two more copies of the weights.
 
-## Wrong guesses, and limits
+## Limits
 
-- **We nearly judged all three at the example's learning rate.** There extrapolated overlap wins by 14 to 17%, and plain
+- **The verdict depends on tuning.** At the example's rate, extrapolated overlap wins by 14 to 17%, and plain
   overlap ties. But that rate is far too low for so short a run, and only the stale variants cannot raise it much. So a model
   whose rate is capped by something else may gain from extrapolated overlap. We tried one small model, with Adam.
 - The last row of the tuning table is the prize for a faster exchange, which costs no staleness. We follow that instead.
