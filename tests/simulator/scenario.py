@@ -19,7 +19,7 @@ from headrace.core.config import (
     StagingSettings,
     TrainingSettings,
 )
-from headrace.keeper import feeders, scribe
+from headrace.keeper import feeders, pace, scribe
 from headrace.producer import custody, rank, sender, shares, uplink
 from headrace.stager import dealer
 
@@ -73,6 +73,7 @@ class Scenario:
             (rank, "CHUNK_BYTES", 512),
             (feeders, "FANOUT", self.fanout),
             (uplink, "FANOUT", self.fanout),
+            (pace, "LARGE_GRID", 4),
             (scribe, "MAX_INLINE_RECEIPT_BYTES", 400),
         ):
             stack.enter_context(patch.object(module, name, value))

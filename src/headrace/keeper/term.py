@@ -13,6 +13,7 @@ from headrace.keeper.election import UNHEARD_SILENCE_S
 from headrace.keeper.ending import Ending
 from headrace.keeper.feeders import Feeders
 from headrace.keeper.orders import Orders
+from headrace.keeper.pace import Pace
 from headrace.keeper.peers import Peers
 from headrace.keeper.ports import Contents, Store
 from headrace.keeper.repair import Repair
@@ -67,6 +68,7 @@ class Term:
         self._feeders = Feeders(host, scribe, rounds, config, clock)
         self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
         self._ending = Ending(host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock)
+        self._pace = Pace(roster, rounds)
         self._serving = False
         self._phase = scribe.head.phase
         self._beat_at = self._bulletin_at = self._confirm_at = 0.0
@@ -138,7 +140,10 @@ class Term:
         self._host.after(TICK_S, self._tick)
         scribe, roster, now = self.scribe, self._roster, self._clock()
         urgent = self._rounds.review()
-        if beat := now >= self._beat_at - TICK_S / 4:
+        beat = now >= self._beat_at - TICK_S / 4
+        if beat and scribe.books.phase is Phase.RUNNING:
+            beat = not self._pace.can_skip(now, self._beat_at)
+        if beat:
             roster.next_beat()
             self._beat_at = now + roster.beat_s
             if not scribe.books.closed:

@@ -107,8 +107,9 @@ class Head(Receiver):
         self._dialled_at = {}
 
     def _pass_down(self, order: Order) -> None:
-        self.order = order
-        for mate, member in self._mates.items():
+        before, self.order = self.order, order
+        for mate in self._concerned(before, order):
+            member = self._mates[mate]
             link = self._links.get(mate) or self._dial(member)
             if link is None or link.backlog > MAX_BACKLOG_BYTES:
                 continue
@@ -118,6 +119,13 @@ class Head(Receiver):
             link.send(order)
         self._obey(order, self._layout)
 
+    def _concerned(self, before: Order | None, order: Order) -> list[int]:
+        """A plan alone is no news to a mate that sums nothing: it only takes the result when it comes."""
+        routes = self._view.routes
+        if before and order.plan and routes and len(routes.owners) > 2 and _gist(before) == _gist(order):
+            return [mate for mate in self._mates if mate in routes.owners]
+        return list(self._mates)
+
     def _dial(self, member: Member) -> Link | None:
         view = self._view
         if view.host.now() - self._dialled_at.get(member.id, float("-inf")) < REDIAL_S:
@@ -126,3 +134,8 @@ class Head(Receiver):
         link = self._links[member.id] = view.host.dial(member.address, self)
         link.send(Hello(view.me, member.id, "reports"))
         return link
+
+
+def _gist(order: Order) -> tuple[object, ...]:
+    """What cannot wait for the next beat, a plan aside."""
+    return order.term, order.beat, order.epoch, order.phase, order.decision, order.quiet, order.first_head

@@ -68,6 +68,8 @@ class Reducer:
         if view.version != self._base:
             self._base, self._bundles, self._scattered = view.version, {}, set()
             self._sent.pop(0, None)
+            if order.decision and order.decision.attempt > self._planned:
+                self._progress_at = view.clock()  # we were spared the plan, and the result may be on its way
             self._inputs = {base: inputs for base, inputs in self._inputs.items() if base >= self._base}
             self._prune()
             self._deliver()
