@@ -29,7 +29,7 @@ other even when they are wrong. `observer/` was written from the promises and th
 | Intact | Every byte of every delivered sample follows from its identity: Fortran order, strides, ragged, empty. |
 | No disk | Each sample carries a marker, which is searched for in the run directory; feeders and stagers may write no file elsewhere. |
 | Few sockets, bounded | Peaks from `/proc`, twice a second, against fixed limits; no process and nothing in `/dev/shm` is left. |
-| Unbiased | The used share by position in a put, always; by rank and kind, without faults. |
+| Unbiased | The used share by position in a put, always; by rank and kind, without faults. With faults too, the report of bias must be true. |
 | No straggler tail | The longest gap between versions is reported for each fault. A trainer half as fast must contribute. |
 | It recovers | After each fault new versions must come, and in the end every trainer must contribute. |
 
@@ -105,15 +105,71 @@ that hands out other bits (P3), a commit that is announced and never stored (P4)
 - After the first two runs, the workload was made harder: trainers added for a fault are sent away again, because they had
   piled up to 13 and thinned the overload.
 
-One known gap: a step that a rank dropped whole, with only a count (`Unrecorded`), would be reported as unaccounted for.
-No run came near that.
+A second reader, who wrote none of them, held three changes against the promises:
+
+- **Loads:** the check is again the first one, byte for byte, and is stricter than P3.
+- **Bias:** the change is sound, since a lost machine is a fault. But under faults nothing had ever checked that bias is
+  *reported*, so `Ledger.bias()` is now held to the verified fates. That new check fired once, on a lot in an open range,
+  which the report leaves out as its keep rate never left the node. Such lots may now be counted or not.
+- **`tests/system/simulation.py` waits for its feeder** if it is going to rest. No promise says how soon a sample is
+  staged, no assertion changed, and `test_separate_machines.py` still starts a rank first and allows no drop. The limit
+  that it works round is now in `docs/guarantees.md`.
+
+Two false alarms were mended:
+
+- A step that a rank dropped whole, with only a count (`Unrecorded`), was called unaccounted for. The observer now asks
+  for its fate, and holds the totals to it.
+- The run below first showed 8,823 violations, all in two versions. Cut-off trainers had offered 563 and 371 times on one
+  base, and that many patterns explain any 251 numbers. Beyond 125, the solver now starts from the claimed contributions,
+  and searches all the others if anything is left over. The same records were then checked again.
 
 ## On separate machines
 
-Start `python -m observer.simulation` and `python -m observer.training` as ranks and trainers, with Headrace's variables,
-`OBSERVER_RECORDS` (a directory) and the same `OBSERVER_WORKLOAD` (see `observer/workload.py`) everywhere. Set
-`OBSERVER_SYNC=1` if that directory can lose power. `touch $OBSERVER_RECORDS/orders/finish` ends a machine's ranks. Then
-gather the records, and run `python -m observer check RECORDS... --run RUN_DIR`, and on each machine
-`python -m observer scan DIRS...`. Copy a machine's records before destroying it, and name it with `--truncated HOST`.
+Give each machine its own copy of the run directory (with the settings of `observer/run.py`), the same `OBSERVER_WORKLOAD`,
+and an `OBSERVER_RECORDS` directory that survives power loss (or set `OBSERVER_SYNC=1`). Then, and after each power loss:
 
-So far the checker and its allowance for lost records have been tried only on one machine's records.
+```
+python -m observer.machine RUN_DIR keeper|simulation|training --index I --machines N --host ADDRESS
+```
+
+Inject faults by any means, and note their times. `python -m observer freeze` stops a keeper just after a commit, so that
+a slow power switch finds it there. Before destroying a trainer's machine, pause it and copy its records; else name it
+with `--truncated HOST`. To end, `touch $OBSERVER_RECORDS/orders/finish` where the ranks are, and `headrace stop`. Gather
+the records and the keepers' directories, point that copy's `run.toml` at unused loopback ports, and run:
+
+```
+python -m observer check RECORDS --run RUN_DIR
+python -m observer recovery RECORDS --faults faults.json
+```
+
+**One run, at commit 29154c1:** 14 virtual machines of 2 cores with no shared file system (3 keepers, 3 with two ranks each,
+8 with a trainer each), 3x overload, 25 faults in 13 minutes. Their network is tunnelled, and their speeds vary.
+
+No check failed. Of 2,987,182 samples 546,057 were used and none was unaccounted for, over 9,277 versions and 360 commits.
+The longest block was 7.6 ms raw, the most sockets 32, and no sample was on any remaining disk.
+
+| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
+|---|---|---|---|
+| Even split, the active keeper without a quorum, 12 s | 0.20 | 0.02 | 2.1 |
+| Three stagers cannot send; cannot hear, 9 s | 0.08; 0.08 | 0.03; 0.01 | 2.0; 1.6 |
+| Feeders cannot send to stagers; two cannot hear, 9 s | 0.32; 0.08 | 0.05; 0.01 | 0.7; 0.03 |
+| Active keeper isolated; cannot send; cannot hear; paused, 8 s | 0.23; 0.62; 0.59; 0.27 | 0.05 at most | 0.07 at most |
+| Standby keeper cannot send; cannot hear, 8 s | 0.63; 0.09 | 0.05 at most | 0.07 at most |
+| A trainer's machine paused, 2 s; 8 s | 0.18; 0.12 | 0.07 at most | 0.25; 3.1 |
+| A simulation machine paused; all paused, 8 s | 0.97; no progress | 0.62; 0.16 | 1.8; 0.3 |
+| No keeper can send to stagers, 9 s | no progress | 4.1 | 4.1 |
+| **Half the stagers cannot send to the others, 9 s** | **no progress** | 4.5 | **over 10** |
+| **Active keeper cut from the stagers alone, 12 s** | **no progress** | 0.95 | 2.6 |
+| Power lost everywhere; just after a commit; twice, the second in recovery | | 7.3; 7.2; 6.5 | 9.1; 8.3; 8.3 |
+| A staging machine destroyed; the active keeper's, both replaced empty | 1.2; 0.66 | | 9.2 |
+| Power lost everywhere just after a commit, and the active keeper destroyed | | 9.2 | 10.9 |
+
+After a power loss the times count from starting the processes, so they include importing PyTorch. Each restore was of
+the latest commit. The last one had only two keepers to read from, one of which had been refilled a minute before.
+
+The checks ask for progress only after healing, so they pass three things that this run showed:
+
+1. An active keeper that reaches the other keepers, but no stager, does not hand over.
+2. With half the stagers cut one way from the rest, the keeper drops one suspect after another and never finds a set that
+   works. Afterwards one trainer missed 341 times on one version, and came back only after the next fault.
+3. When every stager had been declared lost and returned, 24 versions were undone although all the trainers were alive.

@@ -65,6 +65,10 @@ class Truth:
         for version, moves in sorted(history.updates.items()):
             claimed = {key for key, _ in self.claimed.get(version, []) if key}
             likely = on_base[version - 1] + sorted(claimed & self.unrecorded)
+            if len(likely) > witness.MOST_UNKNOWNS:
+                # Cut-off trainers offer again and again on one base. Any of those in the sum would leave
+                # the claimed ones unable to explain it, and would then be searched for.
+                likely = sorted(claimed)
             solutions = self.solutions[version] = []
             for period in [period for move in moves.values() for period in move.witness]:
                 solution = witness.solve(period, likely)

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 import numpy as np
 
 PERIOD = 251  # prime, so that no slice boundary keeps in step with it
+MOST_UNKNOWNS = PERIOD // 2  # with as many patterns as numbers, anything at all could be explained
 TOLERANCE = 1e-4  # rounding in float32 leaves about 1e-7, and the least honest coefficient is about 1e-3
 
 Key = tuple[int, int]  # a process's token, and the number of its step

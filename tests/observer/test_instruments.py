@@ -10,8 +10,10 @@ import numpy as np
 import pytest
 
 from observer import records, witness
+from observer.history import History, Offer
 from observer.orders import Orders
 from observer.stopwatch import Stopwatch
+from observer.truth import Truth
 
 KEYS = [(token, 1) for token in range(12)]
 
@@ -32,6 +34,17 @@ def test_a_stale_contribution_is_found_among_thousands():
     assert witness.solve(period, KEYS) is None
     others = [(7, number) for number in range(2, 5000)]
     assert witness.solve(period, KEYS, others) == pytest.approx(weights, abs=1e-6)
+
+
+@pytest.mark.parametrize("smuggled", [{}, {(7, 345): 0.01}])
+def test_more_offers_on_one_base_than_the_witness_has_numbers(smuggled):
+    weights = {KEYS[0]: 0.6, KEYS[1]: 0.39} | smuggled
+    offer = Offer(None, records.Offered("", 1, 4, records.State("", ""), [], []), tampered=False)
+    history = History([], offers=dict.fromkeys([*KEYS, *((7, n) for n in range(2, 600))], offer))
+    history.updates[5]["g"] = records.Moved(5, "update", None, "g", witness.fold(mean(weights)))
+    truth = Truth(claimed={5: [(KEYS[0], 60), (KEYS[1], 39)]})
+    truth._solve(history)
+    assert truth.solutions[5] == [pytest.approx(weights, abs=1e-6)]
 
 
 @pytest.mark.parametrize("where", [0, 5000, -1])
