@@ -11,7 +11,7 @@ import torch
 import torch.distributed as dist
 
 WARM_UPS, ROUNDS = 3, 15
-REST_S = 0.1
+REST_S, LINGER_S = 0.1, 3.0
 PATIENCE = timedelta(seconds=90)
 
 
@@ -31,6 +31,6 @@ def all_reduce(elements: int, options: argparse.Namespace) -> dict[str, Any]:
     result = {"trainers": count, "right": right, "waits_ms": waits_ms[WARM_UPS:]}
     options.records.mkdir(parents=True, exist_ok=True)
     (options.records / f"gloo-{index}.json").write_text(json.dumps(result))
-    dist.barrier()
+    time.sleep(LINGER_S)  # a barrier would dial new links, through a store that may have gone
     dist.destroy_process_group()
     return {"right": right}
