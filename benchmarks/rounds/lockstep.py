@@ -20,7 +20,7 @@ import xxhash
 
 import headrace
 from benchmarks.harness.records import sleep_until
-from benchmarks.rounds.site import PATIENCE_S
+from benchmarks.rounds.site import PATIENCE_S, choose_congestion_control
 
 PERIOD = 1021  # a prime, so that a misplaced slice does not line up
 BATCH = 4
@@ -149,6 +149,8 @@ def with_gloo(directory: Path, nbytes: int, count: int, index: int) -> None:
         player.optimizer.step()
         return 1, in_hand
 
+    player.play(BATCH, step)  # its links are made in the first sum
+    choose_congestion_control()
     while player.play(BATCH, step):
         pass
 

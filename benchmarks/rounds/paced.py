@@ -19,6 +19,7 @@ from torch.nn.parallel import DistributedDataParallel
 import headrace
 from benchmarks.harness.model import Learner, digest
 from benchmarks.harness.records import sleep_until
+from benchmarks.rounds.site import choose_congestion_control
 
 PARAMETERS, COMPUTE_S, BATCH = 1_000_000, 0.1, 16
 MAX_VERSIONS = 1 << 15
@@ -95,6 +96,8 @@ def with_ddp(directory: Path, count: int, index: int) -> None:
         worker.optimizer.step()
         worker.reach(version)
         worker.count(version)
+        if version == 2:
+            choose_congestion_control()
 
 
 def with_torchft(directory: Path, count: int, index: int) -> None:
