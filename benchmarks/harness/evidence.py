@@ -81,6 +81,7 @@ class Claims:
     incarnations: set[tuple[int, int]]  # with the rank first
     open_ranges: list[tuple[int, int, int]]
     audit: list[str]
+    dropped_for: NDArray[np.uint8] | None = None  # each dropped sample's reason, as its place in `reasons`
 
     @property
     def history(self) -> set[int]:
@@ -165,6 +166,7 @@ def gather_trainers(notebooks: Notebooks) -> list[TrainerLog]:
 def gather_claims(ledger: "headrace.Ledger", workload: Workload) -> Claims:
     kinds = {kind.name: number for number, kind in enumerate(workload.kinds)}
     used, used_in, dropped, reasons, incarnations = [], [], [], Counter(), set()
+    dropped_for = []
     for lot in ledger.lots():
         incarnations.add((lot.rank, lot.incarnation))
         for fate, indices in ledger.fates(lot):
@@ -175,6 +177,7 @@ def gather_claims(ledger: "headrace.Ledger", workload: Workload) -> Claims:
             elif fate.state == "dropped" and fate.reason:
                 dropped.append(keys)
                 reasons[str(fate.reason)] += len(keys)
+                dropped_for.append(list(reasons).index(str(fate.reason)))
     return Claims(
         closed=ledger.closed,
         committed=ledger.committed,
@@ -184,6 +187,7 @@ def gather_claims(ledger: "headrace.Ledger", workload: Workload) -> Claims:
         used=join(used),
         used_in=np.repeat(np.array(used_in, np.int64), [len(keys) for keys in used]),
         dropped=join(dropped),
+        dropped_for=np.repeat(np.array(dropped_for, np.uint8), [len(keys) for keys in dropped]),
         reasons=reasons,
         incarnations=incarnations,
         open_ranges=list(ledger.open_ranges()),

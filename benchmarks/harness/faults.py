@@ -79,6 +79,8 @@ class Saboteur:
         if role == "active_keeper":
             active = self._run.status().get("keeper")
             return self._victims("keeper") if active is None else [f"keeper-{active}"]
+        if role == "every_trainer":
+            return [f"trainer-{trainer}" for trainer in range(training.trainers)]
         if role == "node":
             node = self._random.randrange(training.stagers)
             own = [t for t in range(training.trainers) if t * training.stagers // training.trainers == node]

@@ -80,7 +80,7 @@ class Fault(Section, frozen=True):
     """Strikes a random process of the role. A node is a stager with its trainers; a keeper takes its etcd."""
 
     action: Literal["pause", "kill"]
-    role: Literal["rank", "feeder", "stager", "trainer", "node", "keeper", "active_keeper"]
+    role: Literal["rank", "feeder", "stager", "trainer", "every_trainer", "node", "keeper", "active_keeper"]
     first_s: NotNegative  # after the window opens
     every_s: Positive | None = None
     for_s: NotNegative = 0.0  # how long it stays paused, or dead
