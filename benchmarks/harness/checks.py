@@ -140,7 +140,12 @@ def commits(evidence: Evidence) -> Iterator[str]:
         yield f"the final checkpoint is not what the trainers held after {updates} updates"
     if any(after < before for before, after in pairwise(claims.commits)):
         yield "a commit went backwards"
-    if len(claims.commits) <= workload.seconds // workload.training.checkpoint_every_s:
+    # With every trainer dead there is no new version to commit.
+    everybody = {trainer.name for trainer in evidence.trainers}
+    idle_s = sum(
+        s.ended - s.began for s in evidence.strikes if s.action == "kill" and set(s.names) == everybody
+    )
+    if len(claims.commits) <= (workload.seconds - idle_s) // workload.training.checkpoint_every_s:
         yield f"there were only {len(claims.commits)} commits"
 
 

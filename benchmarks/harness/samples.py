@@ -6,6 +6,7 @@ an offset hashed from the lot's identity, and the first word of each sample is o
 a rank only stamps its arrays, and a trainer can tell what any sample must hold from its identity alone.
 """
 
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -96,6 +97,7 @@ class Source:
     def __init__(self, workload: Workload, rank: int) -> None:
         self._contents = Contents(workload)
         self._rank = rank
+        self._slack = 2 if workload.simulation.move_every_steps else math.inf
         self._memory: dict[tuple[int, int], Keys] = {}
 
     @contextmanager
@@ -127,7 +129,8 @@ class Source:
 
     def _room(self, field: tuple[int, int], words: int) -> Keys:
         pool = self._contents.pool
-        if len(self._memory.get(field, ())) < len(pool) + words:
+        # It shrinks too, so that a load that moves does not look like a leak.
+        if not len(pool) + words <= len(self._memory.get(field, ())) <= self._slack * (len(pool) + words):
             self._memory[field] = np.resize(pool, len(pool) + words * 9 // 8)  # ragged lots vary a little
         return self._memory[field]
 

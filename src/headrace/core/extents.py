@@ -16,14 +16,14 @@ class Extents:
     def __init__(self, capacity: int) -> None:
         self.capacity = capacity  # may be raised at any time
         self.in_use = 0
-        self._top = 0  # everything from here on is free
+        self.top = 0  # everything from here on is free
         self._holes: list[tuple[int, int]] = []  # (size, offset), sorted
         self._size_at: dict[int, int] = {}
         self._start_before: dict[int, int] = {}
 
     @property
     def largest_free(self) -> int:
-        at_top = (self.capacity - self._top) // ALIGNMENT * ALIGNMENT
+        at_top = (self.capacity - self.top) // ALIGNMENT * ALIGNMENT
         return max(at_top, self._holes[-1][0] if self._holes else 0)
 
     def take(self, nbytes: int) -> int | None:
@@ -35,8 +35,8 @@ class Extents:
             spare = self._remove_hole(offset) - size
             if spare:
                 self._add_hole(offset + size, spare)
-        elif self._top + size <= self.capacity:
-            offset, self._top = self._top, self._top + size
+        elif self.top + size <= self.capacity:
+            offset, self.top = self.top, self.top + size
         else:
             return None
         self.in_use += size
@@ -50,8 +50,8 @@ class Extents:
         if offset in self._start_before:
             offset = self._start_before[offset]
             self._remove_hole(offset)
-        if end == self._top:
-            self._top = offset
+        if end == self.top:
+            self.top = offset
         else:
             self._add_hole(offset, end - offset)
 

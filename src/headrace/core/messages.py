@@ -84,6 +84,7 @@ class Bulletin(Message):
     quiet: list[int]  # stagers not to send to
     durable: dict[int, int]  # the last durable page of feeders under the receiver, itself included
     feeders: Int31 = 0
+    block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
 
 
 class FeederReport(Struct, array_like=True):

@@ -18,6 +18,7 @@ from headrace.keeper.throttle import Throttle
 log = logging.getLogger(__name__)
 
 FANOUT = 16
+BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
 MIN_EVERY_S = 0.25
 REPORTS_PER_S = 4096
 
@@ -30,7 +31,7 @@ class Feeders:
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(scribe.books.keep_rate)
         self.reports: dict[int, FeederReport] = {}
-        self.blocked_ms = 0.0
+        self.blocked_ms = self._supply = 0.0
         live = [
             feeder
             for feeder, account in scribe.books.accounts.items()
@@ -82,6 +83,7 @@ class Feeders:
             sum(statuses[m.id].appetite for m in group if m.id in statuses) for group in rounds.layout.groups
         ]
         pages = published.pages
+        trainers = max(len(statuses), sum(status.active for status in statuses.values()))
         self.children.broadcast(
             Bulletin(
                 term=self._scribe.head.term,
@@ -91,8 +93,9 @@ class Feeders:
                 keep_rate=self.throttle.rate,
                 layout=self._layout[1],
                 appetites=appetites,
-                trainers=max(len(statuses), sum(status.active for status in statuses.values())),
+                trainers=trainers,
                 feeders=len(self._heard_at),
+                block_bytes=min(self._supply / max(1, trainers) / BLOCKS_PER_S, 1e9),
                 quiet=sorted(rounds.quiet),
                 durable={
                     f: pages[f] for f, report in self.reports.items() if pages.get(f, 0) > report.durable
@@ -119,12 +122,13 @@ class Feeders:
             return
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
+            demand = sum(report.demand for report in self.reports.values())
             self.throttle.update(
                 self._clock(),
                 used_bytes=books.counts.get("used_bytes", 0),
                 fill=statistics.fmean(status.fill for status in fed),
                 capacity=len(fed) * self._config.staging.unseen_mb * MB,
-                demand=sum(report.demand for report in self.reports.values()),
+                demand=demand,
                 step_s=statistics.median(steps_s or [0.0]),
             )
-            books.keep_rate = self.throttle.rate
+            books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand

@@ -20,6 +20,7 @@ class Backlog:
     def __init__(self) -> None:
         self._lots: deque[HeldLot] = deque()
         self._block_samples: dict[HeldLot, int] = {}
+        self.affordable_bytes = 0.0  # see Bulletin.block_bytes
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
     def add(self, lot: HeldLot) -> None:
@@ -30,7 +31,7 @@ class Backlog:
         """Call while there is load. None if what came up was corrupt."""
         sizes = self._block_samples
         for lot in islice(self._lots, len(sizes), MIXED_LOTS):
-            sizes[lot] = block_samples(lot.kept, lot.kept_bytes, trainers)
+            sizes[lot] = block_samples(lot.kept, lot.kept_bytes, trainers, self.affordable_bytes)
         ends = list(accumulate(-(-lot.unsent // samples) for lot, samples in sizes.items()))
         position = bisect_right(ends, point * ends[-1])
         lot = self._lots[position]

@@ -19,11 +19,12 @@ MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
 FEW_SAMPLES, FEW_SAMPLES_BYTES = 8, 256 << 10
 
 
-def block_samples(kept: int, kept_bytes: int, trainers: int) -> int:
+def block_samples(kept: int, kept_bytes: int, trainers: int, affordable_bytes: float = 0) -> int:
     """Few enough that a lot can reach every trainer, but not so few that messages cost more than bytes."""
     sample_bytes = max(1, kept_bytes // kept)
     least = max(MIN_BLOCK_BYTES // sample_bytes, min(FEW_SAMPLES, FEW_SAMPLES_BYTES // sample_bytes))
-    return max(1, min(max(kept // max(1, trainers), least), MAX_BLOCK_BYTES // sample_bytes))
+    most_bytes = min(MAX_BLOCK_BYTES, max(MIN_BLOCK_BYTES, affordable_bytes or MAX_BLOCK_BYTES))
+    return max(1, min(max(kept // max(1, trainers), least), round(most_bytes / sample_bytes)))
 
 
 @dataclass(slots=True)

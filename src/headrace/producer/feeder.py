@@ -88,6 +88,7 @@ class Feeder:
                 "The run was resumed after this feeder had signed off: start the feeder again."
             )
         self._news, self._steered = news, False
+        self._backlog.affordable_bytes = news.block_bytes
         self._diary.confirm(news.durable.get(self.id, 0), self._host.now())
         for source in self._sources:
             source.reader.steer(news.keep_rate, news.phase != Phase.RUNNING)

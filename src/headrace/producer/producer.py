@@ -1,5 +1,6 @@
 """The library in a simulation's rank. It starts no thread, uses no network and waits for nobody."""
 
+import mmap
 import operator
 import os
 import time
@@ -11,6 +12,7 @@ from typing import Any, Self
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.tickets import MAX_COUNT
+from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.handover import Doorbell, create_ring_file
 from headrace.producer.rank import Rank
@@ -19,6 +21,7 @@ from headrace.producer.ring import PAGE_BYTES, Ending, Geometry
 from headrace.wire.run import Run
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
+SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 
@@ -50,6 +53,7 @@ class Producer:
             opened.config, rank, self._memory, geometry, time.monotonic, SystemRandom(), doorbell.ring
         )
         self._refusal = ""
+        self._footprint = Footprint()
         _open_producers.add(self)
         doorbell.ring()
         self._rank.spend(time.monotonic() - began)
@@ -70,6 +74,7 @@ class Producer:
         writer = self._rank.writer
         nbytes = min(len(writer.data), operator.index(nbytes) + CHUNK_BYTES)
         writer.grow(nbytes)
+        self._footprint.reserve(nbytes)
         try:
             self._memory.madvise(MADV_POPULATE_WRITE, self._data_at, nbytes)
         except (OSError, ValueError):
@@ -81,6 +86,9 @@ class Producer:
         receipt = self._rank.put(step, kind, fields)
         began = time.monotonic()
         self._doorbell.ring()
+        self._footprint.note(step, self._rank.writer.extents.top, began)
+        if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
+            self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         self._rank.spend(time.monotonic() - began)
         return receipt
 
