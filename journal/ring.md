@@ -49,7 +49,7 @@ column is the same code under
 `GLIBC_TUNABLES=glibc.cpu.x86_non_temporal_threshold=0x8000:glibc.cpu.x86_rep_movsb_threshold=0x8000`, and is 1.2 times a
 plain copy. That setting changes the simulation's own copies too, so the library does not ask for it. This is the profile
 that would justify a small native gather with streaming stores. Touching each page after `MADV_POPULATE_WRITE` gained
-little (284, 291).
+little (284, 291). The native gather has since been written: see [handoff.md](handoff.md).
 
 ## Known limits
 

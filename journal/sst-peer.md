@@ -1,0 +1,42 @@
+# The peer: ADIOS2 SST into DDP
+
+**Problem.** `stream` and `goodput` are ratios to what a user would build instead. A lazy peer would flatter them, so
+this one (`benchmarks/sst/`) gets every advantage that we could think of.
+
+| | What it is given |
+|---|---|
+| Shuffle | Each rank permutes its lot and gathers it, piece by piece, into one warm buffer. A piece is one SST step, dealt `RoundRobin`. A batch draws on 16 pieces or more, as ours does on 16 blocks. |
+| Reading | A loader process for each trainer, because SST holds the interpreter. It fills batches in shared memory, three ahead, so the trainer copies nothing. |
+| Overload | It is told the keep rate that we have to find. A full loader passes pieces over without reading them. |
+| Memory | malloc never returns memory, and the heap is touched before the window. |
+| DDP | One bucket, gradients as views of it, `TORCH_GLOO_LAZY_INIT=1`. In `stream` it has no model at all. |
+| Spared | Checksums, authentication, a ledger, checkpoints, and any bound on sockets (132 in the default workload). |
+
+Its gradient is ready only when the compute time is over, as ours is. A real backward pass would let DDP overlap some of
+its exchange; the frozen workload has no such phase for either side.
+
+## Settings tried
+
+`stream` at 64 KB, one short run each. The machine was busy, so CPU says more than speed.
+
+| | GB/s | CPU-s/GB | Cores used by others |
+|---|---|---|---|
+| **4 MB pieces** (three runs) | 8.2, 7.7, 7.0 | 2.07, 2.18, 1.88 | 2.5, 4.9, 15 |
+| 2 MB pieces | 6.6 | 1.92 | 18 |
+| 1 MB pieces | 8.4 | 1.97 | 12 |
+| `SpeculativePreloadMode=ON` | 6.6 | 1.88 | 18 |
+| `SpeculativePreloadMode=OFF` | 4.1 | 2.05 | 11 |
+| `MarshalMethod=FFS` | 7.2 | 2.37 | 7 |
+
+`--sst KEY=VALUE` tries others. For `goodput` they do not matter: its trainers waited 0.3 ms for a batch (median), and
+the rest is DDP's step. The wheel has no MPI or RDMA, so both sides use TCP.
+
+## What went wrong
+
+- **`BeginStep` with a timeout of 0 sometimes never returned**, and DDP made 6 versions in 4 s. The writers now publish
+  their step counts in shared memory, and a reader only asks for a step that is there. That favours the peer.
+- **Writers crashed at start-up**, in four starts of four with 8 or more ranks. The first guess was a clash of ports, and
+  the second that readers connected at once. In fact SST names a process by a random number seeded with its pid plus the
+  time, so a reader took two writers for one. Opening in order of pid avoids it.
+- `Discard` is not used: a reader cannot know which steps were discarded. With `Block` and a queue of eight steps of the
+  simulation nothing is lost, but a reader that is paused can still block a rank: 523 ms in the small workload.

@@ -1,0 +1,45 @@
+# The speed of the sample path
+
+**Problem.** `python -m benchmarks stream` asks for 1.25 times the speed of ADIOS2 SST ([sst-peer.md](sst-peer.md)), and at
+most 3 times the CPU of one plain socket hop. The first runs gave 0.95 and 5.2.
+
+## How it is measured
+
+Eight feeders send to eight trainers in two groups, with three keepers. The ranks stay four batches ahead of the trainers,
+so no rate has to be guessed, and the buffers are as full when the window closes as when it opens. A byte counts once it
+has been compared and its gradient applied. CPU is that of every process, with etcd and the comparing (about 0.2 CPU-s/GB).
+The plain hop is eight pairs of blocking sockets, moving arrays of 32 MB in frames of 1 MB.
+
+Batches are 128 MB for both systems. With 32 MB, rounds were the limit: no role was busy for more than 62% of the time.
+
+## What changed
+
+64 KB samples, one short run each, on a shared 32-core Xeon virtual machine. Compare CPU, not speed: the other load varied.
+The plain hop took from 0.64 to 0.82 CPU-s/GB, and SST from 1.8 to 2.2.
+
+| | CPU-s/GB | Rank | Feeder | Stager | Trainer | GB/s (SST's) | Others' cores |
+|---|---|---|---|---|---|---|---|
+| At first, 32 MB batches | 2.82 | 0.30 | 0.65 | 1.16 | 0.61 | 6.1 | 3 |
+| The same again | 3.34 | 0.34 | 0.76 | 1.40 | 0.71 | 4.8 (5.1) | 8 (20) |
+| [Native gather](handoff.md), batches' memory reused, [one hop](hops.md) | 2.28 | 0.22 | 0.73 | 0.78 | 0.46 | 6.3 (8.0) | 11 (7) |
+| 128 MB batches | 2.27 | 0.22 | 0.76 | 0.73 | 0.49 | 8.2 (8.2) | 3 (3) |
+| Links to all eight stagers stay open | 1.69 | 0.17 | 0.63 | 0.50 | 0.33 | 8.5 (7.0) | 17 (15) |
+| The same again | 2.01 | 0.19 | 0.75 | 0.60 | 0.41 | 10.3 (7.7) | 4 (5) |
+
+## What did not help
+
+| Idea | Result |
+|---|---|
+| `sendfile` from the ring, in a plain hop | The sender took 0.42 CPU-s/GB against 0.27-0.29, and the receiver more too. With huge pages, 0.35 against 0.31-0.36. |
+| Huge pages for ring and arena | No gain in a hop, and 2.3 s to fault in a GB against 0.5 |
+| Prefetching a block before hashing it | 0.15 CPU-s/GB against 0.14 |
+| Blocks of 2 or 4 MB | The feeder took 0.65 against 0.63-0.67. Likely the Python that is saved is lost again as the block outgrows the cache between its hash and its send. |
+| Reads of 1 MB, not 256 KB | The stager took 0.55 either way |
+
+`SO_RCVLOWAT` saved about a tenth of a plain hop, and has not been tried in the links.
+
+## What is left
+
+The feeder is the limit. By `perf`, 53% of it is the kernel (17% zeroing socket pages, 10% copying), 24% is the checksum,
+which is the first to read the ring from memory, and 20% is Python. A feeder thus sends about 1.3 GB/s, and the target
+needs 73 MB/s of each. A stager and its trainer take about 0.9 CPU-s/GB, or half a core at the 586 MB/s that is needed.
