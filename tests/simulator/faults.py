@@ -104,8 +104,8 @@ class Faults:
 
         def spring(end: End) -> None:
             name = self._random.choice((end, end.peer)).process.name
-            if self._random.random() < 0.2 and end.remote:
-                end.snap()
+            if self._random.random() < 0.2:
+                self._break(end)
             elif name in self._site.posts:
                 self._world.after(0, lambda: self._healed or self._strike([self._site.posts[name]]))
 
@@ -123,8 +123,8 @@ class Faults:
         for post in self._alive("keeper", "stager", "feeder"):
             share = self._random.choice((0.3, 1))
             for end in list(post.process.ends):
-                if end.up and end.remote and self._random.random() < share:
-                    end.snap()
+                if end.up and self._random.random() < share:
+                    self._break(end)
 
     @fault
     def cut_pair(self) -> None:
@@ -256,6 +256,12 @@ class Faults:
     def huge_step(self) -> None:
         for post in self._alive("rank"):
             post.program.swell = 12
+
+    def _break(self, end: End) -> None:
+        for trainers_end in (end, end.peer):
+            if trainers_end.process.name.startswith("trainer"):
+                return trainers_end.peer.refuse()
+        end.snap()
 
     def _some(self, role: str) -> list[Post]:
         posts = self._site.of(role)

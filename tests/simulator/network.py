@@ -105,7 +105,7 @@ class End:
         self.process: Process
         self.receiver: Receiver
         self.frames: deque[Frame | None] = deque()
-        self.up = self.known = self.closed = self._ended = False
+        self.up = self.known = self.closed = self._ended = self._deaf = False
         self.due_at, self.missed_turns, self._nbytes = 0.0, 0, 0
         self._held, self._held_turns = False, 0
         self._placed: tuple[Cargo, Bytes] | None = None
@@ -115,14 +115,9 @@ class End:
     def backlog(self) -> int:
         return max(0, self.peer._nbytes - KERNEL_BYTES)
 
-    @property
-    def remote(self) -> bool:
-        """A Unix socket, such as a trainer's, goes down only with one of its processes."""
-        return self.process.machine != self.peer.process.machine
-
     def send(self, message: Message, *payload: Any) -> None:
         peer = self.peer
-        if peer._ended or peer.closed:
+        if peer._ended or peer.closed or peer._deaf:
             return
         body = encode(message)
         nbytes = len(body) + sum(memoryview(part).nbytes for part in payload) if payload else len(body)
@@ -160,8 +155,16 @@ class End:
             end.due_at += self._network.world.random.choice((0, 0, 0.05, 1.5))
             end._end_stream(lose=True)
 
+    def refuse(self) -> None:
+        """As a stager does a trainer's bad frame: it falls silent and deaf, but waits for the hang-up."""
+        self._deaf = True
+        self.peer._end_stream(lose=True)
+
     def go_down(self) -> None:
-        if not self.closed:
+        if self.peer._deaf and not self.closed:  # the trainer hangs up once it has read this far
+            self.frames.clear()
+            self.receiver.on_down(self)
+        elif not self.closed:
             self.close()
             if self.known:
                 self.receiver.on_down(self)

@@ -11,6 +11,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Deal, Message, Part
 from headrace.core.records import Phase
+from headrace.stager.trainers import NO_VERDICT
 from headrace.trainer.follower import Follower
 from tests.simulator.model import Replica
 from tests.simulator.scenario import Scenario
@@ -68,6 +69,8 @@ class TrainingLoop(Receiver):
             if not self._inbox:
                 return self._connect()
             if (arrived := self._inbox.popleft()) is None:
+                self.follower.disconnected()
+                self._link.close()
                 self._link = None
             else:
                 self._handle(*arrived)
@@ -81,8 +84,12 @@ class TrainingLoop(Receiver):
 
     def _give_up(self, error: HeadraceError) -> None:
         """It may refuse a loop that meddles or that missed the end, and must if no checkpoint is left."""
-        too_late = self._scenario.ending == "amid_faults" and self._truth.head.phase is Phase.CLOSED
-        if not (self._meddled or too_late) and self._process.now() > self._truth.ruined_until:
+        excuses = {
+            "keeps changing": self._meddled,
+            NO_VERDICT: self._scenario.ending == "amid_faults" and self._truth.head.phase is Phase.CLOSED,
+            "damaged or missing": self._process.now() <= self._truth.ruined_until,
+        }
+        if not any(excused and words in str(error) for words, excused in excuses.items()):
             raise Broken("Recovery", f"{self._process.name} was turned away: {error}")
         self._process.world.say(f"gives up: {error}")
         self._process.exit()
@@ -113,8 +120,6 @@ class TrainingLoop(Receiver):
             process.finished = True
             process.exit()
             return True
-        if self._link is None:
-            return False
         if (parts := follower.begin()) is None:
             if follower.sit_out_until > process.now():
                 self._wake(follower.sit_out_until)

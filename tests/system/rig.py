@@ -1,5 +1,6 @@
 """Starts the ranks and trainers of these tests, and holds the ledger against their notes."""
 
+import os
 import sys
 import time
 from collections import Counter, defaultdict
@@ -10,7 +11,8 @@ import headrace
 from tests.system.notes import Notes
 
 PATIENCE_S = 120
-ENV = {"PYTHONPATH": str(Path(__file__).parents[2]), "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+PATHS = filter(None, [str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH")])
+ENV = {"PYTHONPATH": os.pathsep.join(PATHS), "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
 HEADRACE = [sys.executable, "-m", "headrace"]
 
 

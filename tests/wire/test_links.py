@@ -8,7 +8,7 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import Bye, Dismiss, Snapshot, Taken
+from headrace.core.messages import Bye, Dismiss, Snapshot, Taken, WantBatch
 from headrace.wire.blocking import Connection
 from headrace.wire.frames import STAGING_BYTES
 from headrace.wire.host import RealHost, own_address
@@ -220,3 +220,24 @@ def test_a_local_peer_is_given_the_shared_memory(host, local):
         view = ArenaView(connection.shared_fd)
     view.data[arena.locate(array) :][:4] = [1, 2, 3, 4]
     assert array.tolist() == [1, 2, 3, 4]
+
+
+def test_a_refused_peer_with_shared_memory_is_not_down_until_it_hangs_up(host, local):
+    arena, server = Arena(), Recorder()
+    host.listen(local, server, limit=1, share_fd=arena.fd)
+    with off_loop(host, lambda: Connection(RUN, local, 30)) as connection:
+        connection.send(Bye())
+        until(host, lambda: server.messages)
+        server.links[0].send(*cargo(noise(32 << 20)))  # so that it is waiting to write
+        connection.send(Taken(1))
+        connection.send(WantBatch(-1))
+        connection.send(Taken(2))
+
+        def read_to_the_end():
+            with pytest.raises(OSError, match="hung up"):
+                connection.receive(None)
+
+        off_loop(host, read_to_the_end)
+        idle(host, 0.05)
+        assert (server.messages, server.down) == ([Bye(), Taken(1)], [])
+    until(host, lambda: server.down)

@@ -6,6 +6,7 @@ which bundles are in it, so each offer's samples become seen or go back to the b
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import chain
 
 from headrace.core.host import new_id
 from headrace.core.messages import Offer, Verdict
@@ -52,6 +53,12 @@ class Offers:
 
     def involves(self, seat: Seat) -> bool:
         return any(pending.seat is seat for group in self._bundled.values() for pending in group)
+
+    def reseat(self, seat: Seat) -> None:
+        """A trainer has come back on a new link. If its offer is still here, so is the answer."""
+        for pending in chain(self.loose, *self._bundled.values()):
+            if (pending.seat.trainer, pending.offer.number) == (seat.trainer, seat.orphaned_offer):
+                pending.seat, seat.offered_on, seat.orphaned_offer = seat, pending.offer.base, 0
 
     def on_order(self) -> None:
         view = self._view

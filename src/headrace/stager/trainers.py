@@ -243,6 +243,9 @@ class Trainers(Receiver):
             self._view.changed()
 
     def _attach(self, link: Link, message: Attach) -> None:
+        for old in [old for old, seat in self.seats.items() if seat.trainer == message.trainer]:
+            old.close()  # it hung up before it dialled again, so what is unread there must stay so
+            self.on_down(old)
         seat = self.seats[link] = Seat(
             link,
             message.trainer,
@@ -255,6 +258,7 @@ class Trainers(Receiver):
             orphaned_offer=message.orphaned_offer,
             furthest=message.furthest,
         )
+        self._offers.reseat(seat)
         self._write(seat, "attached", seat.version)
         link.send(Committed(self._committed))
         if self._view.order:

@@ -60,7 +60,7 @@ class Follower(Generic[BatchT]):
         replica: Replica,
         now: Callable[[], float],
         copy_batch: Callable[[Deal, Bytes], BatchT],
-        on_version: Callable[[int, str], None],
+        on_version: Callable[[int, str], None] | None,
     ) -> None:
         self.id, self._name, self._replica, self._now = trainer, name, replica, now
         self._copy_batch, self._on_version = copy_batch, on_version
@@ -91,13 +91,19 @@ class Follower(Generic[BatchT]):
         return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
 
     def connected(self, send: Callable[..., None], memory: Bytes) -> None:
-        """To a new stager: whatever the old one dealt is gone with it."""
-        self._send, self._memory = send, memory
-        self._next, self._current, self._asked = None, None, False
+        self._send, self._memory, self._asked = send, memory, False
         orphaned = self._offers if self._outcome is None else 0
         version = self.version if self._sound else -1
         send(Attach(self.id, self._name, self._replica.spec, version, self._state, orphaned, self.version))
         self.want(self._size)
+
+    def disconnected(self) -> None:
+        """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
+
+        It may come in the middle of any other call, so the replica is not taken on trust either.
+        """
+        self._send, self._memory = lambda *_: None, NOTHING
+        self._next, self._current, self._unchecked = None, None, True
 
     def want(self, size: int) -> None:
         """Keep one batch of this size on its way; with 0, none."""
@@ -114,6 +120,7 @@ class Follower(Generic[BatchT]):
         if (
             not self._next
             or not self._sound
+            or (self._offers and self._outcome is None)  # its step was interrupted
             or self.version < self._newest
             or self._now() < self.sit_out_until
         ):
@@ -215,7 +222,9 @@ class Follower(Generic[BatchT]):
         if how == "load":
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         self._send(Reached(version, state, answers=True))
-        self._on_version(version, how)
+        if self._on_version:
+            self._unchecked = True
+            self._on_version(version, how)
 
     def _save(self, untrained: bool) -> None:
         """Always answers, with no bytes if it has nothing fit to give."""

@@ -28,6 +28,7 @@ log = logging.getLogger(__name__)
 RECONNECT_S = 0.05
 CONNECT_TIMEOUT_S = 10.0
 LEAVE_TIMEOUT_S = 10.0
+LONGEST_NAME, LARGEST_BATCH = 256, 1 << 31  # well within what a stager accepts
 
 
 class Trainer:
@@ -55,15 +56,15 @@ class Trainer:
         replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
         self._follower = Follower(
             self.id,
-            name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}",
+            (name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME],
             replica,
             time.monotonic,
             lambda deal, memory: Batch(deal, memory, seed),
-            on_version or (lambda version, how: None),
+            on_version,
         )
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
-        self._in_batch = self._closed = False
+        self._in_batch = self._has_skipped = self._closed = False
         self._pid = os.getpid()
         atexit.register(self.close)
 
@@ -81,7 +82,7 @@ class Trainer:
             raise ValueError(f"Give batches() a whole number of samples, 1 or more, not {size!r}.")
         if self._closed:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
-        return self._batches(size)
+        return self._batches(min(size, LARGEST_BATCH))
 
     def step(self, loss: Any) -> Outcome:
         """Offer the gradient, wait for the round, and apply what was decided."""
@@ -90,53 +91,89 @@ class Trainer:
                 "Call trainer.step once for each batch, inside the loop over trainer.batches."
             )
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
-        follower, self._in_batch = self._follower, False
-        follower.offer(value)
-        while (outcome := follower.outcome) is None:
-            self._receive(None)
-        follower.user_code_ran()
+        with self._starting_over_if_interrupted():
+            follower, self._in_batch = self._follower, False
+            follower.offer(value)
+            while (outcome := follower.outcome) is None:
+                if self._closed:
+                    raise HeadraceError(
+                        "This trainer was closed in a step: look its gradient up in the ledger."
+                    )
+                self._receive(None)
+            follower.user_code_ran()
         return outcome
 
     def close(self) -> None:
         """Leave the run. This may be the last replica, so wait a little for its version to be committed."""
         if self._closed or os.getpid() != self._pid:
             return
-        self._closed, follower = True, self._follower
+        self._closed = True
         atexit.unregister(self.close)
-        if self._connection and not follower.dismissed:
-            self._put_down("unused")
-            follower.leave()
-            version, give_up_at = follower.version, time.monotonic() + self._leave_timeout_s
+        try:
             with contextlib.suppress(HeadraceError):
-                while self._connection and not follower.dismissed and follower.committed < version:
-                    if (
-                        not self._receive(max(0.0, give_up_at - time.monotonic()))
-                        or time.monotonic() > give_up_at
-                    ):
-                        break
-        self._disconnect()
+                self._leave()
+        finally:
+            self._disconnect()
+
+    def _leave(self) -> None:
+        follower, version = self._follower, self._follower.version
+        if follower.dismissed:
+            return
+        if not self._connection and follower.committed < version:
+            self._dial()
+        self._put_down("unused")
+        follower.leave()
+        give_up_at = time.monotonic() + self._leave_timeout_s
+        while self._connection and not follower.dismissed and follower.committed < version:
+            if (left_s := give_up_at - time.monotonic()) <= 0 or not self._receive(left_s):
+                break
 
     def _batches(self, size: int) -> Iterator[Batch]:
-        follower = self._follower
-        self._put_down("unused")
-        while not self._closed:
-            follower.want(size)
-            while not follower.dismissed and self._receive(0):
-                pass
-            if follower.dismissed:
-                return
-            if (batch := follower.begin()) is None:
-                resting_s = follower.sit_out_until - time.monotonic()
-                self._receive(resting_s if resting_s > 0 else 0.05)
-                continue
-            self._in_batch = True
+        why = "unused"
+        while True:
+            with self._starting_over_if_interrupted():
+                self._put_down(why)
+                if (batch := self._next_batch(size)) is None:
+                    return
+                self._in_batch, why = True, "skipped"
             yield batch
-            self._put_down("skipped")
+
+    def _next_batch(self, size: int) -> Batch | None:
+        follower, wait_s = self._follower, 0.0
+        while not (self._closed or follower.dismissed):
+            follower.want(size)
+            if self._receive(wait_s):
+                wait_s = 0.0  # everything that has come is read before a batch is begun
+            elif (batch := follower.begin()) is not None:
+                return batch
+            else:
+                resting_s = follower.sit_out_until - time.monotonic()
+                wait_s = resting_s if resting_s > 0 else 0.05
+        return None
+
+    @contextlib.contextmanager
+    def _starting_over_if_interrupted(self) -> Iterator[None]:
+        """Ctrl-C, or a hook that raises, can leave a frame half sent or the optimizer half stepped.
+
+        Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
+        """
+        try:
+            yield
+        except BaseException:
+            self._disconnect()
+            self._follower.abandon("unused")  # or the next backward pass would add to what is left
+            raise
 
     def _put_down(self, why: Any) -> None:
         if self._in_batch:
             self._in_batch = False
             self._follower.abandon(why)
+            if why == "skipped" and not self._has_skipped:
+                self._has_skipped = True
+                log.warning(
+                    "A batch had no trainer.step, so its samples are dropped and its gradient is cleared. "
+                    "To accumulate gradients, ask for a larger batch and go through it in parts."
+                )
 
     def _receive(self, timeout_s: float | None) -> bool:
         """Handle one message; False if none came."""
@@ -159,28 +196,30 @@ class Trainer:
 
     def _connect(self) -> Connection:
         look_at = time.monotonic() + LOOK_EVERY_S
-        while True:
-            try:
-                connection = Connection(
-                    self._run, self._run.local_address("stager", self._node), CONNECT_TIMEOUT_S
-                )
-                break
-            except OSError:
-                if time.monotonic() > look_at:
-                    look_at = time.monotonic() + LOOK_EVERY_S
-                    if self._vigil.missed_the_end():
-                        raise HeadraceError(
-                            "The run closed without this trainer, whose model may be behind: "
-                            "take the final one from `headrace export`."
-                        ) from None
-                time.sleep(RECONNECT_S)
+        while (connection := self._dial()) is None:
+            if time.monotonic() > look_at:
+                look_at = time.monotonic() + LOOK_EVERY_S
+                if self._vigil.missed_the_end():
+                    raise HeadraceError(
+                        "The run closed without this trainer, whose model may be behind: "
+                        "take the final one from `headrace export`."
+                    )
+            time.sleep(RECONNECT_S)
+        return connection
+
+    def _dial(self) -> Connection | None:
+        address = self._run.local_address("stager", self._node)
+        try:
+            connection = self._connection = Connection(self._run, address, CONNECT_TIMEOUT_S)
+        except OSError:
+            return None
         self._vigil.heard()
         assert connection.shared_fd is not None
-        self._connection = connection
         self._follower.connected(self._send, ArenaView(connection.shared_fd).data)
         return connection
 
     def _disconnect(self) -> None:
-        if self._connection:
-            self._connection.close()
-            self._connection = None
+        connection, self._connection = self._connection, None
+        self._follower.disconnected()
+        if connection:
+            connection.close()

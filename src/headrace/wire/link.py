@@ -1,7 +1,8 @@
 """One connection on the event loop: it connects, proves itself, and then carries frames.
 
 Only the reading side ever declares an open link down. A failed write just shuts the socket, so
-`send` never calls back, and whatever the peer said before it went is still delivered.
+`send` never calls back, and whatever the peer said before it went is still delivered. A peer that was
+given shared memory may use it until it hangs up, so its link is not down before that, whatever went wrong.
 
 Waiting is counted in ticks, not on the clock: if this process is paused, that is one long tick, and
 no peer is blamed for it.
@@ -56,6 +57,7 @@ class SocketLink:
         self._tell_listener: Callable[[SocketLink], None] | None = None
         self._known = True  # to the receiver, which is then owed an on_down
         self._sending = True
+        self._lent_memory = False
         self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
         self._parked = False  # held, and not watched
         self._ticks = 0
@@ -127,6 +129,7 @@ class SocketLink:
     def accept(self, sock: socket.socket, share_fd: int | None, tell: Callable[["SocketLink"], None]) -> None:
         """`tell` is called once the link is proved, and once it is closed."""
         self._sock, self._tell_listener, self._known = sock, tell, False
+        self._lent_memory = share_fd is not None and sock.family == socket.AF_UNIX
         self._handshake = Handshake(sock, self._network.key)
         self._begin(sock, self._handshake.accept(share_fd))
 
@@ -209,9 +212,7 @@ class SocketLink:
         try:
             self._outbox.write(sock)
         except OSError:
-            self._sending = False
-            self._outbox.clear()
-            self._shut(socket.SHUT_RDWR)
+            self._stop_sending()
         if self._awaits_room != bool(self._outbox.nbytes):
             self._awaits_room = not self._awaits_room
             if self._awaits_room:
@@ -285,9 +286,18 @@ class SocketLink:
             with suppress(OSError):
                 self._sock.shutdown(how)
 
+    def _stop_sending(self) -> None:
+        self._sending = False
+        self._outbox.clear()
+        self._shut(socket.SHUT_WR if self._lent_memory else socket.SHUT_RDWR)
+
     def _refuse(self, reason: str) -> None:
         self._network.complain(self.peer, reason)
-        self._go_down(reason)
+        if self._lent_memory and self._known:
+            self._inbox = None  # whatever else it says is thrown away
+            self._stop_sending()
+        else:
+            self._go_down(reason)
 
     def _go_down(self, why: object = "it never came up") -> None:
         if not self.closed:
