@@ -65,14 +65,18 @@ class Checkpoints(Receiver):
             return True
         return head.commit.file.number in (head.decision.version, head.decision.restores)
 
-    def tick(self, final: bool) -> None:
-        """`final` asks for the current version to be saved or, failing that, undone."""
+    def tick(self, final: bool, patient: bool) -> None:
+        """`final` asks for the current version to be saved or, failing that, undone.
+
+        Nobody is kept from training by then, so while `patient` it waits for a trainer that is only busy.
+        """
         head, statuses, now = self._scribe.head, self._rounds.statuses(), self._clock()
         ruined = head.commit is not None and self._repair.ruined == head.commit.file
         donors = [
             status for status in statuses if status.replicas or (head.decision is None and status.model)
         ]
-        if donors or not (final or any(status.active for status in statuses)):
+        awaited = final and patient and any(status.trainers > status.active for status in statuses)
+        if donors or awaited or not (final or any(status.active for status in statuses)):
             self._replica_seen_at = now
         if (
             self._link

@@ -41,6 +41,12 @@ class Ending:
     def needs_final_commit(self) -> bool:
         return self._rounds.frozen and self._scribe.books.phase is Phase.DRAINING
 
+    @property
+    def out_of_patience(self) -> bool:
+        patience_s = self._scribe.books.stop_patience_s
+        still_since = max(self._rounds.decided_at, self._asked_at)
+        return patience_s is not None and self._clock() - still_since > patience_s
+
     def stop(self, patience_s: float) -> None:
         books = self._scribe.books
         if books.stop_patience_s is None or patience_s < books.stop_patience_s:
@@ -63,7 +69,7 @@ class Ending:
             if ranks and books.count_ranks()[1] >= ranks and not self._feeders.open_ranks:
                 self.change_phase(Phase.DRAINING)
         elif books.phase is Phase.DRAINING:
-            self._rounds.frozen |= self._has_drained() or self._is_out_of_patience()
+            self._rounds.frozen |= self._has_drained() or self.out_of_patience
             if self._rounds.frozen and self._checkpoints.saved:
                 self.change_phase(Phase.CLOSING)
         elif books.phase is Phase.CLOSING and not any(account.live for account in books.accounts.values()):
@@ -80,8 +86,3 @@ class Ending:
         empty = self.last_samples and not self._roster.silent() and all(s and not s.unseen for s in statuses)
         self._empty_beats = self._empty_beats + 1 if empty else 0
         return self._empty_beats >= EMPTY_BEATS
-
-    def _is_out_of_patience(self) -> bool:
-        patience_s = self._scribe.books.stop_patience_s
-        still_since = max(self._rounds.decided_at, self._asked_at)
-        return patience_s is not None and self._clock() - still_since > patience_s

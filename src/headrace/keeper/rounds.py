@@ -50,6 +50,7 @@ class Rounds:
     ) -> None:
         self._host, self._scribe, self._roster, self._clock = host, scribe, roster, clock
         self._announce, self._least_grace_s = announce, config.training.grace_ms / 1000
+        self._lost_after_s = config.run.lost_after_s
         # Every stager must derive the same routes, so these two stand still while an attempt is planned.
         self.layout, self.quiet = Layout(), set[int]()
         self.routes: Routes | None = None
@@ -169,7 +170,9 @@ class Rounds:
         if self._vote_began_at is None:
             self._vote_began_at = self._clock()
         state, count = votes.most_common(1)[0]
-        waited = self._clock() - self._vote_began_at > self._roster.patience_s
+        # Replicas that disagree prove that one is wrong, and then the stragglers' votes are worth the wait.
+        patience_s = self._roster.patience_s + (self._lost_after_s if len(votes) > 1 else 0.0)
+        waited = self._clock() - self._vote_began_at > patience_s
         if 2 * count > voters or votes.total() >= voters or waited:
             self._state = state
         return self._state

@@ -149,7 +149,7 @@ class Term:
             if not scribe.books.closed:
                 roster.expel_the_lost(self._rounds.involves)
             if scribe.books.phase in (Phase.RUNNING, Phase.DRAINING):
-                self._checkpoints.tick(final=self._ending.needs_final_commit)
+                self._checkpoints.tick(self._ending.needs_final_commit, not self._ending.out_of_patience)
             self._ending.on_beat()
         if beat or urgent:
             self._announce()
