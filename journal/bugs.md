@@ -48,3 +48,20 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | With the table full and the run stopped, a receipt said `run_ended` and the ledger `ring_full` | P1 (113) | Both say `ring_full` |
 | **Healthy stagers were all declared lost** when the beat quickened after a slow spell: their silence was counted from the last beat answered, and no other had been sent | Recovery (2407) | Silence is counted from the first beat left unanswered |
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
+
+## Review
+
+Found by reading the keeper, stager and trainer with users' loops in mind. Each was first shown on the code as it stood,
+the first four by `tests/system/test_accidents.py`.
+
+| Bug | Shown by | Fix |
+|---|---|---|
+| **A changed replica was committed under its version's digest, and no trainer could ever join again.** `on_version` changed a weight and raised; the way out saved it unchecked | The next trainer: "A snapshot changed on being loaded" | The replica is checked after `on_version`, and after any exception |
+| **Samples were corrupted** after a stager hung up on a live trainer's bad frame, and reused the memory that it had lent | Wrong bytes in 5 steps | The link is down only once the trainer has hung up, and the trainer forgets its batches first. An offer that is still there follows it to its new link |
+| **All training since the last commit was undone** if the stream ended while the only replica was evaluating for more than 8 s | 320 of 320 samples `rolled_back`, with no fault | The last commit waits for an attached trainer, until a stop's patience ends |
+| Ctrl-C in `step` or `batches`, if caught, could leave training stuck for ever | A trainer interrupted every 37 ms | Any exception drops the link, and the next call attaches afresh |
+| A tied vote on a version's state gave up on the other replicas after 80 ms, so a wrong step beat five right ones | Seed 190; `tests/keeper/test_vote.py` | A split vote waits for `lost_after_s` more |
+| Accumulating gradients over several batches silently trained on the last alone | 240 of 320 samples `skipped` | The ledger was right, so: a warning, and the way to do it in `docs/api.md` |
+
+Tried, and found sound: two trainers of 400 MB with steps of 30 s; both evaluating for a minute in mid-run; four on two
+stagers with bfloat16, breaking out and asking for other sizes, with 86 views of old batches kept and none changed.

@@ -35,15 +35,25 @@ and each must be named by that promise's own checker, without the ledger's audit
 ## Wrong guesses, all of them the simulator's own
 
 - Blocks were scaled down and the feeders' starting credit was not, so one group got everything for a minute.
-- A trainer's Unix socket was broken under two live processes, which the kernel does not do. The trainer then wrote its
-  gradient into memory that the stager had freed and reused. The design does rely on this: a trainer's link goes down
-  only with one of its ends.
+- A trainer's Unix socket was broken under two live processes, and the trainer then wrote its gradient into memory that
+  the stager had freed and reused. That was put down to the simulator, wrongly: see the review below.
 - A fortyfold slow step that began before the healing outlasted the 10 s bound. Slowness now ends with its fault.
 - Witnesses were reused in turn. A trainer that is cut off can offer hundreds of times on one base, so now only the
   witness of a gradient that was turned down is reused.
 - A trainer told that no checkpoint is readable was counted as wronged 22 ms after a copy was put back. It now has 2 s.
 - Any two replicas were required to agree at once. If one of two optimizers goes wrong there is no majority, and either
   result may become the version. In that case only, the check is that just one is built on, loaded or saved.
+
+## The corrections, checked by someone who did not write them
+
+| Correction | Verdict |
+|---|---|
+| Trainers' links never break | **It hid a real bug.** The kernel does not break them, but the stager did, on any bad frame; on real processes, 5 of one trainer's steps then held corrupt samples. A stager now waits for the trainer to hang up before it reuses anything, and the fault is back, in `ambush` and `break_links`, as are breaks of other links within one machine. In 519 seeds, 213 breaks did no harm; with the old hang-up, 3 of 214 seeds fail. |
+| Slowness ends with its fault (119) | Sound. With the old loop that seed fails again, because a step begun under the fault is still fortyfold slow 10 s after the healing. The bound is for time without faults, and is unchanged. |
+| 2 s for "no readable checkpoint" | The 2 s is sound: the error may be on its way. But the excuse lasted from the damage until the healing and covered *any* error, as did those for meddling and for missing the close. Each now covers only its own error. The window stays, since a paused trainer reads late. |
+| One result after a glitch | Sound where there is no majority, but it also excused a wrong result that had one against it. In 393 seeds the wrong one won 9 of 37 splits, once against five replicas: the vote gave up on the stragglers although it stood at one to one (190). A split vote now waits for them, and `tests/keeper/test_vote.py` holds it to that. The wrong one then won 7 of 38, never against a majority. What is left falls short of P3, and [guarantees.md](../docs/guarantees.md) says so. |
+| Open records of a stranded ring | Sound, and stricter than before, when any feeder's death excused its node. The rank must be dead too, so no process has the ring. A staged lot may never be open. A run stopped amid faults is still excused whole. |
+| Rounding the longest block (2482) | Sound. At that commit the seed gives 0.5000000000000001, which is 25 readings of the clock at 20 ms; now it gives 0.48. The allowance is half a nanosecond. |
 
 ## What it does not cover
 
