@@ -124,6 +124,12 @@ def test_a_closed_incarnation_has_no_open_range_and_its_unrecorded_steps_count()
     assert ledger.fate((0, 7, 9, "tiles", 0)).state == "unaccounted"
 
 
+def test_a_tally_that_was_still_growing_is_counted_once():
+    book = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30, so_far=True))
+    assert book.read().totals()["dropped"]["ring_full"] == 30
+    assert book.write(FEEDER, Unrecorded(0, 7, 6, 9, 40)).read().totals()["dropped"]["ring_full"] == 40
+
+
 def test_bias_shows_the_rank_that_could_not_keep_its_share():
     heavy, late = Lot(1, 7, 5, "tiles", 100), Lot(1, 7, 6, "tiles", 100)
     book = Book().update(span(0, 3))

@@ -85,6 +85,17 @@ def test_a_full_table_still_counts_every_sample(rank_dies):
     ]
 
 
+def test_signing_off_records_what_a_running_rank_found_no_slot_for():
+    rank, buffer = make_rank(MB, slots=16)
+    lost = [step for step in range(40) if rank.put(step, "a", {"x": np.ones(10)}).dropped]
+    drain = Drain(buffer)
+    drain.source.sign_off()
+    rows = drain()
+    offered = sum(isinstance(row, Offered) for row in rows)
+    assert offered in lost
+    assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), so_far=True) in rows
+
+
 def test_slots_and_data_are_reused_for_ever():
     rank, buffer = make_rank(MB, slots=16)
     drain = Drain(buffer)

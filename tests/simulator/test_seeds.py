@@ -17,6 +17,7 @@ REGRESSIONS = {
     44: "rewinds with the ring's table full",
     113: "a tally after the run has stopped",
     199: "a trainer half as fast, whose batches cannot shrink",
+    274: "a tally that was still in the ring when its feeder signed off",
     425: "an older checkpoint offered as the current version",
     1878: "samples stranded beside trainers with shrunken batches",
     2407: "healthy stagers expelled as the beat quickened",

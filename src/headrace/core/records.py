@@ -99,6 +99,7 @@ class Unrecorded(Record):
     first_step: int
     last_step: int
     samples: int
+    so_far: bool = False  # the rank is still counting: if the run is resumed, its own row replaces this one
 
 
 class Superseded(Record):

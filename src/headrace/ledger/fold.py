@@ -32,6 +32,7 @@ class Incarnation:
     last_step: int | None = None
     closed: bool = False
     unrecorded: set[tuple[int, int, int]] = field(default_factory=set)  # first step, last step, samples
+    provisional: tuple[int, int, int] | None = None  # the one of those that was still growing
 
 
 class Fold:
@@ -149,8 +150,12 @@ class Fold:
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation):
                 self._incarnation(rank, incarnation, writer).closed = True
-            case records.Unrecorded(rank, incarnation, first, last, samples):
-                self._incarnation(rank, incarnation, writer).unrecorded.add((first, last, samples))
+            case records.Unrecorded(rank, incarnation, first, last, samples, so_far):
+                life = self._incarnation(rank, incarnation, writer)
+                if life.provisional and life.provisional[0] == first:
+                    life.unrecorded.discard(life.provisional)
+                life.unrecorded.add((first, last, samples))
+                life.provisional = (first, last, samples) if so_far else None
             case records.Superseded(process):
                 self.superseded.add(process)
                 if process not in self.signed_off:

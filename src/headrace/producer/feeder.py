@@ -102,8 +102,7 @@ class Feeder:
 
     def _sign_off(self) -> None:
         for source in self._sources:
-            while source.read():
-                pass
+            source.sign_off()
         self._backlog.drop(Reason.RUN_ENDED)
         self._sender.hang_up()
         self._diary.sign_off()

@@ -115,7 +115,7 @@ class RingReader:
         return self._header[ring.BLOCKED_US] / 1e3
 
     def last_tally(self, incarnation: int) -> TallyEntry | None:
-        """What a rank that has ended counted and could not publish."""
+        """What the rank has counted and could not publish."""
         tally = TallyEntry(incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1])
         return tally if _sensible(tally) else None
 

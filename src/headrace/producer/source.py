@@ -86,6 +86,13 @@ class Source:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
         return False
 
+    def sign_off(self) -> None:
+        """Write down all that there is, even what a running rank has counted and found no slot for."""
+        while self.read():
+            pass
+        if not self.ended and (tally := self.reader.last_tally(self._incarnation)):
+            self._write_tally(tally, so_far=True)
+
     def confirm(self) -> None:
         """More of the diary has become durable."""
         while self._once_durable and self._once_durable[0][0] <= self._diary.durable:
@@ -95,8 +102,8 @@ class Source:
         self._incarnation, self._opened = incarnation, True
         self._diary.write(RankOpened(self.reader.rank, incarnation))
 
-    def _write_tally(self, tally: TallyEntry) -> None:
-        self._diary.write(Unrecorded(self.reader.rank, *tally))
+    def _write_tally(self, tally: TallyEntry, so_far: bool = False) -> None:
+        self._diary.write(Unrecorded(self.reader.rank, *tally, so_far))
         self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
 
     def _take_lot(self, place: Place, entry: LotEntry) -> None:
