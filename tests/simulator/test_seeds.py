@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 
@@ -45,7 +46,7 @@ def test_a_seed_replays_exactly_whatever_ran_before_and_whatever_the_hash_seed(r
         there = subprocess.check_output(
             [sys.executable, "-c", code],
             cwd=request.config.rootpath,
-            env={"PYTHONHASHSEED": hash_seed},
+            env=os.environ | {"PYTHONHASHSEED": hash_seed},
             text=True,
         )
         assert there.strip() == str(here)
