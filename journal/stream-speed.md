@@ -26,6 +26,17 @@ The plain hop took from 0.64 to 0.82 CPU-s/GB, and SST from 1.8 to 2.2.
 | Links to all eight stagers stay open | 1.69 | 0.17 | 0.63 | 0.50 | 0.33 | 8.5 (7.0) | 17 (15) |
 | The same again | 2.01 | 0.19 | 0.75 | 0.60 | 0.41 | 10.3 (7.7) | 4 (5) |
 
+Other sizes, one 2 s window each, after those changes:
+
+| Samples | GB/s (SST's) | CPU-s/GB (SST's) | Over a plain hop |
+|---|---|---|---|
+| 4 MB | 12.8 (7.3) | 1.72 (2.06) | 2.0 |
+| Ragged | 9.0 (7.0) | 1.78 (2.14) | 2.2 |
+| 1 KB | 3.9 (6.5) | 3.11 (2.88) | 4.7 |
+
+**At 1 KB we lost**, though others used 18 cores during our run and 6 during SST's. The benchmark's own comparing then takes
+0.8 CPU-s/GB, and our trainer does that and the copy in one process, where the peer has two.
+
 ## What did not help
 
 | Idea | Result |
