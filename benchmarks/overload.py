@@ -58,19 +58,27 @@ def selection_bias(evidence: Evidence) -> dict[str, float]:
 
 
 def trainer_bias(evidence: Evidence) -> dict[str, list[float]]:
-    """Each trainer's fresh samples in each window, against all trainers' in it: the mean and the worst."""
+    """Each trainer's fresh samples in each window, against all trainers' in it.
+
+    Gives the mean, the worst after the warm-up, and the worst of all.
+    """
     workload, windows = evidence.workload, {}
     for offer in evidence.counted():
         window = int((offer.step.ended - evidence.opens_at) / WINDOW_S)
         windows.setdefault(window, {}).setdefault(offer.trainer, []).append(offer.fresh_keys)
     found: dict[str, list[float]] = {}
     steps_a_bin = round(WINDOW_S / workload.simulation.step_s)
-    for trainers in windows.values():
+    early = 0
+    for window, trainers in sorted(windows.items()):
+        early += len(trainers) * (window * WINDOW_S < WARM_UP * workload.seconds)
         mixes = [labels(workload, join(keys), steps_a_bin) for keys in trainers.values()]
         for name in mixes[0]:
             everybody = np.concatenate([mix[name] for mix in mixes])
             found.setdefault(name, []).extend(excess_variation(mix[name], everybody) for mix in mixes)
-    return {name: [round(float(np.mean(values)), 4), max(values)] for name, values in found.items()}
+    return {
+        name: [round(float(np.mean(values)), 4), max(values[early:]), max(values)]
+        for name, values in found.items()
+    }
 
 
 def memory(evidence: Evidence, since: float, until: float) -> dict[str, Any]:
@@ -132,7 +140,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     trained = [result for result in results.values() if "overload" in result]
     return {
         "memory_growth": max(result["memory"]["growth"] for result in results.values()),
-        "trainer_bias": max(worst for result in trained for _, worst in result["trainer_bias"].values()),
+        "trainer_bias": max(worst for result in trained for *_, worst in result["trainer_bias"].values()),
         "selection_bias": max(max(result["selection_bias"].values()) for result in trained),
         "shed_at_source": min(result["shed_at_source"] for result in results.values()),
         "promises_held": not any(result["failures"] for result in results.values()),

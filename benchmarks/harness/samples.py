@@ -6,6 +6,7 @@ an offset hashed from the lot's identity, and the first word of each sample is o
 a rank only stamps its arrays, and a trainer can tell what any sample must hold from its identity alone.
 """
 
+import ctypes
 import math
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -132,6 +133,8 @@ class Source:
         # It shrinks too, so that a load that moves does not look like a leak.
         if not len(pool) + words <= len(self._memory.get(field, ())) <= self._slack * (len(pool) + words):
             self._memory[field] = np.resize(pool, len(pool) + words * 9 // 8)  # ragged lots vary a little
+            if self._slack < math.inf:
+                ctypes.CDLL(None).malloc_trim(0)
         return self._memory[field]
 
 

@@ -112,6 +112,7 @@ class Knock(Message):
 
     member: Member
     term: int  # of the last order that it had, or 0 if it has never been in a layout
+    has_trainers: bool = False
 
 
 class Expelled(Message):
@@ -354,6 +355,7 @@ class Pulse(Message):
     active: bool
     head: Head
     noted: int  # the number of the last segment that the head on its disk names
+    deaf: bool = False  # it is active, and has heard from no stager with a trainer for a while
 
 
 class FileChunk(Cargo):

@@ -70,7 +70,7 @@ class Checkpoints(Receiver):
 
         Nobody is kept from training by then, so while `patient` it waits for a trainer that is only busy.
         """
-        head, statuses, now = self._scribe.head, self._rounds.statuses(), self._clock()
+        head, statuses, now = self._scribe.head, self._roster.answering(), self._clock()
         ruined = head.commit is not None and self._repair.ruined == head.commit.file
         donors = [
             status for status in statuses if status.replicas or (head.decision is None and status.model)
@@ -81,7 +81,7 @@ class Checkpoints(Receiver):
         if (
             self._link
             and self._donor
-            and (now > self._give_up_at or self._donor.stager in self._rounds.quiet)
+            and (now > self._give_up_at or self._donor.stager in self._roster.silent())
         ):
             self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
             self._hang_up()
@@ -187,7 +187,7 @@ class Checkpoints(Receiver):
 
         def read(data: Bytes | None, denied: bool) -> None:
             self._retry_at, rounds = self._clock() + RETRY_S, self._rounds
-            revived = any(status.replicas for status in rounds.statuses()) or rounds.version != version
+            revived = any(status.replicas for status in self._roster.answering()) or rounds.version != version
             if data is None or revived or rounds.deciding or self._scribe.stopped:
                 self._restoring = False
             else:

@@ -24,6 +24,7 @@ STAGGER_S = 0.08
 # a standby that cannot hear it.
 UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
+KNOCKING_S = 1.0
 
 
 class Election:
@@ -34,14 +35,31 @@ class Election:
         self._busy = False
         self._read_at = float("-inf")
         self._serial, self._unchanged_since = -1, 0.0
+        self._knocking_since = self._knocked_at = float("-inf")
         self._complained = False
+
+    def note_knock(self) -> None:
+        """A stager with a trainer hears no orders, yet can reach us."""
+        now = self._peers.clock()
+        if now - self._knocked_at > 2 * KNOCKING_S:
+            self._knocking_since = now
+        self._knocked_at = now
+
+    @property
+    def _better_placed(self) -> bool:
+        """The active keeper reaches us and etcd, but is cut off from trainers who are calling us."""
+        insistent = self._knocked_at > self._knocking_since + KNOCKING_S
+        return (
+            self._peers.active_is_deaf and insistent and self._peers.clock() - self._knocked_at < KNOCKING_S
+        )
 
     def consider(self) -> None:
         """Call often while standing by."""
         peers, now = self._peers, self._peers.clock()
         turn = (peers.index - peers.head.keeper - 1) % (len(peers.others) + 1)
         silence_s = min(max(SILENCE_S, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S) + turn * STAGGER_S
-        if not self._busy and now - peers.active_heard_at > silence_s and now - self._read_at > READ_EVERY_S:
+        wanted = now - peers.active_heard_at > silence_s or self._better_placed
+        if wanted and not self._busy and now - self._read_at > READ_EVERY_S:
             self._busy, self._read_at = True, now
             self._store.read("", partial(self._on_read, peers.head, peers.active_heard_at))
 
@@ -63,7 +81,7 @@ class Election:
         just_stopped &= head.serial <= known.serial + 4 and peers.active_heard_at == heard_at
         vacant = head.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
         peers.learn(head)
-        if just_stopped or vacant:
+        if just_stopped or vacant or self._better_placed:
             mine = replace(head, serial=head.serial + 1, term=head.term + 1, keeper=peers.index)
             puts = {HEAD_KEY: msgspec.msgpack.encode(mine)}
             self._busy = True

@@ -57,6 +57,8 @@ class Keeper(Receiver):
                 if self.term and not self.term.ended:
                     self.term.on_request(link, message)
                 else:
+                    if isinstance(message, Knock) and message.has_trainers:
+                        self._election.note_knock()
                     turn_away(link, message, self._store_error())
             case _:
                 link.close()
@@ -81,6 +83,7 @@ class Keeper(Receiver):
             log.info("No longer in charge")
             self.term.end()
             self.term, peers.active = None, False
+        peers.deaf = self.term is not None and self.term.deaf
         if self.term is None:
             self._election.consider()
         if peers.confirmed and peers.head.phase is not Phase.CLOSED:

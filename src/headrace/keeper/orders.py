@@ -12,6 +12,7 @@ from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 
 HEADS = 2
+INVITE_AFTER_S = 0.8
 HUNGRY_FILL = 0.5
 MAX_BACKLOG_BYTES = 1 << 20
 
@@ -32,6 +33,7 @@ class Orders(Receiver):
         self._told: dict[Link, int] = {}  # the beat of the last order that each was sent
         self._heard: dict[Link, int] = {}  # and the beat in which it last reported
         self._tried_at: dict[int, float] = {}
+        self._invited: set[int] = set()
         self._serial = 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -46,6 +48,12 @@ class Orders(Receiver):
         for table in (self._epochs, self._told, self._heard):
             table.pop(link, None)
 
+    def invite(self, member: int) -> None:
+        """It can reach us but hears no orders, so it may be cut off from its heads: let it be one."""
+        seen = self._roster.seen.get(member)
+        if seen and self._clock() - seen.answered_at > INVITE_AFTER_S:
+            self._invited.add(member)
+
     def close(self) -> None:
         for link in self.links.values():
             link.close()
@@ -55,7 +63,8 @@ class Orders(Receiver):
         assert published is not None
         self._serial += 1
         statuses = {status.stager: status for status in rounds.statuses()}
-        silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(statuses, scribe.head)
+        answering = {status.stager: status for status in roster.answering()} if rounds.quiet else statuses
+        silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(answering, scribe.head)
         # Only a published commit is shown, but the one to load must go with the head's version and state.
         commit, latest = published.head.commit, scribe.head.commit
         self._dismiss(self.links.keys() - roster.seen.keys())
@@ -64,6 +73,8 @@ class Orders(Receiver):
             members = [member.id for member in group]
             self._dismiss((self.links.keys() & members).difference(chosen))
             own = [statuses[member] for member in members if member in statuses]
+            # One that is left out of rounds must still catch up, or it could never take part again.
+            heard = [answering[member] for member in members if member in answering]
             appetites = self._appetites(g, own, statuses)
             order = Order(
                 term=scribe.head.term,
@@ -86,12 +97,12 @@ class Orders(Receiver):
                 durable={member: published.pages.get(member, 0) for member in members},
                 appetites=appetites,
                 update_donors={
-                    s.stager: d for s in own if s.lacks and (d := donors.of_update(s, own)) is not None
+                    s.stager: d for s in heard if s.lacks and (d := donors.of_update(s, own)) is not None
                 },
                 snapshot_donors={
-                    s.stager: d for s in own if s.blank and (d := donors.of_snapshot(s, own)) is not None
+                    s.stager: d for s in heard if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
-                checkpoint=latest.file if latest and any(status.blank for status in own) else None,
+                checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 restore=scribe.books.restore,
                 hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
             )
@@ -131,15 +142,19 @@ class Orders(Receiver):
         # The first to join became both heads and owners. Where some sum nothing, relieve them in turn.
         routes = self._rounds.routes
         owners = row[-routes.slices :] if routes else []
-        if len(good) == HEADS and not any(head in silent or unheard(head) for head in good):
+        if len(good) == HEADS and not silent.intersection(row) and not any(map(unheard, good)):
             relieved = next((head for head in good if head in owners), None)
             if relieved and any(m not in owners and m not in silent and m not in heads for m in row):
                 good.remove(relieved)
+        invited = self._invited.intersection(row).difference(heads)
+        self._invited.difference_update(row)
+        if invited:
+            good = good[: HEADS - 1]
         if len(good) >= min(HEADS, len(row)):
             return good
         # A group that is all silent may only be cut off from its heads, so its members are tried in turn.
         spares = [m for m in row if m not in heads and now - tried_at(m) > self._roster.beat_s * 2]
-        for spare in sorted(spares, key=lambda m: (m in silent, m in owners, tried_at(m)))[
+        for spare in sorted(spares, key=lambda m: (m not in invited, m in silent, m in owners, tried_at(m)))[
             : HEADS - len(good)
         ]:
             link = self.links[spare] = self._host.dial(self._roster.seen[spare].member.address, self)

@@ -19,7 +19,8 @@ class Peers(Receiver):
         self.others = {peer: address for peer, address in enumerate(addresses) if peer != index}
         self.copies = min(2, len(addresses))
         self.clock = AwakeClock(host, 2 * PULSE_S)
-        self.active = False
+        self.active = self.deaf = False  # see Pulse
+        self.active_is_deaf = False
         self.noted = disk.noted() or Head()
         self.head = self.noted  # the newest that we know to have been in etcd
         self.confirmed = False  # it came from etcd or an active keeper, and not just from a disk
@@ -42,6 +43,7 @@ class Peers(Receiver):
         if head.serial > self.head.serial:
             if head.term > self.head.term:
                 self.active_heard_at, self.longest_gap_s = float("-inf"), 0.0
+                self.active_is_deaf = False
             self.head = head
             self._note()
 
@@ -61,7 +63,7 @@ class Peers(Receiver):
         if message.active and (message.head.term, message.keeper) == (self.head.term, self.head.keeper):
             if self.active_heard_at > float("-inf"):
                 self.longest_gap_s = max(0.99 * self.longest_gap_s, now - self.active_heard_at)
-            self.active_heard_at = now
+            self.active_heard_at, self.active_is_deaf = now, message.deaf
         self._release()
 
     def on_down(self, link: Link) -> None:
@@ -77,7 +79,7 @@ class Peers(Receiver):
         self._pulse()
 
     def _pulse(self) -> None:
-        pulse = Pulse(self.index, self.active, self.head, _segments(self.noted))
+        pulse = Pulse(self.index, self.active, self.head, _segments(self.noted), self.deaf)
         for link in self._links.values():
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(pulse)

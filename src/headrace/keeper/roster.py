@@ -28,8 +28,6 @@ class Seen:
     member: Member
     answered_at: float  # when the last beat that it answered was sent
     status: Status | None = None
-    shunned_until: float = 0.0
-    shunnings: int = 0
 
 
 class Roster:
@@ -79,20 +77,17 @@ class Roster:
         return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
 
     def quiet(self) -> set[int]:
-        now = self._clock()
-        return self.silent() | {
-            stager
-            for stager, seen in self.seen.items()
-            if seen.status is None or seen.shunned_until > now or stager not in self._members
-        }
+        unheard = {s for s, seen in self.seen.items() if seen.status is None or s not in self._members}
+        return self.silent() | unheard
 
-    def shun(self, stager: int) -> None:
-        """Leave out, for a time, one that answers us but cannot exchange slices with its peers."""
-        if seen := self.seen.get(stager):
-            now = self._clock()
-            seen.shunnings = seen.shunnings + 1 if now - seen.shunned_until < 10 else 1
-            seen.shunned_until = now + min(2 ** (seen.shunnings - 1), 8)
-            log.warning("Slices to or from %s are not arriving; going on without it", seen.member.name)
+    def answering(self) -> list[Status]:
+        """The statuses that are up to date, those of shunned stagers included."""
+        silent = self.silent()
+        return [
+            seen.status
+            for s, seen in self.seen.items()
+            if seen.status and s not in silent and s in self._members
+        ]
 
     def is_member(self, stager: int) -> bool:
         return stager in self._members

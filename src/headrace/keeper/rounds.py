@@ -7,6 +7,7 @@
 Nobody applies an undecided result, so abandoning an attempt is always safe.
 """
 
+import logging
 import statistics
 from collections import Counter
 from collections.abc import Callable
@@ -18,8 +19,11 @@ from headrace.core.layout import Layout, Routes
 from headrace.core.messages import ATTEMPT_BITS, Plan, Status
 from headrace.core.records import Bundle, Decision, Version
 from headrace.keeper.copies import Copies
+from headrace.keeper.outcasts import Outcasts
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
+
+log = logging.getLogger(__name__)
 
 GRACE_SHARE = 0.25
 PLEA_EVERY_VERSIONS = 12
@@ -59,6 +63,7 @@ class Rounds:
         self.frozen = False
         self.compute_s = 0.0
         self.decided_at = clock()
+        self._outcasts = Outcasts(host.random)
         self._attempts = self._failures = 0
         self._last_plea = -PLEA_EVERY_VERSIONS
         self._wake_at = float("inf")
@@ -137,7 +142,7 @@ class Rounds:
         if moved:
             self.layout = published.layout
             self._roster.follow(self.layout)
-        quiet = self._roster.quiet()
+        quiet = self._roster.quiet() | (self._outcasts.at(self._clock()) & self._roster.seen.keys())
         if not moved and quiet == self.quiet:
             return False
         self.quiet = quiet
@@ -250,13 +255,15 @@ class Rounds:
         patience_s = self._roster.patience_s + self._roster.beat_s
         if now - planned.progress_at < max(MIN_STUCK_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4):
             return False
-        # Everybody answers, yet nothing moves: some link is cut. Blame the busiest end of the first gap.
-        gaps = [(*s.waiting, s.stager) for s in statuses if s.attempt == planned.attempt and s.waiting[1]]
-        stage = min((stage for stage, _, _ in gaps), default=0)
-        ends = [end for at, peers, waiter in gaps if at == stage for peer in peers for end in (peer, waiter)]
-        self._host.random.shuffle(ends)
-        for stager, _ in Counter(ends).most_common(1):
-            self._roster.shun(stager)
+        # Everybody answers, yet nothing moves: some link is cut. Later stages only wait for the first.
+        waiting = [s for s in statuses if s.attempt == planned.attempt and s.waiting[1]]
+        stage = min((status.waiting[0] for status in waiting), default=0)
+        gaps = [
+            (p, s.stager) for s in waiting if s.waiting[0] == stage for p in s.waiting[1] if p != s.stager
+        ]
+        shunned = self._outcasts.blame(gaps, {bundle.stager for bundle in planned.bundles}, now)
+        names = [seen.member.name for stager, seen in self._roster.seen.items() if stager in shunned]
+        log.warning("Slices are not arriving; trying again without %s", ", ".join(names[:8]) or "anybody")
         return True
 
     def _decide_if_held(self, planned: Planned) -> None:

@@ -24,6 +24,7 @@ from headrace.keeper.scribe import Scribe
 from headrace.keeper.vault import Vault
 
 TICK_S = 0.02
+DEAF_S = 1.5
 
 
 class TermHost:
@@ -71,11 +72,15 @@ class Term:
         self._pace = Pace(roster, rounds)
         self._serving = False
         self._phase = scribe.head.phase
-        self._beat_at = self._bulletin_at = self._confirm_at = 0.0
+        self._beat_at = self._bulletin_at = self._confirm_at = self._heard_trainer_at = 0.0
 
     @property
     def ended(self) -> bool:
         return self._host.ended
+
+    @property
+    def deaf(self) -> bool:
+        return self._clock() - self._heard_trainer_at > DEAF_S
 
     def end(self) -> None:
         self._host.ended = self.scribe.stopped = True
@@ -103,8 +108,10 @@ class Term:
         assert published is not None
         if published.head.phase is Phase.CLOSED:
             link.send(Dismiss())
-        elif self._roster.is_member(stager) or self.scribe.books.closed:
+        elif self.scribe.books.closed:
             return
+        elif self._roster.is_member(stager):
+            self._orders.invite(stager)
         elif not knock.term and stager not in self.scribe.books.accounts:
             self._roster.admit(knock.member, self._rounds.involves)
         elif knock.term <= self.scribe.head.term and all(m.id != stager for m in published.layout.members()):
@@ -145,6 +152,8 @@ class Term:
             beat = not self._pace.can_skip(now, self._beat_at)
         if beat:
             roster.next_beat()
+            if any(status.active for status in roster.answering()):
+                self._heard_trainer_at = now
             self._beat_at = now + roster.beat_s
             if not scribe.books.closed:
                 roster.expel_the_lost(self._rounds.involves)

@@ -56,12 +56,15 @@ class Attempt:
         self._placed[message.lo] = self.result[message.lo : message.hi].view(np.uint8)
         return self._placed[message.lo]
 
+    def has(self, message: Slice) -> bool:
+        return message.lo in self.checks or (message.stage == 1 and (message.lo, message.source) in self.sums)
+
     def receive(self, message: Slice, payload: Bytes) -> None:
         if message.stage == 1:
             self.sums[message.lo, message.source] = payload.view(self._model.dtype)
             if self.part:
                 self.part.sum_groups(message.lo)
-        elif message.lo not in self.checks:
+        else:
             if payload is not self._placed.get(message.lo):
                 self.result[message.lo : message.hi] = payload.view(self._model.dtype)
             self.finish_slice(message.lo, message.hi, message.check)

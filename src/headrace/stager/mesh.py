@@ -13,6 +13,7 @@ from headrace.core.messages import Bye, Message, Slice
 from headrace.stager.view import View
 
 IDLE_S, CROWDED_IDLE_S = 30.0, 1.0
+STALE_S = 0.8
 MAX_BACKLOG_MODELS = 4
 
 
@@ -29,6 +30,7 @@ class Mesh(Receiver):
         self._peers: dict[Link, int] = {}  # retired links too
         self._dialled: set[Link] = set()
         self._busy: set[int] = set()
+        self._quiet_since: dict[int, float] = {}
         self._swept_at = 0.0
 
     def send(self, peer: int, message: Slice, payload: Any) -> None:
@@ -54,8 +56,17 @@ class Mesh(Receiver):
     def tick(self) -> None:
         view = self._view
         limit = MAX_BACKLOG_MODELS * (view.layout.model.nbytes if view.layout.model else 0) + (1 << 20)
+        # After a cut, TCP may back off for seconds more. A new link does not.
+        quiet = set(view.order.quiet) if view.order else set()
+        self._quiet_since = {stager: self._quiet_since.get(stager, view.clock()) for stager in quiet}
+        stale = {stager for stager, since in self._quiet_since.items() if view.clock() - since > STALE_S}
         for link, peer in list(self._peers.items()):
-            if link.backlog > limit or (link in self._dialled and peer not in view.members):
+            if (
+                link.backlog > limit
+                or peer in stale
+                or view.me in stale
+                or (link in self._dialled and peer not in view.members)
+            ):
                 link.close()
                 self.on_down(link)
         # One layout needs a row and a column of links. Any more are left over from earlier layouts.

@@ -185,14 +185,15 @@ class Reducer:
         if message.stage > 0:
             if (attempt := self._attempt(message.attempt, message.base)) is None:
                 return
+            if attempt.has(message):  # a link broke and it was sent again, which is no progress
+                return
             before = attempt.digest, attempt.share
             attempt.receive(message, payload)
         else:
-            if message.base < self._base:
+            key = message.source, message.lo, message.hi
+            if message.base < self._base or key in self._inputs.get(message.base, ()):
                 return
-            self._inputs.setdefault(message.base, {})[message.source, message.lo, message.hi] = payload.view(
-                model.dtype
-            )
+            self._inputs.setdefault(message.base, {})[key] = payload.view(model.dtype)
             if len(self._inputs) > MAX_ATTEMPTS:  # our orders are far behind
                 del self._inputs[min(self._inputs.keys() - {self._base})]
             attempt = self._attempts.get(self._planned)

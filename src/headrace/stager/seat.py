@@ -50,7 +50,7 @@ class Seat:
     compute_s: float = 0.0  # its last batch's
     scale: float = 1.0
     misses: int = 0  # in a row
-    hits: int = 8  # since the last miss
+    too_slow: bool = False  # it has missed a round that it began on time, and not made one since
 
     @property
     def obliged(self) -> bool:
@@ -65,12 +65,12 @@ class Seat:
         return self.misses >= PLEA_AFTER_MISSES
 
     def note_hit(self) -> None:
-        self.scale, self.misses, self.hits = min(1.0, self.scale * 1.05), 0, self.hits + 1
+        self.scale, self.misses, self.too_slow = min(1.0, self.scale * 1.05), 0, False
 
     def note_miss(self) -> None:
-        """One miss is an accident, and a late start an excuse. Otherwise the batches are too large."""
+        """One miss is an accident, and a late start an excuse. Two in a row: the batches are too large."""
         if self.began_on_time:
-            if self.hits < 8:
+            if self.too_slow:
                 self.scale = max(MIN_SCALE, self.scale * 0.7)
-            self.hits = 0
+            self.too_slow = True
         self.misses += 1

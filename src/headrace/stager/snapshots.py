@@ -116,7 +116,8 @@ class Joiner(Receiver):
         view, order = self._view, self._view.order
         if order is None:
             return
-        if self._link and (self._donor in order.quiet or view.clock() > self._give_up_at):
+        gone = self._donor in order.quiet and order.snapshot_donors.get(view.me) != self._donor
+        if self._link and (gone or view.clock() > self._give_up_at):
             self._timeout_s = min(2 * self._timeout_s, 600)  # the donor's steps may really be that long
             self._end()
         wanted = self._trainers.wanting_snapshot()

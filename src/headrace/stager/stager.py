@@ -33,7 +33,7 @@ class Stager(Receiver):
         self.view = view = View(host, memory, config, new_id(host.random), self._changed)
         self._on_end = on_end
         self._dealer = Dealer(view, lambda: self.trainers.deal())
-        self._log = UpdateLog(view, lambda: self.trainers.send_updates())
+        self._log = UpdateLog(view, self._on_update)
         self._reducer = Reducer(view, self._log.add, self._send_status)
         self._offers = Offers(view, self._dealer.buffer, self._on_bundle)
         self.trainers: Trainers = Trainers(
@@ -92,6 +92,10 @@ class Stager(Receiver):
         if before is None or (order.term, order.beat) != (before.term, before.beat):
             self._changed()
 
+    def _on_update(self) -> None:
+        self.trainers.send_updates()
+        self.trainers.deal()
+
     def _on_bundle(self, bundle: int, vector: Bytes) -> None:
         self._send_status()  # first, so that the plan is made while the slices travel
         self._reducer.add_bundle(bundle, vector)
@@ -99,7 +103,7 @@ class Stager(Receiver):
     def _tick(self) -> None:
         view, buffer = self.view, self._dealer.buffer
         view.host.after(TICK_S, self._tick)
-        self._uplink.tick()
+        self._uplink.tick(has_trainers=bool(self.trainers.active()))
         self._reducer.mesh.tick()
         self.trainers.tick()
         if not view.closing:

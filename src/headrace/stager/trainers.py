@@ -167,7 +167,7 @@ class Trainers(Receiver):
             for s in self.seats.values()
             if s.wants
             and (s.base < 0 or s.wanted_at <= now)
-            and 0 <= s.sent <= view.version
+            and 0 <= s.sent == view.version  # a gradient on an older version would be wasted
             and not s.dismissed
         ]
         for seat in sorted(hungry, key=lambda seat: seat.wanted_at):

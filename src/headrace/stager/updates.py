@@ -61,7 +61,9 @@ class UpdateLog(Receiver):
         view, order, model = self._view, self._view.order, self._view.layout.model
         if order is None or model is None:
             return
-        if self._fetch and (self._donor in order.quiet or view.clock() > self._give_up_at):
+        # A donor that is only shunned is quiet too, but the keeper goes on naming it.
+        gone = self._donor in order.quiet and order.update_donors.get(view.me) != self._donor
+        if self._fetch and (gone or view.clock() > self._give_up_at):
             self._end_fetch()
         donor = order.update_donors.get(view.me, 0)
         if self._fetch or not lacks or donor not in view.members or view.clock() < self._retry_at:

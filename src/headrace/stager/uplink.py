@@ -74,7 +74,7 @@ class Uplink(Receiver):
             if isinstance(way, Head) or way.backlog < MAX_BACKLOG_BYTES:
                 send(Pages(diary.writer, diary.durable, pages))
 
-    def tick(self) -> None:
+    def tick(self, has_trainers: bool) -> None:
         view, now = self._view, self._view.clock()
         term = view.order.term if view.order else 0
         for head in self._heads:
@@ -91,7 +91,7 @@ class Uplink(Receiver):
             keepers = view.config.run.keepers
             self._keeper = (self._keeper + 1) % len(keepers)
             link = view.host.dial(keepers[self._keeper], self)
-            link.send(Knock(self._member, term))
+            link.send(Knock(self._member, term, has_trainers))
             self._knocks[link] = now
             self._knock_gap_s = min(1.3 * self._knock_gap_s, LAST_KNOCK_GAP_S / len(keepers))
             self._knock_at = now + self._knock_gap_s * view.host.random.uniform(0.5, 1.5)
