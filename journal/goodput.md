@@ -1,0 +1,51 @@
+# Following the bottleneck of goodput
+
+The default workload could reach 1,342 MB/s if a round took only its 50 ms of compute. The target is 0.7 of that. All
+figures here are from a quiet 32-core EPYC virtual machine, in short windows; docs/performance.md has the full runs.
+
+## Where a round goes
+
+At the baseline: 530 to 600 MB/s, a round of 100 ms. Timed by wrapping each role's calls, in ms from the median offer:
+
+| | Median trainer | Slowest |
+|---|---|---|
+| Offer begins (the slowest is late from the round before) | 0 | 7 |
+| Digest checked, gradient written | 3.5 | 13 |
+| Slices scattered; the plan goes out | 7 | 15 |
+| Two stagers hold the mean | | 28 |
+| etcd has decided; the update is in hand | 34 | 38 |
+| Optimizer stepped, state digested | 46 | 54 |
+
+The wrong guess was that the protocol would dominate. The optimizer's step takes 2.8 ms alone, but 8 to 10 ms when
+sixteen run at once, and 16 for the slowest, nearly all of it CPU time. One process copies 9 GB/s on this machine, and
+sixteen together only 42. Every phase of a round is sixteen nodes crossing one machine's memory at the same moment. DDP
+does no better: the peer's median step is 47 ms, as ours is. With a free exchange, the slowest optimizer step alone would
+hold the share under about 0.77.
+
+## Tried
+
+| Attempt | MB/s | Verdict |
+|---|---|---|
+| Nothing (12 s windows) | 532 | |
+| Each trainer and stager pinned to a core of its own; to a pair of cores | 548; 553 | Noise |
+| Trainers spin instead of sleeping | 543 | Noise, at 2.6 times the trainers' CPU |
+| Reno, and feeders at low priority | 571 | Noise here; see [allreduce-speed.md](allreduce-speed.md) |
+| `malloc` never trims (14 s) | 604, against 558 and 578 for 24 s | No page faults in the optimizer either way |
+| **Stagers read no samples during the exchange** (`stager/gate.py`; 14 s) | 626, 630; without it 572, 596 | Kept: 7% |
+| A thread touches the stager's memory ahead of need (`patches/touch-ahead.patch`; 14 s) | 626, 630; without it 625, 615 | Dropped: 1% |
+| Smaller blocks, for a better mix (20 s, with pauses) | 603, 609, 603; before 496 (cold), 602, 584 | Kept: free |
+| Overlapping the exchange with compute ([overlap.md](overlap.md); another machine) | 846 against 615 | Dropped: a worse model, and still only 0.63 |
+
+The gate helps because a step arrives as a burst, and one round in five met one: the mean round was 8 ms above the median.
+Since the gate, one hop for large steps ([hops.md](hops.md)) and a swap that overlaps the last stage together gained
+under 5% here, and so did the smaller blocks. That is where we stopped.
+
+Not built: scattering before the digest is checked, and copying the mean out while etcd decides. By the table each is
+worth under 2%, for a second message in the protocol.
+
+## What would reach the target
+
+The share is a miss. Two things would move it, and both change what a user gets. Overlap costs accuracy. Or each root
+could step the optimizer for its own slice and send out weights, so that a node does a sixteenth of that work; that
+rules out optimizers that are not element-wise, and replicas would no longer check each other. On real trainer nodes, each
+with its own memory, most of this table shrinks by itself: see [scaling.md](scaling.md).
