@@ -21,7 +21,7 @@ def test_a_tie_waits_for_the_replicas_that_lag():
     roster = SimpleNamespace(
         seen={n: SimpleNamespace(status=s) for n, s in enumerate(statuses)}, patience_s=0.1
     )
-    rounds = Rounds(None, scribe, roster, Config(), lambda: now[0], lambda: None)
+    rounds = Rounds(SimpleNamespace(random=None), scribe, roster, Config(), lambda: now[0], lambda: None)
     for now[0] in (0.0, 1.0):
         rounds.record_state()
     assert recorded == []
