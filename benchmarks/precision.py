@@ -26,7 +26,7 @@ from headrace.examples.turbulence.surrogate import Surrogate
 TRAINERS, BATCH, WIDTH = 8, 32, 1400  # two million parameters
 MOMENTS = 1000  # of the plasma's history, which the rank visits at random
 STALL_S, STALL_EVERY = 0.3, 100
-EQUAL_VERSION, SMOOTHED = 300, 3  # a loss is the mean over a few models, ten versions apart
+EQUAL_VERSION, SMOOTHED = 150, 3  # a loss is the mean over a few models, ten versions apart
 
 
 def widened(seed: int) -> Surrogate:

@@ -75,7 +75,7 @@ took a median of 1.7 ms (p99 2.4) on the quiet machine, and 2.7-3.1 ms (p99 7-12
 | Also giving up calls to a member that missed its probe | 0.41-0.77 s, eight runs |
 
 The time went into the read that follows a lost swap: it was sent to the same frozen member with the doubled
-deadline. Killing the leader cost 0.36-0.42 s.
+deadline. Killing the leader cost 0.36-0.42 s. [stragglers.md](stragglers.md) has the later changes to this.
 
 ## Memory and disk
 
