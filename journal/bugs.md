@@ -49,6 +49,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | **Healthy stagers were all declared lost** when the beat quickened after a slow spell: their silence was counted from the last beat answered, and no other had been sent | Recovery (2407) | Silence is counted from the first beat left unanswered |
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
 | Drops that a running rank had counted with its table full stayed open when the run closed, though its feeder was up | P1 (274) | The feeder writes that count down as it signs off |
+| A trainer that left just after its replica went wrong waited 10 s for a commit that could not come | Recovery (20147) | It has nothing to save, and is let go at once |
 
 ## Review
 

@@ -24,6 +24,7 @@ REGRESSIONS = {
     2407: "healthy stagers expelled as the beat quickened",
     2943: "a round whose only bundle is from diverged weights",
     3321: "the only trainer leaving at a restored version",
+    20147: "the only trainer leaving just after its replica went wrong",
 }
 
 

@@ -223,6 +223,8 @@ class Trainers(Receiver):
             case Snapshot() if seat.saving:
                 seat.saving = False
                 self._on_saved(message, payload)
+            case Leave() if seat.version < 0:  # it has nothing to save
+                self._dismiss(seat)
             case Leave():
                 seat.leaving, seat.wants = seat.version, 0
         if not (isinstance(message, Begin | Reached) and self._is_expected(seat)):
