@@ -3,6 +3,7 @@
 A run is: a calm stretch, the seed's schedule of faults, and another calm stretch. A third of the seeds then
 crash everything, launcher included, and resume. The seed fixes the schedule, not the timing, so a failure may
 need a few runs to come back. The run directory is kept if anything was violated or a target was missed.
+Seeds above 10 also vary the size of the steps and of the model, and always include the long cuts.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.chaos_faults import Draw, schedule
+from benchmarks.chaos_faults import PLAIN_SEEDS, Draw, schedule
 from benchmarks.chaos_site import PRIVATE, Site, works
 from benchmarks.chaos_stage import Kill, Stage
 from observer import records
@@ -27,6 +28,9 @@ from observer.workload import Workload
 
 RECOVERY_S = 10.0
 HEALED_GOODPUT = 0.8
+LARGE_STEPS = {"side": 96, "step_s": 1.0, "giant": 1800, "ring_mb": 32, "unseen_mb": 12}  # sent in one hop
+LARGE_MODEL = {"witnesses": 250_000}  # 4 MB, which is summed in slices
+SIZES = {"small": {}, "steps": LARGE_STEPS, "model": LARGE_MODEL, "both": LARGE_STEPS | LARGE_MODEL}
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -39,7 +43,10 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--ranks", type=int, default=4, help="an even number, on two nodes")
     parser.add_argument("--env", action="append", default=[], metavar="NAME=VALUE", help="for every process")
     parser.add_argument("--directory", type=Path, help="a new run directory, kept whatever happens")
-    return parser.parse_args(argv)
+    parser.add_argument("--size", choices=SIZES, help="what is large; by default the seed decides")
+    args = parser.parse_args(argv)
+    args.size = args.size or ("small" if args.seed <= PLAIN_SEEDS else list(SIZES)[args.seed // 2 % 4])
+    return args
 
 
 def main(argv: list[str]) -> dict:
@@ -71,7 +78,9 @@ class Chaos:
         self.site = Site(directory, [f"{role}-{i}" for role, n in counts.items() for i in range(n)], private)
         self.run = ObservedRun(
             directory,
-            Workload(ranks=args.ranks, trainers=args.trainers, seconds=300 + 60 * args.faults),
+            Workload(
+                ranks=args.ranks, trainers=args.trainers, seconds=300 + 60 * args.faults, **SIZES[args.size]
+            ),
             stagers=args.trainers,
             group_size=min(2 + args.seed % 2, max(1, args.trainers // 2)),
             env=dict(pair.split("=", 1) for pair in args.env),
@@ -188,6 +197,7 @@ class Chaos:
         targets = {"max_recovery_s": recovery_s <= RECOVERY_S, "healed_goodput": healed >= HEALED_GOODPUT}
         return {
             "seed": self.args.seed,
+            "size": self.args.size,
             "faults_fired": len(landed),
             "max_recovery_s": recovery_s,
             "healed_goodput": round(healed, 3),

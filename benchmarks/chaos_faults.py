@@ -11,7 +11,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import psutil
@@ -24,6 +24,8 @@ TARGETS = (
 )  # fmt: skip
 HALTING = ("keeper majority", "everything")
 SECONDS = (0.3, 2.0, 2.0, 2.0, 4.0, 9.0)  # the longest is for peers to be given up as lost
+LONG_CUT_S = 16.0  # well over the time allowed for recovery, so versions must come while it lasts
+PLAIN_SEEDS = 10  # these keep the schedules that are on record for them
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,34 @@ def split(stage: Stage, draw: Draw) -> bool:
         cut.strike()
     time.sleep(max(draw.seconds, 4))
     return cut.lift()
+
+
+def long_cut(sides: str, stage: Stage, draw: Draw) -> bool:
+    """Only some of a node's paths fail, so each party is still heard by somebody."""
+    stagers = [node for node in stage.site.nodes if node.startswith("stager")]
+    if sides == "stagers":
+        stage.random.shuffle(stagers)
+        senders = stagers[: len(stagers) // 2]
+        flows = [(senders, stagers[len(senders) :])]
+    elif sides == "active keeper":
+        senders = stage.choose("active keeper")
+        both = [(senders, stagers), (stagers, senders)]
+        flows = stage.random.choice([both, both[:1], both[1:]])
+    else:
+        senders = [node for node in stage.site.nodes if node.startswith("keeper")]
+        flows = [(senders, stagers)]
+    cut = Cut(stage.site, flows)
+    with stage.at(draw.moment, senders):
+        cut.strike()
+    time.sleep(LONG_CUT_S)
+    return cut.lift()
+
+
+LONG_CUTS = [
+    Draw("half the stagers cannot send to the rest", partial(long_cut, "stagers"), needs="network"),
+    Draw("active keeper cut from the stagers", partial(long_cut, "active keeper"), needs="network"),
+    Draw("no keeper can send to the stagers", partial(long_cut, "keepers"), halts=True, needs="network"),
+]
 
 
 @contextlib.contextmanager
@@ -294,10 +324,15 @@ def schedule(seed: int, faults: int, only: list[str]) -> list[Draw]:
     draws: list[Draw] = []
     while len(draws) < faults:
         cards = [card for card in deck(rng) if not only or card.name in only]
+        cards += [card for card in LONG_CUTS if card.name in only]
         if not cards:
             raise ValueError(f"no fault is called {only}")
         rng.shuffle(cards)
         draws += [
             Draw(c.name, c.fire, c.halts, c.needs, rng.choice(MOMENTS), rng.choice(SECONDS)) for c in cards
         ]
+    if seed > PLAIN_SEEDS and not only:
+        moments = [moment for moment in MOMENTS if moment != "recovery"]  # which would excuse a halt
+        for place, card in zip(rng.sample(range(faults), faults), LONG_CUTS, strict=False):
+            draws[place] = replace(card, moment=rng.choice(moments), seconds=LONG_CUT_S)
     return draws[:faults]

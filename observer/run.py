@@ -21,11 +21,10 @@ CHECKPOINT_EVERY_S = 2.0
 PATIENCE_S = 90.0  # for anything that must happen at all; speed is judged elsewhere
 
 
-def settings(group_size: int) -> dict:
-    """Small buffers, so that overload fills them within seconds."""
+def settings(group_size: int, workload: Workload) -> dict:
     return {
-        "simulation": {"ring_mb": 8},
-        "staging": {"group_size": group_size, "unseen_mb": 4, "reservoir_mb": 2},
+        "simulation": {"ring_mb": workload.ring_mb},
+        "staging": {"group_size": group_size, "unseen_mb": workload.unseen_mb, "reservoir_mb": 2},
         "training": {"checkpoint_every_s": CHECKPOINT_EVERY_S, "update_log_mb": 24},
     }
 
@@ -79,7 +78,7 @@ class ObservedRun:
             feeders=self.feeders,
             stagers=self.stagers,
             keepers=self.keepers,
-            settings=settings(self.group_size) | addresses,
+            settings=settings(self.group_size, self.workload) | addresses,
             env=env,
             wrap=self.wrap,
             restart_ranks=True,

@@ -8,9 +8,11 @@ import hashlib
 
 import numpy as np
 
+from observer.workload import Workload
+
 MARKER = hashlib.sha256(b"a sample's bytes").digest()[:16]
 KINDS = ("tiles", "particles")
-SIDE = 32
+SIDE = Workload.from_environment().side
 
 
 def seeds(life, rank, step, index) -> np.ndarray:

@@ -34,6 +34,8 @@ def solve(period: bytes, likely: Sequence[Key], others: Sequence[Key] = ()) -> d
 
     `others` are too many to solve for at once, so they are tried one by one, the best match first.
     """
+    if len(likely) > MOST_UNKNOWNS:
+        raise ValueError(f"{PERIOD} numbers cannot tell {len(likely)} contributions apart")
     target = np.frombuffer(period, np.float32).astype(np.float64)
     if not np.isfinite(target).all():
         return None

@@ -16,6 +16,9 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     compute_s: float = 0.05  # for a full batch
     step_s: float = 0.2
     witnesses: int = 30_000  # coordinates in each of the model's four witness tensors
+    side: int = 32  # of a tile
+    ring_mb: int = 8  # buffers are small, so that overload fills them within seconds
+    unseen_mb: int = 4
     giant: int = 12_000  # tiles in a step that is larger than every buffer
     seconds: float = 600.0  # a rank finishes by itself after this long
 

@@ -140,13 +140,20 @@ def commits(evidence: Evidence) -> Iterator[str]:
         yield f"the final checkpoint is not what the trainers held after {updates} updates"
     if any(after < before for before, after in pairwise(claims.commits)):
         yield "a commit went backwards"
-    # With every trainer dead there is no new version to commit.
-    everybody = {trainer.name for trainer in evidence.trainers}
-    idle_s = sum(
-        s.ended - s.began for s in evidence.strikes if s.action == "kill" and set(s.names) == everybody
-    )
-    if len(claims.commits) <= (workload.seconds - idle_s) // workload.training.checkpoint_every_s:
+    if len(claims.commits) <= (workload.seconds - _idle_s(evidence)) // workload.training.checkpoint_every_s:
         yield f"there were only {len(claims.commits)} commits"
+
+
+def _idle_s(evidence: Evidence) -> float:
+    """How much of the window had every trainer dead, and so no new version to commit."""
+    everybody = {trainer.name for trainer in evidence.trainers}
+    idle_s, counted_to = 0.0, evidence.opens_at
+    for strike in sorted(evidence.strikes, key=lambda strike: strike.began):
+        if strike.action == "kill" and set(strike.names) == everybody:
+            ended = min(strike.ended, evidence.opens_at + evidence.workload.seconds)
+            idle_s += max(0.0, ended - max(strike.began, counted_to))
+            counted_to = max(counted_to, ended)
+    return idle_s
 
 
 def fair_play(evidence: Evidence) -> Iterator[str]:

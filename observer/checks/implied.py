@@ -54,20 +54,26 @@ def unbiased(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
             if abs(counts[True] - due) > 0.2 * due + SIGMAS * math.sqrt(due):
                 yield f"{counts[True]} samples of {source} were used, where its share is {due:.0f}"
     if claims.closed:
-        yield from _bias_is_reported(claims)
+        yield from _bias_is_reported(history, claims)
 
 
-def _bias_is_reported(claims: Claims) -> Iterator[str]:
-    """P2 holds the fates to the witnesses. A lot in an open range may have no share on record."""
-    least, most = Counter(), Counter()
+def _bias_is_reported(history: History, claims: Claims) -> Iterator[str]:
+    """P2 holds the fates to the witnesses.
+
+    A lot in an open range that was never marked staged may have no share on record, and be left out whole.
+    """
+    staged = {event.lot for _, event in history.of(records.Staged)}
+    used, excusable = Counter(), defaultdict(lambda: {0})
     for lot, fates in claims.fates.items():
-        used = sum(len(indices) for fate, indices in fates if fate.state == "used")
-        most[lot[0], lot[3]] += used
-        least[lot[0], lot[3]] += 0 if claims.in_open_range(lot) else used
-    for source in most.keys() | claims.used_by_source.keys():
+        source = lot[0], lot[3]
+        count = sum(len(indices) for fate, indices in fates if fate.state == "used")
+        used[source] += count
+        if claims.in_open_range(lot) and lot not in staged:
+            excusable[source] |= {left_out + count for left_out in excusable[source]}
+    for source in used.keys() | claims.used_by_source.keys():
         told = claims.used_by_source.get(source, 0)
-        if not least[source] <= told <= most[source]:
-            yield f"{most[source]} samples of {source} were used, but the report of bias says {told}"
+        if used[source] - told not in excusable[source]:
+            yield f"{used[source]} samples of {source} were used, but the report of bias says {told}"
 
 
 def bounded(history: History, claims: Claims, truth: Truth) -> Iterator[str]:

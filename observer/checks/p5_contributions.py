@@ -39,7 +39,7 @@ def _weights(history: History, truth: Truth, version: int) -> Iterator[str]:
     sizes |= {key: history.offers[key].size for key in truth.members[version] & history.offers.keys()}
     total = sum(sizes[key] for key in truth.members[version])
     for solution in truth.solutions[version]:
-        if not solution:
+        if solution is None or not truth.members[version]:
             yield f"the gradient of version {version} is not a sum of whole contributions"
             continue
         for key in truth.members[version]:

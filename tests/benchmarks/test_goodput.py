@@ -13,6 +13,7 @@ import pytest
 from benchmarks.goodput import summarize
 from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
+from benchmarks.harness.faults import Strike
 from benchmarks.harness.figures import goodput_bytes_s, version_gaps_ms
 from benchmarks.harness.workload import WORKLOADS, load_workload
 
@@ -81,6 +82,12 @@ def diverge(evidence):
     weights.append(msgspec.structs.replace(weights[0], digest=weights[0].digest ^ 1))
 
 
+def excuse_missing_commits_by_an_earlier_outage(evidence):
+    evidence.claims.commits.clear()
+    everybody = [trainer.name for trainer in evidence.trainers]
+    evidence.strikes.append(Strike("kill", everybody, evidence.opens_at - 1000, evidence.opens_at))
+
+
 def commit_other_weights(evidence):
     evidence.claims.checkpoint_digest ^= 1
 
@@ -111,6 +118,7 @@ FALSIFICATIONS = [
     (skip_a_version, "with no load"),
     (diverge, "different states"),
     (commit_other_weights, "not what the trainers held"),
+    (excuse_missing_commits_by_an_earlier_outage, "only 0 commits"),
     (block_a_rank, "was blocked"),
     (deliver_what_was_shed, "no receipt has them as kept"),
 ]

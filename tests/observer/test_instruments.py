@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from observer import records, witness
+from observer.checks import p5_contributions
 from observer.history import History, Offer
 from observer.orders import Orders
 from observer.stopwatch import Stopwatch
@@ -45,6 +46,24 @@ def test_more_offers_on_one_base_than_the_witness_has_numbers(smuggled):
     truth = Truth(claimed={5: [(KEYS[0], 60), (KEYS[1], 39)]})
     truth._solve(history)
     assert truth.solutions[5] == [pytest.approx(weights, abs=1e-6)]
+
+
+def test_too_many_unknowns_are_refused_rather_than_fitted():
+    [period] = witness.fold(mean({KEYS[0]: 1.0}))
+    with pytest.raises(ValueError, match="cannot tell"):
+        witness.solve(period, [(7, number) for number in range(witness.PERIOD)])
+
+
+def test_a_slice_that_every_contribution_lost_is_named_as_a_part():
+    gradient = mean({KEYS[0]: 0.5, KEYS[1]: 0.5})
+    gradient[: 10 * witness.PERIOD] = 0
+    offered = records.Offered("", 1, 4, records.State("", ""), [(0, 1, 0, "tiles", 0)], [])
+    history = History([], offers=dict.fromkeys(KEYS[:2], Offer(None, offered, tampered=False)))
+    history.updates[5]["g"] = records.Moved(5, "update", None, "g", witness.fold(gradient))
+    truth = Truth()
+    truth._solve(history)
+    found = list(p5_contributions._weights(history, truth, 5))
+    assert len(found) == 2 and all("weighs 0.0000 in a part of version 5" in text for text in found)
 
 
 @pytest.mark.parametrize("where", [0, 5000, -1])
