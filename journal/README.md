@@ -3,3 +3,14 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 "Measured before the design" marks figures from short studies made in January 2027 on a 32-core EPYC virtual machine,
 before any of this code; trust their ratios only. [bugs.md](bugs.md) lists each bug and what found it.
+
+| About | Entries |
+|---|---|
+| Samples | [tickets](tickets.md), [ring](ring.md), [keep-rate](keep-rate.md), [rotating-links](rotating-links.md), [hops](hops.md), [relay-tree](relay-tree.md) |
+| Gradients | [rounds](rounds.md), [replicas](replicas.md), [late-gradients](late-gradients.md), [overlap](overlap.md), [bf16](bf16.md), [learning](learning.md) |
+| What is durable | [durable-state](durable-state.md), [etcd](etcd.md), [ledger](ledger.md), [ledger-rate](ledger-rate.md) |
+| Plumbing | [wire](wire.md), [launcher](launcher.md) |
+| Finding bugs | [simulator](simulator.md), [observer](observer.md), [hostile-input](hostile-input.md) |
+| Speed | [measuring-goodput](measuring-goodput.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [topology](topology.md), [scaling](scaling.md) |
+
+`patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.
