@@ -28,3 +28,13 @@ One run on a shared machine, 32 trainers and 64 MB, where Gloo took 175 ms in fl
 | float32 | 295 (282-402) | 158 | 1.94 |
 | bfloat16 | 207 (196-228) | 90 | 0.97 |
 
+`python -m benchmarks precision` judges it by held-out loss at equal wall time: the turbulence surrogate widened to two
+million parameters, 8 trainers of which two stall now and then. Only two pairs of 15 s were finished, on the busy machine:
+
+| float32, bfloat16 | Versions made | Loss at 15 s | Loss at version 150 |
+|---|---|---|---|
+| Seed 0 | 154, 239 | 0.0303, 0.0269 | not taken |
+| Seed 1 | 265, 239 | 0.0262, 0.0277 | 0.0305, 0.0316 |
+
+Neither wins: the loss followed the number of versions, and that followed the machine's load. So float32 stays the
+default, since it rounds nothing that the user did not ask for, and bfloat16 is for models whose step is mostly exchange.
