@@ -42,7 +42,11 @@ at least 80 ms, so it stretches on a loaded machine. An echo counts from when it
 and answers a queue of old beats is not mistaken for a prompt one.
 
 If everybody answers and yet no slice moves, a link between two stagers is cut. Each reports whom it is waiting for,
-and the keeper shuns the busiest end of the earliest gap for a second or more.
+and the keeper shuns one end of each of the earliest gaps for a few seconds. The first version shunned only the busiest
+end; on separate machines a cut between two halves then stopped training for as long as it lasted.
+
+Two things here changed later. The spare head now carries only the beats ([topology.md](topology.md)), and the decision
+waits for two groups rather than two stagers ([allreduce-speed.md](allreduce-speed.md)).
 
 ## Trainers that are late
 
@@ -51,5 +55,5 @@ samples retried, 18.2 if applied one version late, against 17.2 with none late. 
 
 A trainer that missed tends to miss again, since it starts the next round late, and it costs everyone the grace each
 time. So it sits out the rest of a round that is well under way, and starts the next one on time. One that starts on
-time and still misses gets smaller batches. If that does not help either, because its cost does not depend on the
+time and still misses, twice in a row, gets smaller batches. If that does not help either, because its cost does not depend on the
 batch, the keeper waits for it once in twelve rounds, so that it still contributes.
