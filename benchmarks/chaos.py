@@ -3,7 +3,7 @@
 A run is: a calm stretch, the seed's schedule of faults, and another calm stretch. A third of the seeds then
 crash everything, launcher included, and resume. The seed fixes the schedule, not the timing, so a failure may
 need a few runs to come back. The run directory is kept if anything was violated or a target was missed.
-Seeds above 10 also vary the size of the steps and of the model, and always include the long cuts.
+Seeds above 10 also vary the sizes of step and model and the wire's dtype, and always include the long cuts.
 """
 
 import argparse
@@ -24,6 +24,7 @@ from benchmarks.chaos_stage import Kill, Stage
 from observer import records
 from observer.checks import Verdict, check
 from observer.run import ObservedRun
+from observer.witness import PRECISIONS
 from observer.workload import Workload
 
 RECOVERY_S = 10.0
@@ -44,7 +45,9 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--env", action="append", default=[], metavar="NAME=VALUE", help="for every process")
     parser.add_argument("--directory", type=Path, help="a new run directory, kept whatever happens")
     parser.add_argument("--size", choices=SIZES, help="what is large; by default the seed decides")
+    parser.add_argument("--wire", choices=PRECISIONS, help="the gradients' dtype; by default likewise")
     args = parser.parse_args(argv)
+    args.wire = args.wire or ("bfloat16" if args.seed > PLAIN_SEEDS and args.seed % 5 == 0 else "float32")
     args.size = args.size or ("small" if args.seed <= PLAIN_SEEDS else list(SIZES)[args.seed // 2 % 4])
     return args
 
@@ -79,7 +82,11 @@ class Chaos:
         self.run = ObservedRun(
             directory,
             Workload(
-                ranks=args.ranks, trainers=args.trainers, seconds=300 + 60 * args.faults, **SIZES[args.size]
+                ranks=args.ranks,
+                trainers=args.trainers,
+                seconds=300 + 60 * args.faults,
+                wire_dtype=args.wire,
+                **SIZES[args.size],
             ),
             stagers=args.trainers,
             group_size=min(2 + args.seed % 2, max(1, args.trainers // 2)),
@@ -198,6 +205,7 @@ class Chaos:
         return {
             "seed": self.args.seed,
             "size": self.args.size,
+            "wire": self.args.wire,
             "faults_fired": len(landed),
             "max_recovery_s": recovery_s,
             "healed_goodput": round(healed, 3),

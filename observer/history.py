@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from observer import records
 from observer.records import Event, Lot, Moved, Offered, Put, Putting, Started, State, Stepped
-from observer.witness import Key
+from observer.witness import PRECISIONS, Key, Precision
 
 E = TypeVar("E", bound=Event)
 
@@ -72,6 +72,10 @@ class History:
     @cached_property
     def setup(self) -> records.Setup | None:
         return next((setup for _, setup in self.of(records.Setup)), None)
+
+    @cached_property
+    def precision(self) -> Precision:
+        return PRECISIONS[self.setup.wire_dtype if self.setup else "float32"]
 
     @cached_property
     def faultless(self) -> bool:

@@ -64,7 +64,7 @@ def main() -> None:
 
     workload = Workload.from_environment()
     recorder = records.Recorder(records_directory(), "watch", f"{args.role}-{args.index}")
-    recorder.write(records.Setup(args.machines, workload.overload, CHECKPOINT_EVERY_S))
+    recorder.write(records.Setup(args.machines, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype))
     recorder.write(records.Fault("any that strikes from outside"))
     pids: dict[str, int | None] = {}
     loops = [

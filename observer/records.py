@@ -132,6 +132,7 @@ class Setup(Event):
     nodes: int
     overload: float
     checkpoint_every_s: float
+    wire_dtype: str = "float32"
 
 
 class Fault(Event):

@@ -25,7 +25,11 @@ def settings(group_size: int, workload: Workload) -> dict:
     return {
         "simulation": {"ring_mb": workload.ring_mb},
         "staging": {"group_size": group_size, "unseen_mb": workload.unseen_mb, "reservoir_mb": 2},
-        "training": {"checkpoint_every_s": CHECKPOINT_EVERY_S, "update_log_mb": 24},
+        "training": {
+            "checkpoint_every_s": CHECKPOINT_EVERY_S,
+            "update_log_mb": 24,
+            "wire_dtype": workload.wire_dtype,
+        },
     }
 
 
@@ -53,7 +57,9 @@ class ObservedRun:
         self.orders.mkdir(parents=True)
         self.recorder = records.Recorder(self.records, "watch", "run")
         nodes = self.feeders + self.stagers + self.keepers
-        self.recorder.write(records.Setup(nodes, self.workload.overload, CHECKPOINT_EVERY_S))
+        self.recorder.write(
+            records.Setup(nodes, self.workload.overload, CHECKPOINT_EVERY_S, self.workload.wire_dtype)
+        )
         self.progress = Progress(self.records)
         self._usage = Usage(self.directory)
 

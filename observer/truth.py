@@ -71,10 +71,10 @@ class Truth:
                 likely = sorted(claimed)
             solutions = self.solutions[version] = []
             for period in [period for move in moves.values() for period in move.witness]:
-                solution = witness.solve(period, likely)
+                solution = witness.solve(period, likely, precision=history.precision)
                 if solution is None and searches < THOROUGH_SEARCHES:
                     searches += 1
-                    solution = witness.solve(period, likely, list(history.offers))
+                    solution = witness.solve(period, likely, list(history.offers), history.precision)
                 solutions.append(solution)
             self.members[version] = {key for solution in solutions for key in solution or ()}
         for version, named in self.claimed.items():

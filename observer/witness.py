@@ -7,6 +7,7 @@ periodicity, and the period that differs most is kept as well.
 """
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -15,6 +16,22 @@ MOST_UNKNOWNS = PERIOD // 2  # with as many patterns as numbers, anything at all
 TOLERANCE = 1e-4  # rounding in float32 leaves about 1e-7, and the least honest coefficient is about 1e-3
 
 Key = tuple[int, int]  # a process's token, and the number of its step
+
+
+@dataclass(frozen=True)
+class Precision:
+    """How much rounding on the wire may be excused."""
+
+    coefficient: float
+    coordinate: float
+    overall: float  # what is left unexplained, as a share of the period's length
+
+
+PRECISIONS = {
+    "float32": Precision(TOLERANCE, TOLERANCE, np.inf),
+    # Four roundings to 8 bits leave 0.0033 overall, and 2e-4 in a coefficient. One sample in 200 is 5e-3.
+    "bfloat16": Precision(2e-3, 0.05, 0.006),
+}
 
 
 def pattern(key: Key) -> np.ndarray:
@@ -29,7 +46,12 @@ def fold(gradient: np.ndarray) -> list[bytes]:
     return [periods[0].tobytes()] + ([] if distance[worst] < TOLERANCE else [periods[worst].tobytes()])
 
 
-def solve(period: bytes, likely: Sequence[Key], others: Sequence[Key] = ()) -> dict[Key, float] | None:
+def solve(
+    period: bytes,
+    likely: Sequence[Key],
+    others: Sequence[Key] = (),
+    precision: Precision = PRECISIONS["float32"],
+) -> dict[Key, float] | None:
     """The coefficients that are not zero, or None if these contributions cannot explain the period.
 
     `others` are too many to solve for at once, so they are tried one by one, the best match first.
@@ -45,8 +67,10 @@ def solve(period: bytes, likely: Sequence[Key], others: Sequence[Key] = ()) -> d
         basis = np.array([pattern(key) for key in keys], np.float64).reshape(-1, PERIOD).T
         coefficients = np.linalg.lstsq(basis, target)[0]
         rest = target - basis @ coefficients
-        if np.abs(rest).max() < TOLERANCE:
-            return {key: float(c) for key, c in zip(keys, coefficients, strict=True) if abs(c) > TOLERANCE}
+        overall = np.linalg.norm(rest) / max(np.linalg.norm(target), TOLERANCE)
+        if np.abs(rest).max() < precision.coordinate and overall < precision.overall:
+            found = zip(keys, coefficients, strict=True)
+            return {key: float(c) for key, c in found if abs(c) > precision.coefficient}
         if others:
             keys.append(others[int(np.abs(suspects @ rest.astype(np.float32)).argmax())])
     return None

@@ -19,6 +19,7 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     side: int = 32  # of a tile
     ring_mb: int = 8  # buffers are small, so that overload fills them within seconds
     unseen_mb: int = 4
+    wire_dtype: str = "float32"
     giant: int = 12_000  # tiles in a step that is larger than every buffer
     seconds: float = 600.0  # a rank finishes by itself after this long
 

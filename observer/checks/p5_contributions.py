@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from observer.claims import Claims
 from observer.history import History, Offer
 from observer.truth import Truth
-from observer.witness import TOLERANCE, Key
+from observer.witness import Key
 
 FAIR_TRIAL = 200  # steps, within which a trainer that is half as fast must have contributed
 
@@ -44,7 +44,7 @@ def _weights(history: History, truth: Truth, version: int) -> Iterator[str]:
             continue
         for key in truth.members[version]:
             has, due = solution.get(key, 0.0), sizes[key] / total
-            if abs(has - due) > TOLERANCE:
+            if abs(has - due) > history.precision.coefficient:
                 where = "" if len(truth.solutions[version]) == 1 else "a part of "
                 offer = history.offers.get(key, key)
                 yield f"{offer} weighs {has:.4f} in {where}version {version}, not {due:.4f}"

@@ -8,6 +8,7 @@ import time
 
 import numpy as np
 import pytest
+import torch
 
 from observer import records, witness
 from observer.checks import p5_contributions
@@ -46,6 +47,20 @@ def test_more_offers_on_one_base_than_the_witness_has_numbers(smuggled):
     truth = Truth(claimed={5: [(KEYS[0], 60), (KEYS[1], 39)]})
     truth._solve(history)
     assert truth.solutions[5] == [pytest.approx(weights, abs=1e-6)]
+
+
+def test_bfloat16_rounding_hides_not_even_one_sample_in_200():
+    def rounded(values: np.ndarray) -> np.ndarray:
+        return torch.from_numpy(values).bfloat16().float().numpy()
+
+    counts = dict.fromkeys(KEYS[:-1], 18) | {KEYS[-1]: 1}
+    terms = [rounded(count * witness.pattern(key)) for key, count in counts.items()]
+    period = rounded((rounded(sum(terms[:6])) + rounded(sum(terms[6:]))) / 199).tobytes()
+    coarse = witness.PRECISIONS["bfloat16"]
+    weights = {key: count / 199 for key, count in counts.items()}
+    assert witness.solve(period, KEYS, precision=coarse) == pytest.approx(weights, abs=5e-4)
+    assert witness.solve(period, KEYS[:-1], precision=coarse) is None
+    assert witness.solve(period, KEYS) is None
 
 
 def test_too_many_unknowns_are_refused_rather_than_fitted():
