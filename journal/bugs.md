@@ -49,6 +49,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | **Healthy stagers were all declared lost** when the beat quickened after a slow spell: their silence was counted from the last beat answered, and no other had been sent | Recovery (2407) | Silence is counted from the first beat left unanswered |
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
 | Drops that a running rank had counted with its table full stayed open when the run closed, though its feeder was up | P1 (274) | The feeder writes that count down as it signs off |
+| When rounds waited for samples, a trainer could start late in every one and never contribute: the wait that it is granted was counted from the round's opening, long past | Recovery (1899; the one failure in 20,000 seeds) | It is counted from the first offer |
 | A trainer that left just after its replica went wrong waited 10 s for a commit that could not come | Recovery (20147) | It has nothing to save, and is let go at once |
 
 ## Review
@@ -78,6 +79,8 @@ stagers with bfloat16, breaking out and asking for other sizes, with 86 views of
 | In that cut, slices resent over a half-open link counted as progress, so the attempt was never given up (found by `tests/simulator/test_cuts.py`, written for the last two) | Only new slices count |
 | A shunned stager was named no donor, so its trainer recomputed on an old version 341 times | Donors go by who answers; no batch is dealt to a trainer that is behind |
 | A stager cut off from both of its heads, but not from the keeper, was declared lost | It is made a head |
+| After a stager's restart, batches with nothing to replay were filled with fresh samples, beyond the declared share (found by the goodput benchmark's checks) | Such batches are short |
+| With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 
 The simulator had missed the cuts because it asked for progress only after healing.

@@ -21,6 +21,7 @@ REGRESSIONS = {
     274: "a tally that was still in the ring when its feeder signed off",
     425: "an older checkpoint offered as the current version",
     1878: "samples stranded beside trainers with shrunken batches",
+    1899: "a trainer that always starts late in rounds that wait for samples",
     2407: "healthy stagers expelled as the beat quickened",
     2943: "a round whose only bundle is from diverged weights",
     3321: "the only trainer leaving at a restored version",

@@ -224,7 +224,7 @@ class Rounds:
             plea_s = max(s.plea_s if s.version == version else 0.0 for s in statuses)
             if plea_s:
                 self._pleaded = True
-                close_at = max(close_at, self.decided_at + min(plea_s, 4 * self.compute_s) + grace_s)
+                close_at = max(close_at, self._first_at + min(plea_s, 3 * self.compute_s) + grace_s)
         return close_at
 
     def _plan(self, bundles: list[Bundle], routes: Routes) -> None:

@@ -167,7 +167,10 @@ class Sender(Receiver):
         share = max(self.step_bytes, self._backlog.load) / len(self._group_of)
         if share < MIN_DIRECT_BYTES:
             return False, TURN_BYTES
-        return True, inf if len(self._group_of) <= self._max_links else min(share, MAX_DIRECT_BYTES)
+        if len(self._group_of) <= self._max_links:
+            return True, inf
+        # Half a share, since the step's size is an estimate: turns that are too long leave somebody out.
+        return True, min(max(share / 2, MIN_DIRECT_BYTES), MAX_DIRECT_BYTES)
 
     def _send(self, lane: _Lane) -> None:
         group = self._group_of[lane.stager]

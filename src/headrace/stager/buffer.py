@@ -128,8 +128,8 @@ class ReplayBuffer:
         fresh = _count(draws)
         replayed = (size - wanted) * fresh // wanted
         draws += self._draw_seen(replayed, schemas)
-        # At the start of a run there is little to replay.
-        return draws + self._draw_fresh(fresh + replayed - _count(draws), schemas)
+        # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
+        return draws + self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         for draw in self._settle(draws):
