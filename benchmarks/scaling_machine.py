@@ -126,7 +126,7 @@ def pack_claims(archive: ZipFile, desk: Desk, workload: Workload) -> None:
     from benchmarks.harness.evidence import gather_claims  # imports PyTorch
 
     claims = vars(gather_claims(headrace.Ledger.open(desk.run), workload))
-    arrays = {name: claims.pop(name) for name in ("used", "used_in", "dropped")}
+    arrays = {name: claims.pop(name) for name in list(claims) if isinstance(claims[name], np.ndarray)}
     with archive.open("claims.npz", "w") as file:
         np.savez(file, **arrays)
     archive.writestr("claims", msgspec.msgpack.encode(claims | {"reasons": dict(claims["reasons"])}))
