@@ -123,6 +123,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--seconds", type=float, default=300, help="of each run")
     parser.add_argument("--together", action="store_true", help="run the three side by side")
     options = parser.parse_args(argv)
+    if options.seconds < 40:
+        parser.error("give --seconds of 40 or more, to leave time without trainers")
 
     base = replace(load_workload(WORKLOADS / "overload.toml"), seconds=options.seconds)
     warm_s = WARM_UP * options.seconds

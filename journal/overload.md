@@ -28,7 +28,9 @@ leave the buffer in random order, so a window is again a random draw of blocks.
   second. A light flow gets blocks of a sample or two, and the target's flow keeps 1 MB. On the default goodput workload
   it cost 13% more CPU in stagers and no goodput.
 
-Blocks are still large while the buffers first fill, because the keep rate is then 1 and the flow many times the intake.
+That left the first windows, where a full-length run gave 0.087 at 3x and 0.24 at 10x, against 0.031 afterwards: while
+the buffers first fill, the keep rate is 1 and the flow many times the intake. So blocks are also held to twice the
+intake's size or, before there is an intake, to a 2,048th of a buffer. The worst window of 40 s runs was then 0.027 and 0.052.
 
 **Rings never shrank.** Each rank that had once been heavy kept its pages, so memory grew until all had been.
 `producer/footprint.py` gives back what has lain unused for eight steps and five seconds.

@@ -18,6 +18,7 @@ from headrace.keeper.throttle import Throttle
 log = logging.getLogger(__name__)
 
 FANOUT = 16
+BLOCKS_A_BUFFER = 2048
 BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
 MIN_EVERY_S = 0.25
 REPORTS_PER_S = 4096
@@ -95,13 +96,19 @@ class Feeders:
                 appetites=appetites,
                 trainers=trainers,
                 feeders=len(self._heard_at),
-                block_bytes=min(self._supply / max(1, trainers) / BLOCKS_PER_S, 1e9),
+                block_bytes=self._block_bytes(max(1, trainers)),
                 quiet=sorted(rounds.quiet),
                 durable={
                     f: pages[f] for f, report in self.reports.items() if pages.get(f, 0) > report.durable
                 },
             )
         )
+
+    def _block_bytes(self, trainers: int) -> float:
+        """By the flow. While buffers first fill it is many times the intake, so their size is the guide."""
+        filling = self._config.staging.unseen_mb * MB / BLOCKS_A_BUFFER
+        most = max(filling, 2 * self.throttle.intake / trainers / BLOCKS_PER_S)
+        return min(self._supply / trainers / BLOCKS_PER_S or most, most)
 
     def _on_reports(self, reports: list[FeederReport]) -> None:
         scribe, now = self._scribe, self._clock()

@@ -16,6 +16,7 @@ MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no 
 class Throttle:
     def __init__(self, rate: float) -> None:
         self.rate = rate
+        self.intake = 0.0  # bytes a second
         self._idle_at = float("-inf")
         self._history: deque[tuple[float, int, float]] = deque(maxlen=4096)
 
@@ -31,10 +32,10 @@ class Throttle:
             history.popleft()
         peak = max(earlier for at, _, earlier in history if now - at <= 1.1 * step_s)
         elapsed_s = now - history[0][0]
+        # Time in which there was nothing to train on says nothing of what training can take.
+        self.intake = intake = (used_bytes - history[0][1]) / max(min(elapsed_s, now - self._idle_at), 0.1)
         if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and peak < START_FILL):
             return
-        # Time in which there was nothing to train on says nothing of what training can take.
-        intake = (used_bytes - history[0][1]) / max(min(elapsed_s, now - self._idle_at), 0.1)
         gain = max(capacity / max(MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
         supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
         self.rate = min(1.0, supply / demand)
