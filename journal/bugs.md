@@ -81,6 +81,7 @@ stagers with bfloat16, breaking out and asking for other sizes, with 86 views of
 | A stager cut off from both of its heads, but not from the keeper, was declared lost | It is made a head |
 | After a stager's restart, batches with nothing to replay were filled with fresh samples, beyond the declared share (found by the goodput benchmark's checks) | Such batches are short |
 | With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
+| The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 
 The simulator had missed the cuts because it asked for progress only after healing.

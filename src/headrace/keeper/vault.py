@@ -1,6 +1,7 @@
 """Immutable files on the keepers' disks: stored on two before anything names them, and read from any."""
 
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from functools import partial
 
 from headrace.core.columns import Bytes
@@ -23,30 +24,7 @@ class Vault:
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
     ) -> None:
         """Tries every keeper, again and again, until enough have synced the file. Ours need not be one."""
-        holders: set[int] = set()
-        trying: set[int] = set()
-
-        def attempt() -> None:
-            if len(holders) >= self._peers.copies or abandoned():
-                return
-            self._host.after(RETRY_S, attempt)
-            for keeper, address in [(self._peers.index, ""), *self._peers.fresh().items()]:
-                if keeper in holders or keeper in trying:
-                    continue
-                trying.add(keeper)
-                if address:
-                    Upload(self._host, address, file, data, partial(finished, keeper))
-                else:
-                    self._disk.write(file, data, partial(finished, keeper))
-
-        def finished(keeper: int, ok: bool) -> None:
-            trying.remove(keeper)
-            if ok:
-                holders.add(keeper)
-                if len(holders) == self._peers.copies and not abandoned():
-                    done()
-
-        attempt()
+        Put(self._host, self._disk, self._peers, file, data, done, abandoned).attempt()
 
     def get(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
         """Our own copy, or else a peer's, which then replaces ours.
@@ -74,6 +52,41 @@ class Vault:
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
         link.receiver = FileServer(self._host, self._disk)
         link.receiver.on_message(link, message, payload)
+
+
+@dataclass
+class Put:
+    """One file on its way to enough disks. Closures that call each other would keep its bytes in a cycle."""
+
+    host: Host
+    disk: Disk
+    peers: Peers
+    file: FileRef
+    data: Bytes
+    done: Callable[[], None]
+    abandoned: Callable[[], bool]
+    holders: set[int] = field(default_factory=set)
+    trying: set[int] = field(default_factory=set)
+
+    def attempt(self) -> None:
+        if len(self.holders) >= self.peers.copies or self.abandoned():
+            return
+        self.host.after(RETRY_S, self.attempt)
+        for keeper, address in [(self.peers.index, ""), *self.peers.fresh().items()]:
+            if keeper in self.holders or keeper in self.trying:
+                continue
+            self.trying.add(keeper)
+            if address:
+                Upload(self.host, address, self.file, self.data, partial(self._finished, keeper))
+            else:
+                self.disk.write(self.file, self.data, partial(self._finished, keeper))
+
+    def _finished(self, keeper: int, ok: bool) -> None:
+        self.trying.remove(keeper)
+        if ok:
+            self.holders.add(keeper)
+            if len(self.holders) == self.peers.copies and not self.abandoned():
+                self.done()
 
 
 class FileServer(Receiver):

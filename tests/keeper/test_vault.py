@@ -1,0 +1,27 @@
+import gc
+import weakref
+from types import SimpleNamespace
+
+import numpy as np
+
+from headrace.core.records import FileRef
+from headrace.keeper.vault import Vault
+
+
+def test_a_stored_file_is_let_go_without_the_cycle_collector():
+    due, stored = [], []
+    host = SimpleNamespace(after=lambda delay_s, action: due.append(action))
+    disk = SimpleNamespace(write=lambda file, data, done: due.append(lambda: done(True)))
+    vault = Vault(host, disk, SimpleNamespace(index=0, copies=1, fresh=dict))
+    data = np.zeros(8, np.uint8)
+    held = weakref.ref(data)
+    gc.disable()
+    try:
+        vault.put(FileRef("checkpoint", 1, 1, 8), data, lambda: stored.append(True), lambda: False)
+        del data
+        while due:
+            due.pop()()
+        assert stored == [True]
+        assert held() is None
+    finally:
+        gc.enable()
