@@ -167,9 +167,106 @@ The longest block was 7.6 ms raw, the most sockets 32, and no sample was on any 
 After a power loss the times count from starting the processes, so they include importing PyTorch. Each restore was of
 the latest commit. The last one had only two keepers to read from, one of which had been refilled a minute before.
 
-The checks ask for progress only after healing, so they pass three things that this run showed:
+The checks asked for progress only after healing, so they passed three things that this run showed (see below for the repeat):
 
 1. An active keeper that reaches the other keepers, but no stager, does not hand over.
 2. With half the stagers cut one way from the rest, the keeper drops one suspect after another and never finds a set that
    works. Afterwards one trainer missed 341 times on one version, and came back only after the next fault.
 3. When every stager had been declared lost and returned, 24 versions were undone although all the trainers were alive.
+
+## The check repeated after the last fixes
+
+By somebody who had written neither the system nor the observer, again without reading `src/`.
+
+### What was added
+
+Seeds 1 to 10 draw what they did. Later seeds reach paths that those never took:
+
+- **Large steps**, of 41 KB tiles once a second. In a trial 80% of the blocks went in one hop.
+- **A 4 MB model**, which `headrace plan` cuts into six slices, where the small one has two.
+- **A bfloat16 wire.** A coefficient is then held to 2e-3, not 1e-4. One sample in 200 still shows.
+- **Three cuts of 16 s in every run:** half the stagers cannot send to the rest; the active keeper is cut from the stagers, one
+  way or both; no keeper can send to them. During the first two, no gap between versions may exceed 10 s.
+
+### Checks that had been changed, read again
+
+| Change | Finding |
+|---|---|
+| The solver starts from the claimed contributions | As strict: an unclaimed one leaves a remainder, and a false claim gets a coefficient of 0. But with 251 claimed it would have explained anything, so it now refuses more than 125. |
+| Lots in open ranges may be left out of the report of bias | Too loose: any count between two bounds passed. A lot must now be left out whole, and not if it was marked staged. The records of the 14 machines still pass. |
+| `test_strangers.py` no longer exempts etcd | Stricter. It needs `pidfd_getfd`. |
+| The goodput benchmark expects no commits while every trainer is dead | Sound, but time outside the window was excused too, and overlaps twice. Both are mended. |
+| The simulator breaks trainers' links, and ties each excuse to its message | Stricter. The draws changed, so seeds that once failed no longer replay their first schedules. |
+
+Three tests failed at times, and none was changed:
+
+- **The planted lost slice.** When every trainer lost it in one version, the observer said so in other words. It now names the part.
+- **A large step goes to every stager.** The test was right. With 2 links to 8 stagers, each step from the third on skipped
+  one stager on average (184 trials); with 16 links, none (60). After the fix none was skipped in 8 trials of 8 steps.
+- **The goodput benchmark's honest run** once had 99 fresh samples in replayed ones' places. We did not diagnose it;
+  commit 4520cd0 has since changed how the replay share is kept.
+
+### Chaos
+
+Two short trials came first, with no violation: seed 14 (4 faults, healed goodput **0.78**) and seed 15 (3 faults, 0.87).
+Then **at commit 01e7b5e**, one run a seed, four at a time, on a machine that other work kept busy:
+
+| Seed | Large, or wire | Faults | Violations | Longest recovery, s | Healed goodput | Machine busy before and after, % |
+|---|---|---|---|---|---|---|
+| 21 | model | 28 | 0 | 2.4 | 1.80 | 98, 61 |
+| 22 | steps, model | 28 | 0 | 4.7 | 1.86 | 98, 67 |
+| 23 | steps, model | 29 | 0 | 2.6 | 2.03 | 98, 61 |
+| 24 |  | 28 | 0 | 2.7 | 1.66 | 98, 65 |
+| 25 | bfloat16 | 28 | 0 | 3.2 | 0.86 | 60, 64 |
+| 26 | steps | 29 | 0 | 2.3 | **0.58** | 56, 90 |
+| 27 | steps | 28 | 0 | 5.3 | **0.55** | 55, 99 |
+| 28 | model | 28 | 0 | 4.1 | **0.66** | 56, 99 |
+| 29 | model | 28 | 0 | 4.5 | 2.64 | 100, 88 |
+| 30 | steps, model, bfloat16 | 28 | **1** | 3.9 | 0.88 | 100, 100 |
+| 31 | steps, model | 28 | **1** | 2.6 | **0.70** | 100, 100 |
+| 32 |  | 29 | 0 | 2.7 | 1.00 | 99, 100 |
+| 33 |  | 28 | 0 | 2.7 | **0.63** | 100, 98 |
+| 34 | steps | 28 | 0 | 2.7 | 1.13 | 100, 98 |
+| 35 | steps, bfloat16 | 29 | 0 | 1.8 | 1.13 | 90, 84 |
+| 36 | model | 27 | 0 | 2.3 | 0.92 | 86, 99 |
+
+451 faults landed, 392 at the moment aimed for, over 19,762 versions and 9.2 million samples. None was unaccounted for, and
+P1 to P5 held. The longest block was 109 ms (4.0 s raw). The longest gap was 4.7 s in 16 cuts among the stagers, and 2.9 s
+in 16 of the active keeper.
+
+1. **Bounded: a keeper grew to 511 MiB, and another to 408**, against a limit of 400. It took no fault: the active keeper
+   held every checkpoint's bytes until Python's next full collection, about 28 of them. With a collection forced each
+   second it stayed under 140. The small model had hidden this. Fixed in 19306d4.
+2. **Two versions were undone with every trainer and stager alive** (seed 22). Half the stagers were cut from the rest just
+   as a version was decided, and no trainer got it. The ledger told the truth, so no check fired. Not fixed; it is now in
+   `docs/guarantees.md`. Seed 29 had the case that was known already, in which every stager is declared lost.
+
+**At commit 19306d4**, the two seeds that had failed, and two new ones. No keeper passed 162 MiB.
+
+| Seed | Large, or wire | Faults | Violations | Longest recovery, s | Healed goodput | Machine busy before and after, % |
+|---|---|---|---|---|---|---|
+| 30 | steps, model, bfloat16 | 28 | 0 | 3.1 | 1.09 | 78, 58 |
+| 31 | steps, model | 28 | 0 | 2.7 | 1.05 | 78, 62 |
+| 37 | model | 28 | 0 | 2.3 | **0.70** | 78, 88 |
+| 38 | steps, model | 29 | 0 | 3.3 | 1.00 | 78, 62 |
+
+Healed goodput missed 0.8 in 6 of these 20 runs, and was over 1.6 in 5. In four of the misses the machine had got busier,
+and in two it was saturated throughout. So these runs neither show that target met, nor that the system misses it.
+
+### Fourteen machines again, at commit 19306d4
+
+The same machines' sizes and workload as before, for four and a half minutes. No check failed. Of 876,426 samples 161,819
+were used and none was unaccounted for, over 2,879 versions and 108 commits. The longest block was 6.4 ms raw, the most
+sockets 39, and no sample was on a disk that we searched, which was all but the destroyed keeper's.
+
+| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
+|---|---|---|---|
+| Half the stagers cannot send to the others, 16 s | **6.0** (67 versions, where 220 were due) | 0.10 | 4.5 |
+| Active keeper cut from the stagers alone, 16 s | 2.2 | 0.05 | 0.06 |
+| Even split, the active keeper without a quorum, 12 s | 0.20 | 0.01 | 2.1 |
+| Power lost everywhere just after a commit | | 6.0 | 7.3 |
+| A staging machine paused for 24 s, then destroyed | 0.22 | 0.05 | not replaced |
+| Power lost everywhere just after a commit, and the active keeper destroyed | | 8.2 | not replaced |
+
+Both stalls of the first run are gone, though the one-way cut is still slow. The only restores followed the power losses,
+each of the commit that had just been seen.
