@@ -239,7 +239,7 @@ in 16 of the active keeper.
    second it stayed under 140. The small model had hidden this. Fixed in 19306d4.
 2. **Two versions were undone with every trainer and stager alive** (seed 22). Half the stagers were cut from the rest just
    as a version was decided, and no trainer got it. The ledger told the truth, so no check fired. Not fixed; it is now in
-   `docs/guarantees.md`. Seed 29 had the case that was known already, in which every stager is declared lost.
+   `docs/guarantees.md`. Seeds 29 and 30 had the case that was known already, in which every stager is declared lost.
 
 **At commit 19306d4**, the two seeds that had failed, and two new ones. No keeper passed 162 MiB.
 
