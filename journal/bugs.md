@@ -85,3 +85,14 @@ stagers with bfloat16, breaking out and asking for other sizes, with 86 views of
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 
 The simulator had missed the cuts because it asked for progress only after healing.
+
+## Seen, and not fixed
+
+- **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
+  undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
+  their rows. Fetching it slice by slice would save it; so would deciding on whole copies while anybody is shunned.
+- **Training through such a cut is slow:** gaps of up to 6 s, and a third of the versions.
+- **Three tests in `tests/system/` ran out of their 120 s** at 3a1136e, while other work held the load at 80 to 150 on 32
+  cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores, and
+  did not prove that. Nothing in them was changed, and they passed at 19306d4 without that load.
+- Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.

@@ -253,6 +253,19 @@ in 16 of the active keeper.
 Healed goodput missed 0.8 in 6 of these 20 runs, and was over 1.6 in 5. In four of the misses the machine had got busier,
 and in two it was saturated throughout. So these runs neither show that target met, nor that the system misses it.
 
+Seven more seeds ran on the same `src/`, three and then four at a time. Their only company was the overload benchmark,
+which is steady; it ended about a minute into the last four. That makes 311 faults after the last fix, with no violation.
+
+| Seed | Variant | Faults | Violations | Unaccounted | Longest recovery, s | Healed goodput |
+|---|---|---|---|---|---|---|
+| 41 | small, float32 | 29 | 0 | 0 | 3.18 | 1.04 |
+| 42 | steps, float32 | 28 | 0 | 0 | 3.55 | 1.19 |
+| 43 | steps, float32 | 28 | 0 | 0 | 2.56 | 1.00 |
+| 44 | model, float32 | 29 | 0 | 0 | 3.79 | 0.94 |
+| 45 | model, bfloat16 | 27 | 0 | 0 | 1.74 | 1.04 |
+| 46 | both, float32 | 28 | 0 | 0 | 2.29 | 1.02 |
+| 47 | both, float32 | 29 | 0 | 0 | 3.28 | 1.08 |
+
 ### Fourteen machines again, at commit 19306d4
 
 The same machines' sizes and workload as before, for four and a half minutes. No check failed. Of 876,426 samples 161,819

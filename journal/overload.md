@@ -40,6 +40,20 @@ over a window that began before there was anything to train on, and full buffers
 out, and supply never falls below 0.7 of the intake. What bias by time remains is the start itself: the buffers fill at a
 rate of 1, so the first steps are over-represented by one bufferful.
 
+## At full length
+
+| Commit | The machine | Memory growth | Trainer bias | Selection bias | Shed at source |
+|---|---|---|---|---|---|
+| f0e03c0, before the last change | Busy, steadily | 0.019 | **0.236** | 0.020 | 0.997 |
+| 3a1136e | Load of 35 to 150, swinging | **0.051** | **0.105** | **0.118** | 0.997 |
+| 3a1136e | The same | 0.048 | 0.047 | **0.111** | 0.996 |
+| 3a1136e | The same | 0.020 | **0.096** | **0.062** | 0.991 |
+| 19306d4 | Three chaos runs beside it | 0.020 | 0.039 | 0.018 | 0.997 |
+
+The selection bias of the middle three is all by time. The keep rate follows what training takes, so when other work
+slowed the trainers to half, half as much of those steps was kept. Nothing evens that out afterwards; `headrace audit`
+reports it. Those runs also had the keeper's reference cycle in [bugs.md](bugs.md).
+
 ## Changes to the benchmark after it fired
 
 - The harness demanded a commit at every interval, also while every trainer was dead. That time is now left out.

@@ -55,6 +55,17 @@ and each must be named by that promise's own checker, without the ledger's audit
 | Open records of a stranded ring | Sound, and stricter than before, when any feeder's death excused its node. The rank must be dead too, so no process has the ring. A staged lot may never be open. A run stopped amid faults is still excused whole. |
 | Rounding the longest block (2482) | Sound. At that commit the seed gives 0.5000000000000001, which is 25 readings of the clock at 20 ms; now it gives 0.48. The allowance is half a nanosecond. |
 
+## The long runs
+
+| Commit | Seeds | Faults | Failed | Longest recovery |
+|---|---|---|---|---|
+| df220ca | 20,000 to 25,999 | 95,671 | 20147, fixed | 4.9 s |
+| 9f5195f | 0 to 19,999, twenty of them with 512 trainers | 325,695 | 1899, fixed | 6.0 s |
+| 3a1136e | 0 to 9,999 | | none | 5.5 s |
+
+The last was stopped half way, to free the machine. A seed replays exactly on one commit only: a change to the machines
+or to the faults moves its draws, so a seed kept as a regression has its sizes and kinds of fault, but not its timing.
+
 ## What it does not cover
 
 etcd itself, which is one linearizable store here; frames and handshakes; bfloat16 gradients; a crash in the middle of a
