@@ -19,7 +19,8 @@ At the baseline: 530 to 600 MB/s, a round of 100 ms. Timed by wrapping each role
 The wrong guess was that the protocol would dominate. The optimizer's step takes 2.8 ms alone, but 8 to 10 ms when
 sixteen run at once, and 16 for the slowest, nearly all of it CPU time. One process copies 9 GB/s on this machine, and
 sixteen together only 42. Every phase of a round is sixteen nodes crossing one machine's memory at the same moment. DDP
-does no better: the peer's median step is 47 ms, as ours is. With a free exchange, the slowest optimizer step alone would
+does no better: the peer's median step is 47 ms, as ours is. (On a Xeon with faster memory it does: 21 ms, for a share of 0.67 with no pauses against our 0.57. So there is more to
+gain in our step than this machine shows.) With a free exchange, the slowest optimizer step alone would
 hold the share under about 0.77.
 
 ## Tried
