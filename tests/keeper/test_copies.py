@@ -23,7 +23,7 @@ def test_a_result_is_held_by_two_whole_groups_or_two_whole_stagers(quiet, sharer
         copies.hear(stager, 0, 0b110 if alone else 0b011 if stager % 2 else 0b101)
     for stager in holders:
         copies.hear(stager, 0b110, 0)
-    assert copies.digest(stagers=2) == (0b110 if held else 0)
+    assert (copies.in_groups() or copies.in_stagers(2)) == (0b110 if held else 0)
 
 
 def test_copies_that_disagree_do_not_count():
@@ -31,4 +31,4 @@ def test_copies_that_disagree_do_not_count():
     copies = Copies(Routes(Layout(1, groups, ModelSpec(1 << 20, "float32", 0)), ()))
     copies.hear(1, 7, 7)
     copies.hear(2, 8, 8)
-    assert copies.digest(stagers=2) == 0
+    assert (copies.in_groups() or copies.in_stagers(2)) == 0

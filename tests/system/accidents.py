@@ -15,6 +15,7 @@ from tests.system.rig import until
 from tests.system.samples import STREAMS, fingerprint
 
 SAMPLES_A_STEP = 200
+GLITCH = 1e6
 
 notes, name = Notes(sys.argv[1]), os.environ["HEADRACE_NAME"]
 model = Model()
@@ -25,6 +26,9 @@ exposed = False
 def after_update(*_):
     if name == "half-stepped" and trainer.version == 5:
         raise KeyboardInterrupt
+    if name == "glitcher" and notes.raised("glitch") and not notes.read("accident"):
+        model.level.detach().add_(GLITCH)
+        notes.write("accident", name=name)
 
 
 def on_version(version, how):

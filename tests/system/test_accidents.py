@@ -44,6 +44,20 @@ def test_a_replica_that_an_exception_left_changed_is_not_saved(rig, name):
         finish(rig, run)
 
 
+def test_a_wrong_step_in_one_of_two_replicas_is_undone(rig):
+    # The long grace keeps both in every round, so that both vote.
+    with launch(rig, stagers=2, settings={"training": {"grace_ms": 2000}}) as run:
+        run.add_trainer(0, "glitcher")
+        run.add_trainer(1, "bystander")
+        rig.see_training("glitcher", "bystander")
+        rig.notes.flag("glitch")
+        until(lambda: rig.notes.read("accident"))
+        rig.see_training("glitcher", "bystander")
+        ledger = finish(rig, run)
+    assert sum(version.restores is not None for version in ledger.versions()[1:]) == 1
+    assert ledger.state_dict()["level"].abs().max() < 1e3
+
+
 def test_the_end_of_the_stream_waits_for_the_only_replica_to_finish_evaluating(rig):
     settings = {"run": {"lost_after_s": 2}, "training": {"checkpoint_every_s": 1e6}}
     with launch(rig, "--steps=1", stagers=1, settings=settings) as run:

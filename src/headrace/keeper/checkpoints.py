@@ -1,4 +1,4 @@
-"""Committing checkpoints, and going back to the latest when no replica is left.
+"""Committing checkpoints, and going back to the latest when no replica is left, or none can be trusted.
 
 A checkpoint is a snapshot from some trainer, stored on two keepers and then entered in the ledger behind
 its version. The first one is version 0. A restore is never begun while a commit is on its way into the
@@ -72,9 +72,7 @@ class Checkpoints(Receiver):
         """
         head, statuses, now = self._scribe.head, self._roster.answering(), self._clock()
         ruined = head.commit is not None and self._repair.ruined == head.commit.file
-        donors = [
-            status for status in statuses if status.replicas or (head.decision is None and status.model)
-        ]
+        donors = self._donors(statuses)
         awaited = final and patient and any(status.trainers > status.active for status in statuses)
         if donors or awaited or not (final or any(status.active for status in statuses)):
             self._replica_seen_at = now
@@ -98,7 +96,8 @@ class Checkpoints(Receiver):
         if self._link or any(status.blank for status in statuses):
             self._rounds.record_state()
 
-        orphaned = not donors and now - self._replica_seen_at > self._wait_for_replicas_s(statuses)
+        gone = not donors and now - self._replica_seen_at > self._wait_for_replicas_s(statuses)
+        orphaned = gone or self._rounds.disputed
         if orphaned and ruined and head.commit:
             self.error = (
                 f"Checkpoint {head.commit.file.name} is damaged or missing on every keeper and "
@@ -108,6 +107,12 @@ class Checkpoints(Receiver):
         self.error = ""
         if orphaned and not self.saved:
             self._restore()
+
+    def _donors(self, statuses: list[Status]) -> list[Status]:
+        """The stagers that have a trainer with the current version's state or, before version 0, any."""
+        if self._rounds.disputed:
+            return []
+        return [s for s in statuses if s.replicas or (self._scribe.head.decision is None and s.model)]
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """Going back throws work away, so first give a paused or lagging replica its chance."""
@@ -187,11 +192,12 @@ class Checkpoints(Receiver):
 
         def read(data: Bytes | None, denied: bool) -> None:
             self._retry_at, rounds = self._clock() + RETRY_S, self._rounds
-            revived = any(status.replicas for status in self._roster.answering()) or rounds.version != version
+            revived = self._donors(self._roster.answering()) or rounds.version != version
             if data is None or revived or rounds.deciding or self._scribe.stopped:
                 self._restoring = False
             else:
-                log.warning("No trainer holds version %d; going back to %d", version, commit.file.number)
+                why = "Replicas are evenly split on" if rounds.disputed else "No trainer holds"
+                log.warning("%s version %d; going back to %d", why, version, commit.file.number)
                 rounds.restore(restored)
 
         self._restoring = True

@@ -26,14 +26,18 @@ class Copies:
         if share:
             self._shares[stager] = share
 
-    def digest(self, stagers: int) -> int:
-        """Of the result, if two groups or so many stagers agree on it; else 0."""
+    def in_stagers(self, needed: int) -> int:
+        """The result's digest, if so many stagers agree on it; else 0."""
+        return _agreed(self._wholes.values(), needed)
+
+    def in_groups(self) -> int:
+        """The same, if two groups do."""
         by_groups = [
             reduce(xor, map(self._shares.__getitem__, owners)) or 1
             for owners in self._groups
             if owners <= self._shares.keys()
         ]
-        return _agreed(by_groups, 2) or _agreed(self._wholes.values(), stagers)
+        return _agreed(by_groups, 2)
 
 
 def _agreed(digests: Iterable[int], needed: int) -> int:

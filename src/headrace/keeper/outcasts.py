@@ -21,10 +21,14 @@ class Outcasts:
     def at(self, now: float) -> set[int]:
         return self._stagers if now < self._until else set()
 
+    def lately(self, now: float) -> bool:
+        """Whether the last cut may still be there."""
+        return now <= self._until + SAME_CUT_S
+
     def blame(self, gaps: list[tuple[int, int]], offering: set[int], now: float) -> set[int]:
         """Returns who is newly shunned. Some of `offering`, who have gradients, are always left."""
         culprits = self._cover(gaps, offering)
-        if now > self._until + SAME_CUT_S or offering <= self._stagers | culprits:
+        if not self.lately(now) or offering <= self._stagers | culprits:
             self._stagers, self._for_s = culprits, FIRST_S
         else:
             self._stagers, self._for_s = self._stagers | culprits, min(2 * self._for_s, LONGEST_S)

@@ -132,6 +132,7 @@ class Rounds:
         self._recording = False
         self._first_at = self._latest_at = 0.0
         self._vote_began_at: float | None = None
+        self.disputed = False  # the replicas' vote on this version is a tie, so none of them can be trusted
         self._pleaded = False
         self._void: dict[int, int] = {}
 
@@ -160,7 +161,7 @@ class Rounds:
             self._host.after(delay_s, woken)
 
     def _settle(self) -> int:
-        """The current version's digest, by the replicas' vote; 0 while too few have voted."""
+        """The current version's digest, by the replicas' vote; 0 while too few have voted, or it is a tie."""
         self._state = self._scribe.head.state or self._state
         if self._state:
             return self._state
@@ -174,12 +175,13 @@ class Rounds:
             return 0
         if self._vote_began_at is None:
             self._vote_began_at = self._clock()
-        state, count = votes.most_common(1)[0]
+        (state, count), *rival = votes.most_common(2)
         # Replicas that disagree prove that one is wrong, and then the stragglers' votes are worth the wait.
-        patience_s = self._roster.patience_s + (self._lost_after_s if len(votes) > 1 else 0.0)
+        patience_s = self._roster.patience_s + (self._lost_after_s if rival else 0.0)
         waited = self._clock() - self._vote_began_at > patience_s
         if 2 * count > voters or votes.total() >= voters or waited:
-            self._state = state
+            self.disputed |= bool(rival) and rival[0][1] == count
+            self._state = 0 if self.disputed else state
         return self._state
 
     def _close(self) -> bool:
@@ -269,8 +271,10 @@ class Rounds:
     def _decide_if_held(self, planned: Planned) -> None:
         if self.deciding or self.frozen:
             return
-        if not (update := planned.copies.digest(stagers=2)):
-            update = planned.copies.digest(stagers=1)
+        # A group's owners can finish alone only if the links along its row work.
+        update = 0 if self._outcasts.lately(self._clock()) else planned.copies.in_groups()
+        if not (update := update or planned.copies.in_stagers(2)):
+            update = planned.copies.in_stagers(1)
             if not update or len(self._roster.seen) - len(self.quiet | self._roster.silent()) > 1:
                 return
         contributions = [c for bundle in planned.bundles for c in bundle.contributions]
