@@ -39,6 +39,9 @@ class Memory:
             raise ValueError("this array is not in shared memory")
         return offset
 
+    def warm(self, nbytes: int) -> None:
+        """A first touch takes no simulated time."""
+
     def abandon(self) -> None:
         """The stager has died, and its trainers may go on reading what it left."""
         self._loans.clear()

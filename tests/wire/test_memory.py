@@ -1,6 +1,7 @@
 import os
 import queue
 import threading
+import time
 from pathlib import Path
 
 import numpy as np
@@ -68,3 +69,15 @@ def test_foreign_arrays_and_impossible_sizes_raise():
         arena.locate(np.zeros(8))
     with pytest.raises(MemoryError):
         arena.take(RAM_BYTES + 1)
+
+
+def test_warming_makes_pages_resident_and_changes_none():
+    arena = Arena()
+    array = arena.take(4096)
+    array[:] = 7
+    arena.warm(8 << 20)
+    give_up_at = time.monotonic() + 60
+    while (resident := 512 * os.fstat(arena.fd).st_blocks) < 8 << 20 and time.monotonic() < give_up_at:
+        time.sleep(0.01)
+    assert resident == 8 << 20
+    assert (array == 7).all()

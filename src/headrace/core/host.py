@@ -81,6 +81,9 @@ class Memory(Protocol):
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         """The offset at which a trainer finds the start of this array."""
 
+    def warm(self, nbytes: int) -> None:
+        """This much will soon be in use. A page's first touch costs ten times its copy, so do that now."""
+
 
 class AwakeClock:
     """Seconds in which this process was running, so that one that wakes from a pause accuses nobody.

@@ -98,6 +98,7 @@ class FeederReport(Struct, array_like=True):
     open_ranks: Int31
     drained: bool  # it has seen that the run is no longer RUNNING, and has nothing left to send
     blocked_ms: float  # the longest that a step has ever blocked one of its ranks
+    burst_bytes: Amount = 0.0  # what its ranks offer in a step, or expect to
 
 
 class FeederReports(Message):
@@ -164,6 +165,7 @@ class Order(Message):
     checkpoint: FileRef | None
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     hungry: tuple[int, ...] = ()  # those with an appetite whose trainers could take more samples
+    burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
 
 
 class Status(Message):

@@ -32,7 +32,7 @@ class Feeders:
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(scribe.books.keep_rate)
         self.reports: dict[int, FeederReport] = {}
-        self.blocked_ms = self._supply = 0.0
+        self.blocked_ms = self.burst_bytes = self._supply = 0.0
         live = [
             feeder
             for feeder, account in scribe.books.accounts.items()
@@ -127,6 +127,8 @@ class Feeders:
         statuses, books = self._rounds.statuses(), self._scribe.books
         if not (fed := [status for status in statuses if status.active] or statuses):
             return
+        offered = sum(report.burst_bytes for report in self.reports.values())
+        self.burst_bytes = offered / len(statuses)
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
             demand = sum(report.demand for report in self.reports.values())

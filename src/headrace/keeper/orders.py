@@ -58,7 +58,7 @@ class Orders(Receiver):
         for link in self.links.values():
             link.close()
 
-    def broadcast(self, last_samples: bool, error: str) -> None:
+    def broadcast(self, last_samples: bool, error: str, burst_bytes: float) -> None:
         scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
         assert published is not None
         self._serial += 1
@@ -103,6 +103,7 @@ class Orders(Receiver):
                     s.stager: d for s in heard if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
+                burst_bytes=burst_bytes,
                 restore=scribe.books.restore,
                 hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
             )

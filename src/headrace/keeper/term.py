@@ -172,7 +172,9 @@ class Term:
 
     def _announce(self) -> None:
         if self._serving and not self.ended:
-            self._orders.broadcast(self._ending.last_samples, self._checkpoints.error)
+            self._orders.broadcast(
+                self._ending.last_samples, self._checkpoints.error, self._feeders.burst_bytes
+            )
 
 
 def turn_away(link: Link, message: Knock | Adopt | Ask | Stop, error: str = "") -> None:

@@ -28,6 +28,10 @@ class Demand:
             self._step, self._began_at = (incarnation, step), put_at
         self._present[weight] += nbytes
 
+    @property
+    def step_bytes(self) -> float:
+        return sum((self._usual or self._present).values())
+
     def rate(self, now: float, keep_rate: float) -> float:
         """Bytes a second that the rank would keep for each unit of keep rate; 0 until a period is known."""
         if not self.step_s:

@@ -130,6 +130,7 @@ class Feeder:
             open_ranks=len(running),
             drained=stopped and self._sender.drained and not unread,
             blocked_ms=self._blocked_ms,
+            burst_bytes=float(sum(source.burst_bytes for source in running)),
         )
 
 

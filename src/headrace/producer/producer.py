@@ -18,12 +18,12 @@ from headrace.producer.handover import Doorbell, create_ring_file
 from headrace.producer.rank import Rank
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import PAGE_BYTES, Ending, Geometry
+from headrace.wire.memory import MADV_POPULATE_WRITE
 from headrace.wire.run import Run
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
-MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
 
@@ -72,6 +72,7 @@ class Producer:
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
         writer = self._rank.writer
+        writer.note_reserved(min(len(writer.data), operator.index(nbytes)))
         nbytes = min(len(writer.data), operator.index(nbytes) + CHUNK_BYTES)
         writer.grow(nbytes)
         self._footprint.reserve(nbytes)

@@ -114,6 +114,10 @@ class RingReader:
     def blocked_ms(self) -> float:
         return self._header[ring.BLOCKED_US] / 1e3
 
+    @property
+    def reserved_bytes(self) -> int:
+        return min(max(0, self._header[ring.RESERVED]), len(self._ring.data))
+
     def last_tally(self, incarnation: int) -> TallyEntry | None:
         """What the rank has counted and could not publish."""
         tally = TallyEntry(incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1])

@@ -52,6 +52,11 @@ class Source:
         """The ring is of no more use."""
         return self.ended and self.hung_up and not self._held_lots and not self._once_durable
 
+    @property
+    def burst_bytes(self) -> float:
+        """What the rank offers in a step or, before its first, has reserved for one."""
+        return self.demand.step_bytes or self.reader.reserved_bytes
+
     def read(self) -> bool:
         """Returns whether there is more to read at once."""
         if self.ended:

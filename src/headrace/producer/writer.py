@@ -134,6 +134,9 @@ class RingWriter:
         published.extents = {slot: chunk[2:] for slot, chunk in zip(slots, chunks, strict=True)}
         return published
 
+    def note_reserved(self, nbytes: int) -> None:
+        self._header[ring.RESERVED] = max(self._header[ring.RESERVED], nbytes)
+
     def note_blocked(self, seconds: float) -> None:
         self._header[ring.BLOCKED_US] = max(self._header[ring.BLOCKED_US], int(seconds * 1e6))
 

@@ -20,6 +20,8 @@ from headrace.stager.view import TICK_S, View
 
 PAGE_EVERY_S = 0.25
 FAREWELL_S = 0.3  # for a head to pass the last order on
+WARM_STEPS, VECTORS_IN_A_ROUND = 4, 4
+SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
 
 
 class Stager(Receiver):
@@ -103,6 +105,7 @@ class Stager(Receiver):
     def _tick(self) -> None:
         view, buffer = self.view, self._dealer.buffer
         view.host.after(TICK_S, self._tick)
+        self._warm()
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
         self._reducer.mesh.tick()
         self.trainers.tick()
@@ -113,6 +116,16 @@ class Stager(Receiver):
         if view.clock() >= self._page_at:
             self._page_at = view.clock() + PAGE_EVERY_S
             self._uplink.send_pages()
+
+    def _warm(self) -> None:
+        """Buffers fill in a run's first steps, and page faults would then slow every round several times."""
+        view, staging = self.view, self.view.config.staging
+        if view.order and self.trainers.seats:
+            room = (staging.unseen_mb + staging.reservoir_mb) * MB
+            nbytes = min(SLACK * room, WARM_STEPS * view.order.burst_bytes)
+            if model := view.layout.model:
+                nbytes += (self._log.capacity + VECTORS_IN_A_ROUND) * model.nbytes
+            view.memory.warm(int(nbytes))
 
     def _lacks(self) -> int:
         """The newest update is not lacking while its slices are still arriving."""

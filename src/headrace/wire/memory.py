@@ -5,9 +5,11 @@ the last process that holds it. Python's reference counts say when a piece is fr
 buffer, a batch and a link all hold needs no bookkeeping by any of them.
 """
 
+import ctypes
 import fcntl
 import mmap
 import os
+import threading
 import weakref
 from collections import deque
 from typing import Any
@@ -18,6 +20,8 @@ from headrace.core.columns import Bytes
 from headrace.core.extents import Extents
 
 RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
+WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
 
 
 class _Loan(weakref.ref[Bytes]):
@@ -42,6 +46,8 @@ class Arena:
         self._loans: dict[int, _Loan] = {}
         # An array can die anywhere, even inside the allocator, so its death only appends here.
         self._returned: deque[_Loan] = deque()
+        self._warmed = 0
+        self._warmer: threading.Thread | None = None
 
     @property
     def in_use(self) -> int:
@@ -65,6 +71,13 @@ class Arena:
             raise ValueError("this array is not in shared memory")
         return offset
 
+    def warm(self, nbytes: int) -> None:
+        nbytes = min(nbytes, RAM_BYTES // 2) // WARM_BYTES * WARM_BYTES
+        if nbytes > self._warmed and not (self._warmer and self._warmer.is_alive()):
+            offsets, self._warmed = range(self._warmed, nbytes, WARM_BYTES), nbytes
+            self._warmer = threading.Thread(target=_touch, args=(self._map, offsets), daemon=True)
+            self._warmer.start()
+
     def _collect(self) -> None:
         while self._returned:
             loan = self._returned.popleft()
@@ -77,6 +90,13 @@ class ArenaView:
 
     def __init__(self, fd: int) -> None:
         self.data: Bytes = np.frombuffer(_map(fd), np.uint8)
+
+
+def _touch(mapping: mmap.mmap, offsets: range) -> None:
+    """Through ctypes, since `mmap.madvise` keeps the interpreter lock. Old kernels refuse, harmlessly."""
+    start, madvise = _address(np.frombuffer(mapping, np.uint8)), ctypes.CDLL(None).madvise
+    for offset in offsets:
+        madvise(ctypes.c_void_p(start + offset), ctypes.c_size_t(WARM_BYTES), MADV_POPULATE_WRITE)
 
 
 def _map(fd: int) -> mmap.mmap:
