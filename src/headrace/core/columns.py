@@ -1,6 +1,7 @@
 """How the samples of a span lie in memory, in a ring, on the wire and in a replay buffer alike.
 
-A *schema* is JSON that lists a kind's fields. The bytes are columns, back to back with no padding:
+A *schema* is JSON: a list of a kind's fields, or an object with `fields` and the user's `attributes`.
+The bytes are columns, back to back with no padding:
 first, for each ragged field, every sample's number of rows as little-endian uint32; then, for each
 field in the schema's order, every sample's values in C order. Samples are in ticket order, so any
 smaller span is one slice of each column.
@@ -19,6 +20,7 @@ from numpy.typing import NDArray
 
 Bytes = NDArray[np.uint8]
 LENGTH = np.dtype("<u4")
+POSITION = "@position"  # the field that a feeder adds to what it cuts
 
 
 class Field(msgspec.Struct, frozen=True):
@@ -27,6 +29,17 @@ class Field(msgspec.Struct, frozen=True):
     shape: tuple[int, ...]  # of one sample, or of one row if ragged
     ragged: bool
     item_bytes: int
+
+
+Listed = list[tuple[str, Any, tuple[int, ...], bool]]
+
+
+class Described(msgspec.Struct, forbid_unknown_fields=True):
+    fields: Listed
+    attributes: dict[str, Any] = {}
+
+
+_decode_schema = msgspec.json.Decoder(Listed | Described).decode
 
 
 def encode_schema(fields: Iterable[tuple[str, np.dtype[Any], tuple[int, ...], bool]]) -> bytes:
@@ -38,7 +51,8 @@ def encode_schema(fields: Iterable[tuple[str, np.dtype[Any], tuple[int, ...], bo
 def parse_schema(schema: bytes) -> tuple[Field, ...]:
     """Raises ValueError if it is not a schema."""
     try:
-        listed = msgspec.json.decode(schema, type=list[tuple[str, Any, tuple[int, ...], bool]])
+        decoded = _decode_schema(schema)
+        listed = decoded.fields if isinstance(decoded, Described) else decoded
         typed = [
             (name, descr_to_dtype(_tuples(descr)), shape, ragged) for name, descr, shape, ragged in listed
         ]
@@ -47,6 +61,17 @@ def parse_schema(schema: bytes) -> tuple[Field, ...]:
     if any(dtype.hasobject or min(shape, default=0) < 0 for _, dtype, shape, _ in typed):
         raise ValueError("not a schema: a field holds objects or has a negative size")
     return tuple(Field(n, d, shape, ragged, d.itemsize * math.prod(shape)) for n, d, shape, ragged in typed)
+
+
+def parse_attributes(schema: bytes) -> dict[str, Any]:
+    decoded = _decode_schema(schema)
+    return decoded.attributes if isinstance(decoded, Described) else {}
+
+
+@lru_cache(maxsize=1024)
+def _shared(schema: bytes) -> bytes:
+    """Each block brings its own copy, and with attributes that can outweigh a small block."""
+    return schema
 
 
 def _tuples(descr: Any) -> Any:
@@ -65,7 +90,7 @@ class Columns:
     __slots__ = ("_columns", "count", "data", "schema")
 
     def __init__(self, schema: bytes, count: int, data: Bytes) -> None:
-        self.schema, self.count, self.data = schema, count, data
+        self.schema, self.count, self.data = _shared(schema), count, data
         fields = parse_schema(schema)
         # Each column is (where it starts, bytes an item, where each sample's items start if ragged).
         self._columns: list[tuple[int, int, NDArray[np.int64] | None]] = []

@@ -22,6 +22,8 @@ class Reason(StrEnum):
     KEEP_RATE = "keep_rate"  # shed by the rank, because training cannot take it all
     DEADLINE = "deadline"  # the rank had no time left to copy it
     RING_FULL = "ring_full"  # the rank had no room for it
+    NO_TARGET = "no_target"  # the later step of its pair was never put, or had another shape or origin
+    TARGET_DROPPED = "target_dropped"  # the rank had no time or room for the later step of its pair
     CORRUPT = "corrupt"  # its bytes in the ring made no sense
     BUFFER_FULL = "buffer_full"  # evicted, unseen, by better tickets
     TOO_OLD = "too_old"  # older than drops.max_age_s

@@ -12,6 +12,7 @@ from headrace.core.columns import Bytes, Columns
 from headrace.core.diary import Diary
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import Lot, Span
+from headrace.producer.cutter import Cutter
 from headrace.producer.reader import RingReader
 from headrace.producer.ring import ChunkEntry
 
@@ -32,8 +33,9 @@ class Chunk:
     slot: int
     entry: ChunkEntry
     sent: int  # the first ticket that has not left
+    whole: bool = False  # it has whole arrays, which pairs.py frees; `entry.nbytes` is their size once cut
     unanswered: int = 0  # blocks
-    columns: Columns | None = None
+    columns: Columns | Cutter | None = None
 
     @property
     def unsent_bytes(self) -> int:
@@ -72,6 +74,10 @@ class HeldLot:
         self._all_taken = True
         diary.counts["holding"] += self.kept
 
+    def cut_with(self, cutter: Cutter) -> None:
+        """For a whole lot, which has one chunk."""
+        self._chunks[0].columns = cutter
+
     def cut(self, samples: int) -> Parcel | None:
         """The next block, of about this many samples. None if the next chunk was dropped as corrupt."""
         chunk = self._chunks[0]
@@ -85,6 +91,8 @@ class HeldLot:
         left, first = entry.hi - chunk.sent, chunk.sent - entry.lo
         blocks = -(-left // samples)
         count = -(-left // blocks)
+        if chunk.whole:  # cutting copies, so it should not have to be done twice
+            count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
             parts = chunk.columns.cut(first, first + count)
             nbytes = sum(map(len, parts))
@@ -129,7 +137,7 @@ class HeldLot:
         self._diary.counts["holding"] -= len(span)
         self._held -= len(span)
         self._all_taken &= taken
-        if chunk.sent == chunk.entry.hi and not chunk.unanswered:
+        if chunk.sent == chunk.entry.hi and not chunk.unanswered and not chunk.whole:
             self._reader.mark_freed(chunk.slot)
         if not self._held:
             self._on_gone(self._all_taken)

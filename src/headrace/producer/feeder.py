@@ -45,10 +45,10 @@ class Feeder:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
         # After signing off we can record nothing, so the ring's rows go to a diary that is never sent.
         diary = Diary(self.id) if self._diary.signed_off else self._diary
-        source = Source(reader, diary, self._backlog, self._config.drops)
+        source = Source(reader, diary, self._backlog, self._config.drops, self._config.run.seed)
         self._sources[source] = on_done
         if self._news is not None:
-            reader.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING)
+            source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING)
         self.wake()
         return source
 
@@ -91,7 +91,7 @@ class Feeder:
         self._backlog.affordable_bytes = news.block_bytes
         self._diary.confirm(news.durable.get(self.id, 0), self._host.now())
         for source in self._sources:
-            source.reader.steer(news.keep_rate, news.phase != Phase.RUNNING)
+            source.steer(news.keep_rate, news.phase != Phase.RUNNING)
             source.confirm()
         if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._diary.signed_off:
             self._sign_off()

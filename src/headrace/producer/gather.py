@@ -5,7 +5,7 @@ that the caller can look at the clock often enough.
 """
 
 import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -38,7 +38,7 @@ class Items:
         if array.flags.c_contiguous and self.nbytes:
             flat = array.reshape(-1).view(np.uint8)
             array, self._flat = flat.reshape(self.count, self.item_bytes), flat if runs.NATIVE else None
-        self.raw = _raw(array) if self.nbytes else array
+        self.raw = as_raw(array) if self.nbytes else array
 
     def take(self, indices: Indices, out: Bytes) -> None:
         target, size = self._shaped(out), self.item_bytes
@@ -72,7 +72,7 @@ class Dense:
     ragged = False
 
     def __init__(self, name: str, value: Any) -> None:
-        self.items = items = Items(_array(name, value))
+        self.items = items = Items(as_array(name, value))
         self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
         self.count, self.nbytes = items.count, items.nbytes
 
@@ -90,9 +90,9 @@ class Offsets:
     ragged = True
 
     def __init__(self, name: str, value: Ragged) -> None:
-        self.items = items = Items(_array(name, value.values))
+        self.items = items = Items(as_array(name, value.values))
         self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
-        self.offsets = offsets = _array(name, value.offsets)
+        self.offsets = offsets = as_array(name, value.offsets)
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
         if offsets[0] < 0 or offsets[-1] > items.count or (offsets[1:] < offsets[:-1]).any():
@@ -121,13 +121,13 @@ class Listed:
 
     def __init__(self, name: str, value: Sequence[Any], late: Late) -> None:
         self.count = len(value)
-        first = _array(name, value[0]) if value else np.empty(0)
+        first = as_array(name, value[0]) if value else np.empty(0)
         self.dtype, self.shape = first.dtype, first.shape[1:]
         self.item_bytes = first.itemsize * math.prod(self.shape)
         self.arrays: list[Array] = []
         rows = 0
         for at in range(0, self.count, LIST_BATCH):
-            batch = [_array(name, sample) for sample in value[at : at + LIST_BATCH]]
+            batch = [as_array(name, sample) for sample in value[at : at + LIST_BATCH]]
             if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
                 raise ValueError(
                     f"Give every array of `{name}` one dtype, and one shape after its first axis."
@@ -143,7 +143,7 @@ class Listed:
         return np.array([len(self.arrays[index]) for index in indices.tolist()], np.int64)
 
     def sample(self, index: int) -> Array:
-        return _raw(self.arrays[index])
+        return as_raw(self.arrays[index])
 
     def copy(self, indices: Indices, rows: Indices, out: Bytes) -> None:
         samples = [self.sample(index) for index in indices.tolist()]
@@ -198,8 +198,10 @@ class Fields:
             at += len(column)
             if len(column) and len(out) > CHUNK_BYTES:
                 source = field.sample(int(indices[0]))
-                if not _copy_in_pieces(source, column.view(source.dtype).reshape(source.shape), late):
-                    return False
+                for piece in pieces(source, column.view(source.dtype).reshape(source.shape)):
+                    if late():
+                        return False
+                    plain_copy(*piece)
             elif len(column):
                 field.copy(indices, lengths, column)
         return True
@@ -211,7 +213,7 @@ def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed:
     return Listed(name, value, late) if isinstance(value, list | tuple) else Dense(name, value)
 
 
-def _array(name: str, value: Any) -> Array:
+def as_array(name: str, value: Any) -> Array:
     try:
         array = np.asarray(value.detach() if hasattr(value, "detach") else value)
     except (TypeError, ValueError, RuntimeError) as error:
@@ -223,22 +225,27 @@ def _array(name: str, value: Any) -> Array:
     return array
 
 
-def _raw(array: Array) -> Array:
+def as_raw(array: Array) -> Array:
     """The same memory in a dtype that NumPy copies bit for bit, padding included."""
     return array.view(f"u{array.itemsize}" if array.itemsize in (1, 2, 4, 8) else f"V{array.itemsize}")
 
 
-def _copy_in_pieces(source: Array, target: Array, late: Late) -> bool:
+def pieces(source: Array, target: Array) -> Iterator[tuple[Array, Array]]:
+    """The same parts of both, in order, none larger than a chunk unless it is a single value."""
     if source.nbytes <= CHUNK_BYTES or source.size == 1:
-        if late():
-            return False
-        if source.flags.c_contiguous:
-            flat, out = (array.reshape(-1).view(np.uint8) for array in (source, target))
-            runs.gather(flat, np.zeros(1, np.int64), np.full(1, len(flat), np.int64), out)
-        else:
-            target[...] = source
-        return True
-    if len(source) == 1:
-        return _copy_in_pieces(source[0], target[0], late)
-    half = len(source) // 2
-    return all(_copy_in_pieces(source[part], target[part], late) for part in (slice(half), slice(half, None)))
+        yield source, target
+    elif len(source) == 1:
+        yield from pieces(source[0], target[0])
+    else:
+        half = len(source) // 2
+        yield from pieces(source[:half], target[:half])
+        yield from pieces(source[half:], target[half:])
+
+
+def plain_copy(source: Array, target: Array) -> None:
+    """`target` is contiguous."""
+    if source.flags.c_contiguous:
+        flat, out = (array.reshape(-1).view(np.uint8) for array in (source, target))
+        runs.gather(flat, np.zeros(1, np.int64), np.full(1, len(flat), np.int64), out)
+    else:
+        target[...] = source

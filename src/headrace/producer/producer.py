@@ -5,6 +5,7 @@ import operator
 import os
 import time
 import weakref
+from collections.abc import Sequence
 from random import SystemRandom
 from types import TracebackType
 from typing import Any, Self
@@ -12,6 +13,7 @@ from typing import Any, Self
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.tickets import MAX_COUNT
+from headrace.producer import declaration
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.handover import Doorbell, create_ring_file
@@ -81,8 +83,29 @@ class Producer:
         except (OSError, ValueError):
             writer.data[:nbytes:PAGE_BYTES] |= 0
 
+    def declare(
+        self,
+        kind: str,
+        *,
+        tile: Sequence[int] | None = None,
+        halo: int | Sequence[int] = 0,
+        ghosts: int | Sequence[int] = 0,
+        periodic: bool | Sequence[bool] = False,
+        bunch: int | None = None,
+        origin: int | Sequence[int] | None = None,
+        target_after: int | None = None,
+        attributes: dict[str, Any] | None = None,
+    ) -> None:
+        """Say how a kind's whole arrays become samples: before its first put, and again to move `origin`."""
+        self._check_open()
+        declared = declaration.declare(
+            tile=tile, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
+            target_after=target_after, attributes=attributes,
+        )  # fmt: skip
+        self._rank.declare(kind, declared)
+
     def put(self, step: int, kind: str = "default", **fields: Any) -> Receipt:
-        """Offer samples, indexed by each array's first axis. The arrays may be reused once this returns."""
+        """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""
         self._check_open()
         receipt = self._rank.put(step, kind, fields)
         began = time.monotonic()

@@ -1,11 +1,12 @@
 """A rank's decisions: which samples of a put to keep, and when to stop copying them.
 
 Samples are copied best ticket first, so wherever the copying stops (keep rate, deadline, full ring), what
-was kept is a fair draw. Nothing is published until the end of the put. Memory, clock and randomness are
-handed in; producer.py has the real ones.
+was kept is a fair draw. Arrays that the feeder will cut are copied whole or not at all. Nothing is published
+until the end of the put. Memory, clock and randomness are handed in; producer.py has the real ones.
 """
 
 import operator
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from random import Random
 from typing import Any
@@ -16,15 +17,18 @@ from headrace.core.records import Reason
 from headrace.core.tickets import Lot, Lottery
 from headrace.producer import ring
 from headrace.producer.budget import Budget
+from headrace.producer.declaration import Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, Fields
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import Ending, Geometry, LotEntry
+from headrace.producer.whole import Awaited, Whole
 from headrace.producer.writer import Chunk, Published, RingWriter
 
 MIN_CAPACITY_BYTES = 64 * MB
 STEPS_OF_ROOM = 3
 MAX_CHUNK_SAMPLES = 1 << 17  # tiny samples cost time by the piece, not by the byte
 MAX_KIND_BYTES = 255
+UNDECLARED = Declaration()
 
 
 class Rank:
@@ -47,6 +51,15 @@ class Rank:
         self._step: int | None = None
         self._step_bytes = 0
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
+        self._declared: dict[str, Declaration] = {}
+        self._awaited: defaultdict[str, Awaited] = defaultdict(Awaited)
+
+    def declare(self, kind: str, declaration: Declaration) -> None:
+        _check_kind(kind)
+        before = self._declared.get(kind, UNDECLARED)
+        if kind in self._kinds and declaration._replace(origin=before.origin) != before:
+            raise ValueError(f"Declare the kind {kind!r} before its first put: now only `origin` may change.")
+        self._declared[kind] = declaration
 
     def put(self, step: int, kind: str, values: Mapping[str, Any]) -> Receipt:
         began = self._now()
@@ -54,22 +67,27 @@ class Rank:
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
         # Opening counts towards the first step.
-        budget = self.budget if self._step in (None, step) else self.budget.next_step()
+        budget = self.budget if self._step in (None, step) else self.budget.next_step(self._random)
         if budget.has_put(kind):
             raise ValueError(
                 f"Put the kind {kind!r} only once in step {step}: join its arrays, or add a kind."
             )
         stop_at = began + budget.allowance_s(kind)
-        fields = Fields(values, lambda: self._now() >= stop_at)
+        cutting, origin, _ = self._declared.get(kind, UNDECLARED)
+        fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         name_at, weight = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
         if self._step is not None and step < self._step:
             self.incarnation = new_id(self._random)
+            self._awaited.clear()
         self._step_bytes = fields.nbytes + (self._step_bytes if step == self._step else 0)
         self._step, self.budget = step, budget
         writer = self.writer
-        writer.grow(STEPS_OF_ROOM * self._step_bytes)
+        target_after = cutting.target_after if cutting else 0
+        is_target = target_after > 0 and self._awaited[kind].reach(step)
+        # Twice what waits for a target, since the gaps between large pieces are of no use.
+        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * sum(a.nbytes for a in self._awaited.values()))
         writer.reclaim()
 
         lot = Lot(self.rank, self.incarnation, step, kind, fields.count)
@@ -81,18 +99,30 @@ class Rank:
             return Receipt(lot, lottery, 0, lot.count, Reason.RING_FULL, lambda: False)
 
         chunks: list[Chunk] = []
+        done = 1.0
         if writer.stopped:
             wanted, cut = lot.count, Reason.RUN_ENDED
         else:
             wanted = min(lot.count, lottery.kept(share))
             try:
-                cut = self._copy(fields, lottery, wanted, stop_at, chunks)
+                if isinstance(fields, Fields):
+                    cut = self._copy(fields, lottery, wanted, stop_at, chunks)
+                    if cut == Reason.DEADLINE:
+                        done = (chunks[-1][1] if chunks else 0) / wanted
+                elif not (wanted or (is_target and lot.count)):
+                    cut = Reason.DEADLINE  # of no tickets
+                elif target_after and not is_target and not self._has_room_for_two(fields.room_bytes):
+                    cut = Reason.RING_FULL  # it would take the room that the targets need
+                else:
+                    cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
             except BaseException:
                 for chunk in chunks:
                     writer.extents.give_back(*chunk[2:])
                 raise
         kept = chunks[-1][1] if chunks else 0
-        self._charge(kind, began, done=kept / wanted if cut == Reason.DEADLINE and wanted else 1)
+        if kept and target_after:
+            self._awaited[kind].add(step + target_after, chunks[0][3])
+        self._charge(kind, began, done)
         entry = LotEntry(
             self.incarnation, step, lot.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
             name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began,
@@ -115,10 +145,10 @@ class Rank:
     def _learn(self, kind: str, schema: bytes) -> tuple[int, float]:
         known = self._kinds.get(kind)
         if known is None or (schema and not known[0]):
-            if not 0 < len(kind.encode()) <= MAX_KIND_BYTES:
-                raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
+            _check_kind(kind)
             weight = self._config.drops.weight(self.rank, kind)
-            known = self._kinds[kind] = (schema, self.writer.add_name(kind, schema), weight)
+            name_at = self.writer.add_name(kind, self._declared.get(kind, UNDECLARED).schema(schema))
+            known = self._kinds[kind] = (schema, name_at, weight)
         elif schema and schema != known[0]:
             raise ValueError(
                 f"Keep the fields, dtypes and shapes of the kind {kind!r} as {known[0].decode()}, "
@@ -139,10 +169,7 @@ class Rank:
                 return Reason.DEADLINE
             indices = lottery.indices(lo, min(wanted, lo + per_chunk))
             rows, nbytes = fields.fit(indices, min(CHUNK_BYTES, extents.largest_free))
-            offset = extents.take(nbytes) if len(chunks) + 2 <= self.writer.slots_for_lots else None
-            if offset is None:
-                self.writer.reclaim()
-                offset = extents.take(nbytes) if len(chunks) + 2 <= self.writer.slots_for_lots else None
+            offset = self._take(nbytes, chunks)
             if offset is None:
                 return Reason.RING_FULL
             count = len(rows[0])
@@ -157,11 +184,46 @@ class Rank:
             chunk_s = now - before if nbytes <= CHUNK_BYTES else 0.0
         return Reason.RING_FULL
 
+    def _copy_whole(
+        self, whole: Whole, wanted: int, stop_at: float, chunks: list[Chunk]
+    ) -> tuple[Reason, float]:
+        """Append one chunk, or none. Returns why not, and the share of the copy that there was time for."""
+        self.budget.has_whole = True
+        nbytes = whole.room_bytes
+        offset = self._take(nbytes, chunks)
+        if offset is None:
+            return Reason.RING_FULL, 1.0
+        chunks.append((0, wanted, offset, nbytes))
+        done = whole.copy(self.writer.data[offset : offset + nbytes], lambda: self._now() >= stop_at)
+        if done < 1:
+            self.writer.extents.give_back(*chunks.pop()[2:])
+        return Reason.DEADLINE, done
+
+    def _has_room_for_two(self, nbytes: int) -> bool:
+        writer = self.writer
+        return writer.extents.in_use + 2 * nbytes <= len(writer.data) and writer.slots_for_lots >= 4
+
+    def _take(self, nbytes: int, chunks: list[Chunk]) -> int | None:
+        """Room for one more chunk, if there are also slots for it and its lot."""
+        writer = self.writer
+        offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
+        if offset is None:
+            writer.reclaim()
+            offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
+        return offset
+
     def _is_staged(self, published: Published) -> bool:
         if self.writer.is_staged(published):
             return True
         self._remind()
         return False
+
+
+def _check_kind(kind: Any) -> None:
+    if not isinstance(kind, str):
+        raise TypeError(f"Give `kind` as a string, not as {type(kind).__name__}.")
+    if not 0 < len(kind.encode()) <= MAX_KIND_BYTES:
+        raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
 
 
 def _checked_step(step: Any) -> int:

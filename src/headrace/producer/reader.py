@@ -90,14 +90,19 @@ class RingReader:
         """The lot's chunks with their slots, from ticket 0 for as far as they make sense."""
         chunks, slot, reached = [], lot.first_chunk, 0
         while reached < lot.kept:
-            chunk = self._ring.load(slot, serial)
-            if not isinstance(chunk, ChunkEntry) or not reached == chunk.lo < chunk.hi <= lot.kept:
-                break
-            if not 0 <= chunk.offset <= chunk.offset + chunk.nbytes <= len(self._ring.data):
+            chunk = self.chunk(slot, serial)
+            if chunk is None or not reached == chunk.lo < chunk.hi <= lot.kept:
                 break
             chunks.append((slot, chunk))
             slot, reached = chunk.next_chunk, chunk.hi
         return chunks
+
+    def chunk(self, slot: int, serial: int) -> ChunkEntry | None:
+        """None unless the slot holds one, and it lies within the data."""
+        chunk = self._ring.load(slot, serial)
+        if not isinstance(chunk, ChunkEntry):
+            return None
+        return chunk if 0 <= chunk.offset <= chunk.offset + chunk.nbytes <= len(self._ring.data) else None
 
     def data(self, chunk: ChunkEntry) -> Bytes:
         return self._ring.data[chunk.offset : chunk.offset + chunk.nbytes]

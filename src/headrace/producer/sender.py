@@ -25,6 +25,7 @@ WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
 MIN_DIRECT_BYTES, MAX_DIRECT_BYTES = 1 << 20, 8 << 20  # of a turn; a shorter one is not worth a dial
 MAX_SET_ASIDE = 8
+CUTS_AT_ONCE = 4  # blocks of whole arrays, between two turns of the event loop
 LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
 TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
 FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
@@ -142,14 +143,18 @@ class Sender(Receiver):
             for group in self._shares.owed(self._backlog.load):
                 while member := self._next_member(group):
                     self._dial(member)
+        cuts = 0
         while self._backlog.load:
+            if cuts == CUTS_AT_ONCE:
+                self.wake()
+                break
             owed = self._shares.owed(self._backlog.load)
             claims = [(owed.get(group, 0), lane) for group, lane in self._due().items() if lane.has_room]
             most, lane = max(claims, key=lambda claim: claim[0], default=(0, None))
             if lane is None or most <= 0:
                 self._rotate(owed)
                 break
-            self._send(lane)
+            cuts += self._send(lane)
         if self.busy and not self._ticking:
             self._ticking = True
             self._host.after(TICK_S, self._tick)
@@ -172,7 +177,8 @@ class Sender(Receiver):
         # Half a share, since the step's size is an estimate: turns that are too long leave somebody out.
         return True, min(max(share / 2, MIN_DIRECT_BYTES), MAX_DIRECT_BYTES)
 
-    def _send(self, lane: _Lane) -> None:
+    def _send(self, lane: _Lane) -> bool:
+        """Returns whether the block had to be cut from whole arrays."""
         group = self._group_of[lane.stager]
         direct, turn_bytes = self._turn()
         mixed_for = lane.stager if direct else group
@@ -180,7 +186,7 @@ class Sender(Receiver):
         self._points[mixed_for] = (point + GOLDEN_RATIO) % 1
         parcel = self._backlog.cut(point, self._trainers)
         if parcel is None:
-            return
+            return False
         if not lane.unanswered:
             lane.heard_at = self._clock()
         lane.unanswered.append(parcel)
@@ -192,6 +198,7 @@ class Sender(Receiver):
         age_s = max(0.0, self._host.now() - parcel.lot.put_at)
         block = Block(checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s, direct)
         lane.link.send(block, *parcel.parts)
+        return parcel.chunk.whole
 
     def _rotate(self, owed: dict[int, float]) -> None:
         """Dial the groups that are owed most, and make room by retiring links to those owed nothing."""

@@ -9,6 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from functools import partial
 
+from headrace.core.columns import Bytes
 from headrace.core.config import DropSettings
 from headrace.core.diary import Diary
 from headrace.core.records import (
@@ -24,9 +25,11 @@ from headrace.core.records import (
 from headrace.core.tickets import Lot, Span
 from headrace.producer.backlog import Backlog
 from headrace.producer.custody import Chunk, HeldLot
+from headrace.producer.declaration import Recipe, read_recipe
 from headrace.producer.demand import Demand
+from headrace.producer.pairs import Copy, Pairs
 from headrace.producer.reader import Place, RingReader
-from headrace.producer.ring import CUT_REASONS, ChunkEntry, LotEntry, OpenEntry, TallyEntry
+from headrace.producer.ring import CUT_REASONS, NO_SLOT, ChunkEntry, LotEntry, OpenEntry, TallyEntry
 
 ENTRIES_AT_ONCE = 256
 
@@ -34,11 +37,15 @@ log = logging.getLogger(__name__)
 
 
 class Source:
-    def __init__(self, reader: RingReader, diary: Diary, backlog: Backlog, drops: DropSettings) -> None:
+    def __init__(
+        self, reader: RingReader, diary: Diary, backlog: Backlog, drops: DropSettings, seed: int = 0
+    ) -> None:
         self.reader, self._diary, self._backlog, self._drops = reader, diary, backlog, drops
         self.demand = Demand()
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.ended = False  # nothing more will be read
+        self._pairs = Pairs(backlog, seed)
+        self._stopped = False
         self._held_lots = 0
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by page
         self._predecessor = reader.take_over(diary.writer)
@@ -57,12 +64,17 @@ class Source:
         """What the rank offers in a step or, before its first, has reserved for one."""
         return self.demand.step_bytes or self.reader.reserved_bytes
 
+    def steer(self, keep_rate: float, stopped: bool) -> None:
+        self._stopped = stopped
+        self.reader.steer(keep_rate, stopped)
+
     def read(self) -> bool:
         """Returns whether there is more to read at once."""
         if self.ended:
             return False
         reader = self.reader
         ending = reader.ending  # before the entries, so that none can follow it unseen
+        counted = reader.last_tally(self._incarnation)  # likewise
         for _ in range(ENTRIES_AT_ONCE):
             if not reader.unread:
                 break
@@ -79,16 +91,21 @@ class Source:
                 self._settle(place)
         if reader.unread:
             return True
+        if counted:  # if waiting steps have taken every slot, nothing else says that the rank has moved on
+            self._pairs.skip(counted)
         if not self._opened and self._incarnation > 0:
             self._open(self._incarnation)  # an inherited ring: the keeper should hear who has the rank now
         if ending or self.hung_up:
             self.ended = True
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally)
+            self._pairs.give_up()
             if reader.complete and self._opened:
                 self._diary.write(RankClosed(reader.rank, self._incarnation, ending or "died"))
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
+        elif self._stopped:
+            self._pairs.give_up(Reason.RUN_ENDED)
         return False
 
     def sign_off(self) -> None:
@@ -105,9 +122,11 @@ class Source:
 
     def _open(self, incarnation: int) -> None:
         self._incarnation, self._opened = incarnation, True
+        self._pairs.reach(incarnation, 0)
         self._diary.write(RankOpened(self.reader.rank, incarnation))
 
     def _write_tally(self, tally: TallyEntry, so_far: bool = False) -> None:
+        self._pairs.skip(tally)
         self._diary.write(Unrecorded(self.reader.rank, *tally, so_far))
         self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
 
@@ -118,10 +137,14 @@ class Source:
             return
         kind, schema = name
         lot = Lot(reader.rank, entry.incarnation, entry.step, kind, entry.samples)
+        self._pairs.reach(lot.incarnation, lot.step)
+        chunks = reader.chunks(entry, place.serial)
+        if recipe := read_recipe(schema):  # from here on, sizes are those of the samples as cut
+            entry = entry._replace(nbytes=recipe.cut_bytes(lot.count, entry.nbytes))
+            chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // lot.count)) for slot, c in chunks[:1]]
         self.demand.note(
             lot.incarnation, lot.step, entry.put_at, entry.nbytes, self._drops.weight(lot.rank, kind)
         )
-        chunks = reader.chunks(entry, place.serial)
         intact = chunks[-1][1].hi if chunks else 0
 
         counted = reader.is_recorded(place)
@@ -140,20 +163,52 @@ class Source:
                 diary.drop(Span(lot, lo, hi), dropped_bytes * (hi - lo) // (lot.count - intact), reason)
         self._once_durable.append((diary.open_page, partial(reader.mark_recorded, place)))
 
-        unsent = self._claim(lot, chunks)
-        whole = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
-        if not unsent:
-            self._settle(place, staged=whole)
-            return
+        unsent = self._claim(lot, chunks, whole=recipe is not None)
+        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
 
         def on_gone(all_taken: bool) -> None:
             self._held_lots -= 1
-            self._settle(place, staged=whole and all_taken)
+            self._settle(place, staged=all_here and all_taken)
 
         self._held_lots += 1
-        self._backlog.add(HeldLot(diary, reader, lot, schema, entry.put_at, unsent, on_gone))
+        if recipe:
+            self._take_whole(place, entry, lot, recipe, unsent, on_gone)
+        elif unsent:
+            self._backlog.add(HeldLot(diary, reader, lot, schema, entry.put_at, unsent, on_gone))
+        else:
+            on_gone(True)
 
-    def _claim(self, lot: Lot, chunks: list[tuple[int, ChunkEntry]]) -> list[Chunk]:
+    def _take_whole(
+        self,
+        place: Place,
+        entry: LotEntry,
+        lot: Lot,
+        recipe: Recipe,
+        unsent: list[Chunk],
+        on_gone: Callable[[bool], None],
+    ) -> None:
+        reader = self.reader
+        chunk = reader.chunk(entry.first_chunk, place.serial)
+        data: Bytes | Reason = reader.data(chunk) if chunk else Reason.CORRUPT
+        if entry.first_chunk == NO_SLOT:
+            ended = CUT_REASONS[entry.cut_reason] == Reason.RUN_ENDED
+            data = Reason.RUN_ENDED if ended else Reason.TARGET_DROPPED
+
+        def on_unused(all_taken: bool) -> None:
+            if chunk:
+                reader.mark_freed(entry.first_chunk)
+            on_gone(all_taken)
+
+        copy = Copy(lot, recipe, data, entry.put_at, on_unused)
+        if unsent:
+            self._pairs.add(
+                copy, HeldLot(self._diary, reader, lot, recipe.schema, entry.put_at, unsent, copy.finish)
+            )
+        else:
+            self._pairs.add(copy, None)
+            copy.finish(staged=True)
+
+    def _claim(self, lot: Lot, chunks: list[tuple[int, ChunkEntry]], whole: bool) -> list[Chunk]:
         """Write who holds each ticket. What a dead feeder may have sent stays in that one's name."""
         unsent: list[Chunk] = []
         held: list[Held] = []
@@ -165,8 +220,8 @@ class Source:
                     joined = held.pop().span.lo if held and held[-1].process == holder else lo
                     held.append(Held(Span(lot, joined, hi), 0, holder))
             if sent < entry.hi:
-                unsent.append(Chunk(slot, entry, sent))
-            else:
+                unsent.append(Chunk(slot, entry, sent, whole))
+            elif not whole:
                 self.reader.mark_freed(slot)
         for sender in sorted({row.process for row in held} - {self._diary.writer, self._predecessor}):
             self._diary.write(Superseded(sender))

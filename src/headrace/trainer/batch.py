@@ -8,7 +8,7 @@ import torch
 from numpy.typing import NDArray
 
 from headrace.core import runs
-from headrace.core.columns import LENGTH, Bytes, parse_schema
+from headrace.core.columns import LENGTH, POSITION, Bytes, parse_attributes, parse_schema
 from headrace.core.messages import Deal, Part
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import Lottery, SampleId
@@ -22,6 +22,7 @@ class Samples:
 
     def __init__(self, kind: str, schema: bytes, parts: list[Part], memory: Bytes, seed: int) -> None:
         self.kind, self._parts, self._seed = kind, parts, seed
+        self._schema = schema
         self._counts = [len(part.span) for part in parts]
         self._count = sum(self._counts)
         fields = parse_schema(schema)
@@ -74,6 +75,16 @@ class Samples:
         spans = [part.span for part in self._parts]
         indices = [Lottery(self._seed, span.lot).indices(span.lo, span.hi) for span in spans]
         return np.concatenate(indices) if indices else np.empty(0, np.int64)
+
+    @cached_property
+    def position(self) -> NDArray[np.int64]:
+        if POSITION not in self._fields:
+            return self.index[:, None]
+        return np.asarray(torch.as_tensor(self._fields[POSITION]).cpu())
+
+    @cached_property
+    def attributes(self) -> dict[str, Any]:
+        return parse_attributes(self._schema)
 
     @cached_property
     def ids(self) -> list[SampleId]:

@@ -1,0 +1,195 @@
+"""What a rank declares about a kind: how its whole arrays become samples, and its attributes.
+
+The rank writes this once, in the kind's schema (docs/ring.md). The feeder reads it back as a *recipe*, and
+sends on a plain schema that describes the samples as cut. So nothing after the feeder knows of cutting.
+"""
+
+import json
+import math
+import operator
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema
+
+MAX_AXES = 8
+MAX_SAMPLE_BYTES = 1 << 30
+MAX_ATTRIBUTES_BYTES = 64 << 10
+MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
+TARGET = "target/"
+
+
+class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """Tiles, or bunches, or with neither a sample for each entry of the first axis."""
+
+    tile: tuple[int, ...] = ()
+    halo: tuple[int, ...] = ()
+    ghosts: tuple[int, ...] = ()
+    periodic: tuple[bool, ...] = ()
+    bunch: int = 0
+    target_after: int = 0
+
+    def __post_init__(self) -> None:
+        if self.tile and self.bunch:
+            raise ValueError("Give `tile` for a mesh or `bunch` for particles, not both.")
+        if not len(self.tile) == len(self.halo) == len(self.ghosts) == len(self.periodic) <= MAX_AXES:
+            raise ValueError(
+                f"Give `tile` up to {MAX_AXES} axes, and `halo`, `ghosts` and `periodic` 1 value or as many."
+            )
+        if min(self.tile, default=1) < 1 or min(*self.halo, *self.ghosts, self.bunch, self.target_after) < 0:
+            raise ValueError("Give a `tile` of 1 or more along each axis, and nothing negative.")
+
+    @property
+    def axes(self) -> int:
+        """How many leading axes are cut."""
+        return len(self.tile) or 1
+
+    @property
+    def window(self) -> tuple[int, ...]:
+        """A tile with its halo."""
+        return tuple(tile + 2 * halo for tile, halo in zip(self.tile, self.halo, strict=True))
+
+    def grid(self, sizes: Sequence[int]) -> tuple[int, ...]:
+        """The number of samples along each axis. Raises ValueError if the arrays cannot be cut."""
+        if not self.tile:
+            return (-(-sizes[0] // (self.bunch or 1)),)
+        inner = [size - 2 * ghosts for size, ghosts in zip(sizes, self.ghosts, strict=True)]
+        if any(size and size < tile for size, tile in zip(inner, self.tile, strict=True)):
+            raise ValueError(
+                f"Give a mesh at least as large as its tile {self.tile}, not {tuple(inner)} (less ghosts). "
+                "The mesh's axes come first, and then any components."
+            )
+        return tuple(-(-size // tile) for size, tile in zip(inner, self.tile, strict=True))
+
+    def check(self, names: Iterable[str], cell_bytes: int) -> None:
+        """Raises ValueError if fields with these names, and this many bytes in all a cell, will not do."""
+        for name in names:
+            if name == POSITION or (self.target_after and name.startswith(TARGET)):
+                raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
+        if cell_bytes * math.prod(self.window) * (self.bunch or 1) > MAX_SAMPLE_BYTES:
+            raise ValueError("Declare a smaller `tile`, `halo` or `bunch`: a sample may have at most 1 GiB.")
+
+
+class Declaration(NamedTuple):
+    cut: Cut | None = None
+    origin: tuple[int, ...] = ()
+    attributes: bytes = b""  # JSON
+
+    def schema(self, plain: bytes) -> bytes:
+        """From a schema that is only a list of fields."""
+        members = {"fields": plain, "attributes": self.attributes}
+        if self.cut:
+            members["cut"] = msgspec.json.encode(self.cut)
+        present = {name: msgspec.Raw(text) for name, text in members.items() if text}
+        return msgspec.json.encode(present) if plain and len(present) > 1 else plain
+
+
+def declare(
+    *,
+    tile: Any = None,
+    halo: Any = 0,
+    ghosts: Any = 0,
+    periodic: Any = False,
+    bunch: Any = None,
+    origin: Any = None,
+    target_after: Any = None,
+    attributes: Any = None,
+) -> Declaration:
+    """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
+    if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic)):
+        raise ValueError("Give a `tile` too: `halo`, `ghosts` and `periodic` are for meshes.")
+    if tile is None and bunch is None and target_after is None:
+        if origin is not None:
+            raise ValueError("Give `origin` only with `tile`, `bunch` or `target_after`.")
+        return Declaration(attributes=_as_json(attributes))
+    if tile is not None and not (np.ndim(tile) == 1 and len(tile)):
+        raise TypeError("Give `tile` a size for each of the mesh's axes, as in `tile=(32, 32)`.")
+    axes = 0 if tile is None else len(tile)
+    if any(not isinstance(flag, bool | np.bool_) for flag in _each(periodic, axes)):
+        raise TypeError("Give `periodic` as True or False, or as one of these for each axis.")
+    cut = Cut(
+        tuple(_integer("tile", size, 1) for size in _each(tile, axes)),
+        tuple(_integer("halo", size, 0) for size in _each(halo, axes)),
+        tuple(_integer("ghosts", size, 0) for size in _each(ghosts, axes)),
+        tuple(map(bool, _each(periodic, axes))),
+        0 if bunch is None else _integer("bunch", bunch, 1),
+        0 if target_after is None else _integer("target_after", target_after, 1),
+    )
+    origin = (0,) * cut.axes if origin is None else _each(origin, 1)
+    if len(origin) != cut.axes:
+        raise ValueError(f"Give `origin` one number for each axis that is cut, which makes {cut.axes}.")
+    return Declaration(cut, tuple(_integer("origin", at, -MAX_NUMBER) for at in origin), _as_json(attributes))
+
+
+def _each(value: Any, axes: int) -> tuple[Any, ...]:
+    return tuple(value) if np.ndim(value) else (value,) * axes
+
+
+def _integer(name: str, value: Any, least: int) -> int:
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise TypeError(f"Give `{name}` in whole numbers, not as {value!r}.")
+    if not least <= (number := operator.index(value)) <= MAX_NUMBER:
+        raise ValueError(f"Give `{name}` in numbers from {least} to 2**61, not {number}.")
+    return number
+
+
+def _as_json(attributes: Any) -> bytes:
+    if attributes is not None and not isinstance(attributes, dict):
+        raise TypeError(f"Give `attributes` as a dictionary, not as {type(attributes).__name__}.")
+    if not attributes:
+        return b""
+    try:
+        text = json.dumps(attributes, allow_nan=False, default=lambda value: value.tolist())
+        canonical = msgspec.json.encode(msgspec.json.decode(text), order="sorted")  # so that ranks agree
+    except (TypeError, ValueError, AttributeError, RecursionError) as error:
+        raise TypeError(f"Give `attributes` only what JSON can hold, and finite numbers ({error}).") from None
+    if len(canonical) > MAX_ATTRIBUTES_BYTES:
+        raise ValueError(f"Keep `attributes` within {MAX_ATTRIBUTES_BYTES} bytes, not {len(canonical)}.")
+    return canonical
+
+
+class Recipe(NamedTuple):
+    cut: Cut
+    fields: tuple[Field, ...]  # as put: `shape` is that of one cell or particle
+    schema: bytes  # as cut: those fields, the same again for a target, and the position
+
+    def cut_bytes(self, samples: int, array_bytes: int) -> int:
+        """The size of a lot once it is cut, which is what training's intake must be compared with."""
+        cut, added = self.cut, 8 * self.cut.axes * samples
+        if cut.bunch:
+            values = array_bytes + LENGTH.itemsize * len(self.fields) * samples
+        else:
+            values = samples * math.prod(cut.window) * sum(field.item_bytes for field in self.fields)
+        return added + values * (2 if cut.target_after else 1)
+
+
+class _Declared(Struct, forbid_unknown_fields=True):
+    fields: msgspec.Raw
+    cut: Cut
+    attributes: dict[str, Any] = {}
+
+
+@lru_cache(maxsize=1024)
+def read_recipe(schema: bytes) -> Recipe | None:
+    """None unless it declares a cut that makes sense. One that does not is later refused as a schema."""
+    try:
+        declared = msgspec.json.decode(schema, type=_Declared)
+        cut, fields = declared.cut, parse_schema(bytes(declared.fields))
+        cut.check((field.name for field in fields), sum(field.item_bytes for field in fields))
+        attributes = _as_json(declared.attributes)
+    except (ValueError, TypeError, RecursionError):
+        return None
+    if any(field.ragged for field in fields):
+        return None
+    columns = [
+        (prefix + field.name, field.dtype, (*cut.window, *field.shape), cut.bunch > 0)
+        for prefix in (("", TARGET) if cut.target_after else ("",))
+        for field in fields
+    ]
+    plain = encode_schema([*columns, (POSITION, np.dtype("<i8"), (cut.axes,), False)])
+    return Recipe(cut, fields, Declaration(attributes=attributes).schema(plain))

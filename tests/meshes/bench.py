@@ -1,0 +1,99 @@
+"""A rank and its feeder's reader over a bytearray, where a test decides when each block is answered."""
+
+from collections import Counter, defaultdict
+from itertools import count
+from random import Random
+
+import numpy as np
+
+from headrace.core.columns import POSITION, Columns, parse_schema
+from headrace.core.config import Config, DropSettings
+from headrace.core.diary import Diary
+from headrace.core.records import Dropped, unpack_rows
+from headrace.core.tickets import Lottery
+from headrace.producer.backlog import Backlog
+from headrace.producer.declaration import declare
+from headrace.producer.rank import Rank
+from headrace.producer.reader import RingReader
+from headrace.producer.ring import Geometry
+from headrace.producer.source import Source
+
+MB = 1 << 20
+
+
+class Bench:
+    def __init__(self, data_bytes=4 * MB, slots=256, tick_s=0.0):
+        """The rank's clock advances by `tick_s` each time that it is read."""
+        geometry, ticks = Geometry(slots, 4096), count()
+        self.buffer = bytearray(geometry.data_at + data_bytes)
+        self.rank = Rank(Config(), 0, self.buffer, geometry, lambda: next(ticks) * tick_s, Random(0))
+        self.rows, self.counts = [], Counter()
+        self._delivered = defaultdict(dict)
+        self._feeders = count(1)
+        self.new_feeder()
+
+    def new_feeder(self):
+        """The last one dies, with whatever it had not made durable."""
+        self.diary, self.backlog = Diary(next(self._feeders)), Backlog()
+        self.source = Source(RingReader(self.buffer), self.diary, self.backlog, DropSettings())
+
+    def declare(self, kind, **how):
+        self.rank.declare(kind, declare(**how))
+
+    def put(self, step, kind, **fields):
+        return self.rank.put(step, kind, fields)
+
+    def drain(self, blocks=np.inf, durable=True):
+        while self.source.read():
+            pass
+        while self.backlog.load and blocks:
+            blocks -= 1
+            if parcel := self.backlog.cut(0.5, 4):
+                self._receive(parcel)
+                parcel.lot.answered(parcel, 99, taken=True)
+        if durable:
+            for page in self.diary.pages_to_send(0):
+                self.rows += unpack_rows(page.rows)
+                self.counts.update(page.counts)
+            self.diary.confirm(self.diary.open_page, 0)
+            self.source.confirm()
+
+    def delivered(self, receipt):
+        """{index: (position, {field: (dtype, shape, bytes)})}"""
+        return self._delivered[receipt.incarnation, receipt.step, receipt.kind]
+
+    def dropped(self, receipt):
+        """{reason: count} by the feeder's rows."""
+        tickets = defaultdict(set)
+        for row in self.rows:
+            lot = row.span.lot if isinstance(row, Dropped) else None
+            if lot and (lot.incarnation, lot.step, lot.kind) == (
+                receipt.incarnation,
+                receipt.step,
+                receipt.kind,
+            ):
+                tickets[str(row.reason)].update(range(row.span.lo, row.span.hi))
+        return {reason: len(found) for reason, found in tickets.items()}
+
+    def _receive(self, parcel):
+        span, fields = parcel.span, parse_schema(parcel.lot.schema)
+        columns = Columns(parcel.lot.schema, len(span), np.concatenate(parcel.parts))
+        for at, index in enumerate(Lottery(0, span.lot).indices(span.lo, span.hi).tolist()):
+            assert index not in self.delivered(span.lot), "it was sent twice"
+            sample = {
+                field.name: np.frombuffer(part.tobytes(), field.dtype).reshape(
+                    (-1,) * field.ragged + field.shape
+                )
+                for field, part in zip(fields, columns.cut(at, at + 1)[-len(fields) :], strict=True)
+            }
+            position = tuple(sample.pop(POSITION).tolist()) if POSITION in sample else None
+            self.delivered(span.lot)[index] = exact(position, sample)
+
+
+def exact(position, fields):
+    return position, {name: (array.dtype, array.shape, array.tobytes()) for name, array in fields.items()}
+
+
+def expected(samples, receipt):
+    assert receipt.offered == len(samples)
+    return {index: exact(*samples[index]) for index in receipt.indices().tolist()}
