@@ -42,6 +42,7 @@ def test_each_sample_has_one_fate_and_the_totals_add_up():
     assert story(ledger) == ["used"] * 2 + ["in_flight"] * 3 + ["buffer_full", *SHED]
     assert ledger.lots() == [(0, 7, 5, "tiles", 10)] and by_ticket(ledger)[0].version == 1
     counts = {"offered": 10, "staged": 6, "used": 2, "in_flight": 3, "open": 0, "unaccounted": 0}
+    counts["held_out"] = 0
     assert ledger.totals() == {**counts, "dropped": {"buffer_full": 1, "keep_rate": 4}}
     assert ledger.audit() == []
 

@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from headrace.core.errors import HeadraceError
+from headrace.core.holdout import Holdout
 from headrace.core.records import FileRef, Head, Phase
 from headrace.core.tickets import Lot, Lottery
 from headrace.ledger.ledger import Ledger
@@ -32,11 +33,13 @@ class Checks:
             file = segments[-1].previous
         self.ledger = Ledger(segments[::-1], self._config, lambda commit: self._read(commit.file), down=True)
         self._fates = {lot: self.ledger.fates(lot) for lot in self._truth.puts}
+        self._endings = {"used", "dropped", *["held_out"] * bool(self._config.training.held_out_share)}
         commit = self._head.commit
         self._history = self._truth.lineage(digest_of(self._read(commit.file))) if commit else []
 
     def violations(self) -> list[Broken]:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
+        checkers["Held out"] = self.held_out
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
         return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
 
@@ -58,7 +61,7 @@ class Checks:
                         yield f"{lot} is open, but in no open range"
                     if not self._may_be_open(put):
                         yield f"{lot} is open, though nothing kept its records from leaving"
-                elif fate.state not in ("used", "dropped"):
+                elif fate.state not in self._endings:
                     yield f"{len(indices)} samples of {lot} end as {fate}"
                 elif fate.reason and not self._is_true_reason(lot, fate.reason, indices):
                     yield f"{len(indices)} samples of {lot} are said to be {fate}, which is untrue"
@@ -106,7 +109,7 @@ class Checks:
                 among = len(trained.intersection(indices.tolist()))
                 if among != (len(indices) if fate.state == "used" else 0):
                     yield f"{among} of {len(indices)} samples of {lot} were trained on, yet all are {fate}"
-                if put.staged and fate.state not in ("used", "dropped"):
+                if put.staged and fate.state not in self._endings:
                     yield f"{lot} was staged, yet ends as {fate}"
                 if fate.reason == "lost" and not fate.process:
                     yield f"the loss of samples of {lot} names no process"
@@ -173,6 +176,34 @@ class Checks:
                 yield f"{name} is in version {really}, but listed in {version} with {samples} samples"
             if gradient.told not in (None, really):
                 yield f"{name} is in version {really}, but its trainer was told {gradient.told}"
+
+    def held_out(self) -> Iterator[str]:
+        """No gradient, applied or not, saw a step that is held out; exams saw no other, and are on record."""
+        truth, holdout = self._truth, Holdout(self._config)
+        examined = {part.span.lot for exam in truth.exams for part in exam.parts}
+        reported = {lot for lot, fates in self._fates.items() if any(f.state == "held_out" for f, _ in fates)}
+        trained = {part.span.lot for gradient in truth.gradients.values() for part in gradient.parts}
+        aside = {(lot.rank, lot.step) for lot in examined | reported}
+        for lot in trained:
+            if lot in holdout or (lot.rank, lot.step) in aside:
+                yield f"{lot} is held out, yet was trained on"
+        for lot in examined | reported:
+            if lot not in holdout:
+                yield f"{lot} was held out, against the settings"
+        exams: defaultdict[int, list[tuple[float, int]]] = defaultdict(list)
+        for exam in truth.exams:
+            exams[exam.version].append((exam.loss, sum(len(part.span) for part in exam.parts)))
+            if exam.state not in {truth.states.get(exam.version), *truth.computed.get(exam.version, ())}:
+                yield f"an exam of version {exam.version} was taken with other weights"
+        for version, loss, samples, _ in self.ledger.held_out_losses():
+            # A score may die with its stager, so only the bounds are known unless all are there.
+            losses, sizes = zip(*exams.pop(version, [(np.nan, 0)]), strict=True)
+            if not (samples <= sum(sizes) and min(losses) - 1e-9 <= loss <= max(losses) + 1e-9):
+                yield f"the loss of version {version} is not from its exams"
+            elif samples == sum(sizes) and abs(loss - np.average(losses, weights=sizes)) > 1e-9:
+                yield f"the loss of version {version} is not the mean of its exams"
+        if self._site.scenario.calm and (missing := [v for v in exams if v < self.ledger.committed]):
+            yield f"with no faults, the exams of versions {missing} are not on record"
 
     def _read(self, file: FileRef) -> bytes:
         for platter in self._site.platters:

@@ -9,6 +9,8 @@ from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from headrace.core import files, layout
 from headrace.core.config import (
     MB,
@@ -25,6 +27,7 @@ from headrace.stager import dealer
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
+HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 
 
 @dataclass(frozen=True)
@@ -120,6 +123,12 @@ def draw(seed: int) -> Scenario:
         ),
         TrainingSettings(replay_share, pick((0.3, 1.0, 3.0)), pick((1e-6, 0.005, 1.0))),
     )
+    if seed >= HOLDING_OUT_FROM:
+        config = replace(
+            config,
+            staging=replace(config.staging, held_out_mb=pick((2, 16)) * 1024 / MB),
+            training=replace(config.training, held_out_share=pick((0.1, 0.3)), evaluate_every=pick((1, 3))),
+        )
     return Scenario(
         config,
         calm,

@@ -54,6 +54,7 @@ def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | Non
             result.violations = [(broken.promise, str(broken)) for broken in checks.violations()]
             totals = checks.ledger.totals()
             result.counts.update(totals["dropped"], used=totals["used"], open=totals["open"])
+            result.counts.update(held_out=totals["held_out"], scores=len(checks.ledger.held_out_losses()))
         except Broken as broken:
             result.violations = [(broken.promise, f"{broken} (at {world.now:.3f} s)")]
         except Exception:

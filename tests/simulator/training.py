@@ -12,10 +12,11 @@ from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Deal, Message, Part
 from headrace.core.records import Phase
 from headrace.stager.trainers import NO_VERDICT
+from headrace.trainer.examiner import Examiner
 from headrace.trainer.follower import Follower
 from tests.simulator.model import Replica
 from tests.simulator.scenario import Scenario
-from tests.simulator.truth import Truth
+from tests.simulator.truth import Exam, Truth
 from tests.simulator.world import Broken, Process
 
 RECONNECT_S = 0.05
@@ -34,7 +35,11 @@ class TrainingLoop(Receiver):
         self._process, self._scenario, self._truth, self._find_stager = process, scenario, truth, stager
         self.id = new_id(process.random)
         self.replica = Replica(truth, self.id, 0 if scenario.same_start else self.id)
-        self.follower = Follower(self.id, name, self.replica, process.now, self._copy, self._on_version)
+        training = scenario.config.training
+        examiner = Examiner(training.evaluate_every, self._evaluate) if training.held_out_share else None
+        self.follower = Follower(
+            self.id, name, self.replica, process.now, self._copy, self._on_version, examiner
+        )
         self._link: Link | None = None
         self._inbox: deque[tuple[Message, Bytes] | None] = deque()
         self._waiting: Callable[[], bool] | None = None  # tried after each message, until it gets on
@@ -186,6 +191,11 @@ class TrainingLoop(Receiver):
     def _copy(self, deal: Deal, memory: Bytes) -> list[Part]:
         self._truth.dealt(deal.parts, memory)
         return deal.parts
+
+    def _evaluate(self, parts: list[Part]) -> float:
+        loss = self._process.random.random()
+        self._truth.exams.append(Exam(self.follower.version, self.replica.digest(), parts, loss))
+        return loss
 
     def _on_version(self, version: int, how: str) -> None:
         if how != "update":

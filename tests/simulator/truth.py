@@ -41,6 +41,13 @@ class Step(NamedTuple):
     gradients: list[Gradient]
 
 
+class Exam(NamedTuple):
+    version: int
+    state: int
+    parts: list[Part]
+    loss: float
+
+
 class Truth:
     def __init__(self, world: World, spec: ModelSpec, platters: list[Platter]) -> None:
         self._world, self.spec, self.platters = world, spec, platters
@@ -48,6 +55,7 @@ class Truth:
         self.longest_block_s = 0.0
         self.excuses: defaultdict[tuple[str, Lot], set[int]] = defaultdict(set)  # tickets, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
+        self.exams: list[Exam] = []
         self.initial: set[int] = set()
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded

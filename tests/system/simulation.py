@@ -15,6 +15,7 @@ parser.add_argument("--stream", default="plain")
 parser.add_argument("--step-s", type=float, default=0.2)
 parser.add_argument("--steps", type=int, default=-1, help="then rest until `go-on` or `finish`")
 parser.add_argument("--feeders", type=int, default=1)
+parser.add_argument("--rewind-at", type=int, default=0, help="go back to step 0 from there, once")
 options = parser.parse_args()
 notes = options.notes
 
@@ -24,7 +25,7 @@ while options.steps >= 0 and headrace.status(os.environ["HEADRACE_RUN"]).get("fe
 
 with headrace.Producer() as out:
     out.reserve(16 << 20)
-    for step in itertools.count():
+    for step in itertools.chain(range(options.rewind_at), itertools.count()):
         while step == options.steps and not (notes.raised("go-on") or notes.raised("finish")):
             time.sleep(0.05)
         if notes.raised("finish"):

@@ -18,6 +18,7 @@ parser.add_argument("notes", type=Notes)
 parser.add_argument("--stream", default="plain")
 parser.add_argument("--compute-s", type=float, default=0.0)
 parser.add_argument("--batch", type=int, default=64)
+parser.add_argument("--evaluate", action="store_true")
 options = parser.parse_args()
 notes, name = options.notes, os.environ["HEADRACE_NAME"]
 
@@ -45,11 +46,38 @@ def wrong_fields(samples):
                 yield [rank, step, kind, index, field]
 
 
+def loss_of(batch):
+    return model.loss(batch.kinds["tiles"]["x"] if "tiles" in batch.kinds else None)
+
+
+def evaluate(batch):
+    loss, kinds = loss_of(batch), batch.kinds.values()
+    notes.write(
+        "exam",
+        version=trainer.version,
+        loss=float(loss),
+        ids=[sample for samples in kinds for sample in samples.ids],
+        wrong=[wrong for samples in kinds for wrong in wrong_fields(samples)],
+        learning=model.norm.training or loss.requires_grad,
+    )
+    return loss
+
+
 optimizer.register_step_pre_hook(before_update)
-trainer = headrace.Trainer(model, optimizer, scheduler, clip_norm=CLIP_NORM, on_version=on_version)
+trainer = headrace.Trainer(
+    model,
+    optimizer,
+    scheduler,
+    clip_norm=CLIP_NORM,
+    on_version=on_version,
+    evaluate=evaluate if options.evaluate else None,
+)
 try:
     for batch in trainer.batches(options.batch):
-        loss = model.loss(batch.kinds["tiles"]["x"] if "tiles" in batch.kinds else None)
+        if options.evaluate:
+            puts = {(s.rank, s.step) for samples in batch.kinds.values() for s in samples.ids}
+            notes.write("batch", puts=sorted(puts), learning=model.norm.training)
+        loss = loss_of(batch)
         loss.backward()
         time.sleep(options.compute_s)
         outcome = trainer.step(loss)

@@ -22,7 +22,7 @@ from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 
 RANKS, FEEDERS, TRAINERS, GROUP_SIZE = 4, 2, 6, 2
 BATCH, REPLAY_SHARE, ROUND_MS = 128, 0.5, 40
-OVERLOAD = 3
+OVERLOAD, HELD_OUT_SHARE = 3, 0.05
 STEP_MS = ROUND_MS * SAMPLES_PER_STEP / (OVERLOAD * TRAINERS * BATCH * (1 - REPLAY_SHARE))
 PAUSE_S = 2.0
 SEED = 0
@@ -50,7 +50,11 @@ def demo(directory: Path, seconds: float, console: Console) -> bool:
         stagers=TRAINERS,
         settings={
             "staging": {"group_size": GROUP_SIZE, "unseen_mb": 1, "reservoir_mb": 16},
-            "training": {"replay_share": REPLAY_SHARE, "checkpoint_every_s": 5},
+            "training": {
+                "replay_share": REPLAY_SHARE,
+                "checkpoint_every_s": 5,
+                "held_out_share": HELD_OUT_SHARE,
+            },
         },
         env=dict.fromkeys(THREAD_VARIABLES, "1"),  # the tensors are tiny
     ) as run:
@@ -99,11 +103,17 @@ def _show_result(ledger: "headrace.Ledger", directory: Path, console: Console) -
         f"Longest block of the simulation: {headrace.status(directory)['max_block_ms']:.1f} ms in a step.\n"
         f"Longest gap between versions: {gap_ms:.0f} ms."
     )
+    if scores := ledger.held_out_losses():
+        first, last = scores[0], scores[-1]
+        console.print(
+            f"Held-out loss during the run: {first.loss:.4f} at version {first.version}, "
+            f"{last.loss:.4f} at version {last.version}."
+        )
     model, _, _ = surrogate.build(SEED, rounds=1)
     untrained = evaluate.score(model, SEED)
     model.load_state_dict(ledger.state_dict())
     trained = evaluate.score(model, SEED)
-    table = Table("Held-out loss", *evaluate.REGIONS, "temperature", box=None, pad_edge=False)
+    table = Table("Loss on new data", *evaluate.REGIONS, "temperature", box=None, pad_edge=False)
     for name, result in {"untrained": untrained, "trained": trained}.items():
         table.add_row(name, *(f"{loss:.4f}" for loss in [*result.by_region.values(), result.temperature]))
     console.print(table)

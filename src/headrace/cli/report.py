@@ -23,6 +23,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     for justify in ("left", "right", "right"):
         grid.add_column(justify=justify)
     rows = {key: totals[key] for key in ("offered", "used")}
+    rows |= {"held out": totals["held_out"]} if totals["held_out"] else {}
     rows |= {f"dropped: {reason}": count for reason, count in totals["dropped"].items() if count}
     rows |= {key: totals[key] for key in ("in_flight", "open", "unaccounted")}
     for name, count in rows.items():

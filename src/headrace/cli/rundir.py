@@ -30,11 +30,14 @@ NOTES = {
     "reservoir_mb": "Each stager's room for seen samples from the whole run, which are replayed.",
     "group_size": "Stagers in a group; 0 picks it from their number.",
     "feeder_links": "The most stagers that a feeder sends to at a time.",
+    "held_out_mb": "Each stager's room for held-out samples from the whole run.",
     "replay_share": "The share of each batch that is replayed.",
     "checkpoint_every_s": "The interval between committed checkpoints.",
     "update_log_mb": "Recent updates kept for trainers that fell behind; beyond it they load a snapshot.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
+    "held_out_share": "The share of the ranks' steps that is never trained on, and kept for evaluation.",
+    "evaluate_every": "Versions between two evaluations on held-out samples.",
 }
 
 

@@ -62,6 +62,7 @@ class StagingSettings(Section, frozen=True):
     reservoir_mb: Positive = 256.0
     group_size: Count = 0  # 0 picks it from the number of stagers
     feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
+    held_out_mb: Positive = 64.0
 
 
 class TrainingSettings(Section, frozen=True):
@@ -70,6 +71,8 @@ class TrainingSettings(Section, frozen=True):
     update_log_mb: Positive = 256.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
     wire_dtype: Literal["float32", "bfloat16"] = "float32"
+    held_out_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
+    evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
 
 
 class Config(Section, frozen=True):

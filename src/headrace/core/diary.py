@@ -2,12 +2,23 @@
 
 from collections import Counter, deque
 
-from headrace.core.records import Dropped, Page, RankClosed, RankOpened, Reason, Row, SignedOff, pack_rows
+from headrace.core.records import (
+    Dropped,
+    Evaluated,
+    Page,
+    RankClosed,
+    RankOpened,
+    Reason,
+    Row,
+    SignedOff,
+    pack_rows,
+)
 from headrace.core.tickets import Span
 
 MAX_BYTES = 8 << 20
 PAGE_OVERHEAD_BYTES = 512
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
+_TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated)
 
 
 class Diary:
@@ -72,11 +83,16 @@ class Diary:
     def _close_page(self) -> None:
         # A rank that finished and opened again on one page is open.
         finished: dict[int, bool] = {}
+        scores = []
         for row in self._rows:
+            if not isinstance(row, _TOLD_ON_THE_PAGE):
+                continue
             if isinstance(row, RankOpened):
                 finished[row.rank] = False
             elif isinstance(row, RankClosed) and row.how == "finished":
                 finished[row.rank] = True
+            elif isinstance(row, Evaluated):
+                scores.append(row)
         page = Page(
             self.writer,
             self.open_page,
@@ -85,6 +101,7 @@ class Diary:
             opened_ranks=[rank for rank, done in finished.items() if not done],
             finished_ranks=[rank for rank, done in finished.items() if done],
             last=self.signed_off,
+            scores=tuple(scores),
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES

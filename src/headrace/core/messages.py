@@ -308,6 +308,23 @@ class Abandon(Message):
     why: Literal["non_finite", "skipped", "unused"]
 
 
+class WantExam(Message):
+    version: int
+    size: Natural
+
+
+class Exam(Message):
+    """Held-out samples, if there are any. The deal is no batch, and has no room for a gradient."""
+
+    version: int
+    deal: Deal
+
+
+class Score(Message):
+    version: int
+    loss: float
+
+
 class Verdict(Message):
     number: int
     version: int  # the version that the offer is in, or 0 for none

@@ -12,8 +12,8 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core.bounds import Int31, Name, Tally
-from headrace.core.tickets import Lot, Span
+from headrace.core.bounds import Int31, Name, Natural, Tally
+from headrace.core.tickets import MAX_COUNT, Lot, Span
 
 
 class Reason(StrEnum):
@@ -80,6 +80,26 @@ class Dropped(Record):
     reason: Reason
 
 
+class HeldOut(Record):
+    """Reached a stager, and is never to be trained on: see holdout.py."""
+
+    span: Span
+
+
+class Evaluated(Record):
+    """The mean loss of a version on so many held-out samples."""
+
+    version: Natural
+    samples: Int31
+    loss: float
+
+    def pooled(self, other: "Evaluated") -> "Evaluated":
+        """With another for the same version."""
+        samples = self.samples + other.samples
+        mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
+        return Evaluated(self.version, min(samples, MAX_COUNT), mine * self.loss + theirs * other.loss)
+
+
 class RankOpened(Record):
     rank: int
     incarnation: int
@@ -127,7 +147,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | TrainerEvent | SignedOff
+    | HeldOut | Evaluated | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
@@ -136,12 +156,13 @@ class Page(Record):
     number: int  # from 1
     rows: bytes  # see pack_rows
     # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
-    # "offered_bytes", "staged", "dropped/REASON", "dropped_bytes/REASON", and "holding", the change
-    # in how many unused samples the writer has.
+    # "offered_bytes", "staged", "held_out", "dropped/REASON", "dropped_bytes/REASON", and "holding", the
+    # change in how many unused samples the writer has.
     counts: dict[Name, Tally]
     opened_ranks: list[Int31]
     finished_ranks: list[Int31]
     last: bool  # ends with SignedOff
+    scores: tuple[Evaluated, ...] = ()
 
 
 # Entries, written by the active keeper.

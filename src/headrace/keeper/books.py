@@ -5,6 +5,7 @@ Most of its bytes are ids and addresses, which do not compress and seldom change
 own, and a segment usually rewrites only the figures.
 """
 
+import math
 import zlib
 from collections import Counter
 from collections.abc import Mapping
@@ -14,7 +15,18 @@ from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.core.layout import Layout
-from headrace.core.records import Commit, Entry, Joined, Lost, Page, Phase, PhaseChange, Reason, Version
+from headrace.core.records import (
+    Commit,
+    Entry,
+    Evaluated,
+    Joined,
+    Lost,
+    Page,
+    Phase,
+    PhaseChange,
+    Reason,
+    Version,
+)
 
 LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 FORGET_AFTER_SEGMENTS = 2000
@@ -50,6 +62,7 @@ class Books(Struct):
     phase: Phase = Phase.RUNNING  # as entered; the head has it once it is durable
     keep_rate: float = 1.0
     stop_patience_s: float | None = None
+    score: Evaluated | None = None  # of the latest version that was evaluated, so far
 
     @property
     def closed(self) -> bool:
@@ -119,10 +132,21 @@ class Books(Struct):
         if page.last:
             account.signed_off, account.ended_at = True, self.segments
         self._add(page.counts)
+        for score in page.scores:
+            self._enter_score(score)
         if page.opened_ranks or page.finished_ranks:
             opened, finished = BitMap(page.opened_ranks), BitMap(page.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _enter_score(self, score: Evaluated) -> None:
+        restored_at, checkpoint = self.restore
+        if checkpoint < score.version < restored_at or not math.isfinite(score.loss):
+            return
+        if self.score is None or score.version > self.score.version:
+            self.score = score
+        elif score.version == self.score.version:
+            self.score = self.score.pooled(score)
 
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
@@ -130,6 +154,8 @@ class Books(Struct):
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.uncommitted, self.restore = [], (number, version.decision.restores)
+            if self.score and self.score.version > version.decision.restores:
+                self.score = None
             return
         counts: Counter[str] = Counter()
         used: dict[int, list[int]] = {}

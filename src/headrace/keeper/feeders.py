@@ -132,6 +132,7 @@ class Feeders:
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
             demand = sum(report.demand for report in self.reports.values())
+            demand *= 1 - self._config.training.held_out_share  # the rest fills no buffer
             self.throttle.update(
                 self._clock(),
                 used_bytes=books.counts.get("used_bytes", 0),

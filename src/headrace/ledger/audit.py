@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap
 
+from headrace.core.holdout import Holdout
 from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Reason, Version
 from headrace.core.tickets import Lot
 from headrace.ledger.fates import Fate
@@ -25,10 +26,18 @@ class Violation(NamedTuple):
         return f"{self.promise}: {self.sentence}"
 
 
-def audit(fold: Fold, history: History, counts: Mapping[Lot, Counter[Fate]]) -> list[Violation]:
+def audit(
+    fold: Fold, history: History, counts: Mapping[Lot, Counter[Fate]], holdout: Holdout
+) -> list[Violation]:
     checks: dict[str, Iterable[str]] = {
         "P1": chain(_long_blocks(fold), _unaccounted(counts)),
-        "P2": chain(fold.flaws, _missing_pages(fold), _bundles_of_the_lost(fold), _second_fates(fold)),
+        "P2": chain(
+            fold.flaws,
+            _missing_pages(fold),
+            _bundles_of_the_lost(fold),
+            _second_fates(fold),
+            _leaks(fold, holdout),
+        ),
         "P3": chain(_misnumbered(history), _rival_states(history)),
         "P4": _bad_commits(fold),
         "P5": _bad_contributions(history),
@@ -100,6 +109,17 @@ def _overlaps(facts: LotFacts) -> Iterator[tuple[int, str]]:
         if twice := dropped.intersection_cardinality(tickets):
             yield twice, f"dropped as {reason} and for another reason too"
         dropped |= tickets
+    if both := sum(dropped.range_cardinality(lo, hi) for lo, hi in facts.held_out):
+        yield both, "both held out and dropped"
+
+
+def _leaks(fold: Fold, holdout: Holdout) -> Iterator[str]:
+    """Whether the settings or the records say so, and in any incarnation. Only used samples are replayed."""
+    reported = {(lot.rank, lot.step) for lot, facts in fold.lots.items() if facts.held_out}
+    for lot, facts in fold.lots.items():
+        if facts.used and (lot in holdout or (lot.rank, lot.step) in reported):
+            _, _, version = facts.used[0]
+            yield f"Samples of {describe_lot(lot)} are held out, yet in a gradient of version {version}."
 
 
 def _misnumbered(history: History) -> Iterator[str]:

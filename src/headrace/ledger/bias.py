@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from headrace.core.holdout import Holdout
 from headrace.core.records import Reason
 from headrace.core.tickets import Lot
 from headrace.ledger.fates import DROPPED, Fate, reached
@@ -21,12 +22,12 @@ class Bias(NamedTuple):
     used: float  # below `kept` where samples were evicted or lost on the way
 
 
-def bias(fold: Fold, counts: Mapping[Lot, Counter[Fate]]) -> list[Bias]:
+def bias(fold: Fold, counts: Mapping[Lot, Counter[Fate]], holdout: Holdout) -> list[Bias]:
     sums: defaultdict[tuple[int, str], list[float]] = defaultdict(lambda: [0.0] * 4)
     for lot, facts in fold.lots.items():
         kept = reached(facts, hop=0)
         too_late = not kept and counts[lot][DROPPED[Reason.RUN_ENDED]]
-        if facts.offered and lot.count and not too_late:
+        if facts.offered and lot.count and not too_late and lot not in holdout:
             used = sum(count for fate, count in counts[lot].items() if fate.state == "used")
             asked = min(1.0, facts.offered.keep_share) * lot.count
             for column, value in enumerate((lot.count, asked, kept, used)):

@@ -27,12 +27,15 @@ def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
     head = source.head or Head()
     ledger = Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
     losses = [version.loss for version in ledger.versions() if version.loss is not None]
+    scores = [score for score in ledger.held_out_losses() if score.survives]
     return {
         "live": False,
         "phase": head.phase.value,
         "version": head.decision.version if head.decision else -1,
         "committed": ledger.committed,
         "loss": losses[-1] if losses else None,
+        "held_out_loss": scores[-1].loss if scores else None,
+        "held_out_version": scores[-1].version if scores else -1,
         "samples": ledger.totals(),
         "max_block_ms": ledger.max_block_ms(),
         "error": replies.error or None,

@@ -17,7 +17,7 @@ from headrace.ledger.history import History
 
 
 class Fate(NamedTuple):
-    state: Literal["used", "dropped", "in_flight", "open", "unaccounted"]
+    state: Literal["used", "held_out", "dropped", "in_flight", "open", "unaccounted"]
     reason: str | None = None
     version: int | None = None  # that used it, even if it was undone
     process: str | None = None  # that had it last, as "name (id)", if that is what its fate rests on
@@ -29,7 +29,7 @@ class OpenRange(NamedTuple):
     from_step: int
 
 
-OPEN, UNACCOUNTED = Fate("open"), Fate("unaccounted")
+HELD_OUT, OPEN, UNACCOUNTED = Fate("held_out"), Fate("open"), Fate("unaccounted")
 DROPPED = {reason: Fate("dropped", reason.value) for reason in Reason}
 
 
@@ -50,6 +50,8 @@ class Fates:
             for lo, hi, version in facts.used:
                 if (version in self._surviving) is survives:
                     yield lo, hi, self._by_version[version]
+        for lo, hi in facts.held_out:
+            yield lo, hi, HELD_OUT
         for lo, hi, reason in facts.dropped:
             yield lo, hi, DROPPED[reason]
         # A dead feeder's last page may arrive after its successor's first. Otherwise the later row wins.

@@ -24,6 +24,7 @@ class LotFacts:
     used: list[tuple[int, int, int]] = field(default_factory=list)  # version
     dropped: list[tuple[int, int, Reason]] = field(default_factory=list)
     custody: list[tuple[int, int, int, bool, int]] = field(default_factory=list)  # hop, certain, process
+    held_out: list[tuple[int, int]] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -41,6 +42,7 @@ class Fold:
         self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
         self.timeline: list[Version | Commit | Lost | PhaseChange] = []
         self.trainer_events: list[records.TrainerEvent] = []
+        self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
         self._loads: set[tuple[int, int, int]] = set()
         self.phase = Phase.RUNNING
         self.pages: defaultdict[int, dict[int, int]] = defaultdict(dict)  # writer, number, checksum
@@ -146,6 +148,10 @@ class Fold:
                 self.lots[lot].offered = row
                 life = self._incarnation(lot.rank, lot.incarnation, writer)
                 life.last_step = lot.step if life.last_step is None else max(life.last_step, lot.step)
+            case records.HeldOut(span) if self._fits(span):
+                self.lots[span.lot].held_out.append((span.lo, span.hi))
+            case records.Evaluated(version):
+                self.scores[version] = self.scores[version].pooled(row) if version in self.scores else row
             case records.RankOpened(rank, incarnation):
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation):

@@ -34,6 +34,13 @@ class Commit(NamedTuple):
     time: float
 
 
+class HeldOutLoss(NamedTuple):
+    version: int
+    loss: float  # the mean over all trainers' exams at that version
+    samples: int
+    survives: bool
+
+
 class History:
     def __init__(self, fold: Fold, crashed: bool) -> None:
         """A run that `crashed` can only go on from its latest checkpoint."""
@@ -41,6 +48,8 @@ class History:
         self.commits = [entry for entry in fold.timeline if isinstance(entry, records.Commit)]
         self.committed = self.commits[-1].file.number if self.commits else -1
         self.latest = self.entries[-1].decision.version if self.entries else -1
+
+        self._scores = fold.scores
 
         self.surviving: set[int] = set()
         at = self.committed if crashed else self.latest
@@ -65,6 +74,13 @@ class History:
 
     def versions(self) -> list[Version]:
         return [self._describe(entry) for entry in self.entries]
+
+    def held_out_losses(self) -> list[HeldOutLoss]:
+        return [
+            HeldOutLoss(version, score.loss, score.samples, version in self.surviving)
+            for version, score in sorted(self._scores.items())
+            if version <= self.latest  # a page can be filed ahead of its version
+        ]
 
     def _describe(self, entry: records.Version) -> Version:
         decision = entry.decision

@@ -13,13 +13,14 @@ from numpy.typing import NDArray
 from headrace.core import records
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
+from headrace.core.holdout import Holdout
 from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot, Lottery, SampleId
 from headrace.ledger.audit import Violation, audit
 from headrace.ledger.bias import Bias, bias
 from headrace.ledger.fates import Fate, Fates, OpenRange, reached
 from headrace.ledger.fold import Fold
-from headrace.ledger.history import Commit, History, Version
+from headrace.ledger.history import Commit, HeldOutLoss, History, Version
 from headrace.ledger.source import Source, await_keepers
 from headrace.wire.run import Run
 
@@ -107,7 +108,7 @@ class Ledger:
         return {
             "offered": states.total() + dropped.total(),
             "staged": sum(reached(facts, hop=1) for facts in self._fold.lots.values()),
-            **{state: states[state] for state in ("used", "in_flight", "open", "unaccounted")},
+            **{state: states[state] for state in ("used", "held_out", "in_flight", "open", "unaccounted")},
             "dropped": dict(sorted(dropped.items())),
         }
 
@@ -118,10 +119,13 @@ class Ledger:
         return max((f.offered.blocked_ms for f in self._fold.lots.values() if f.offered), default=0.0)
 
     def bias(self) -> list[Bias]:
-        return bias(self._fold, self._counts)
+        return bias(self._fold, self._counts, Holdout(self._config))
 
     def versions(self) -> list[Version]:
         return self._history.versions()
+
+    def held_out_losses(self) -> list[HeldOutLoss]:
+        return self._history.held_out_losses()
 
     def commits(self) -> list[Commit]:
         return [Commit(commit.file.number, commit.state, commit.time) for commit in self._history.commits]
@@ -130,7 +134,7 @@ class Ledger:
         return list(self._fold.trainer_events)
 
     def audit(self) -> list[Violation]:
-        violations = audit(self._fold, self._history, self._counts)
+        violations = audit(self._fold, self._history, self._counts, Holdout(self._config))
         if self._history.commits:
             try:
                 self._read_checkpoint(self._history.commits[-1])

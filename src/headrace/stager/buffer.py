@@ -202,7 +202,7 @@ class ReplayBuffer:
                     self._open.append(stock)
             stock = self._open.pop(0)
             self._open.append(stock)
-            if not _fits(stock, schemas):
+            if not fits(stock, schemas):
                 misfits += 1
                 continue
             lo, hi = stock.unseen.pop()
@@ -229,7 +229,7 @@ class ReplayBuffer:
         for position, stock in enumerate(candidates):
             if not wanted:
                 break
-            if not _fits(stock, schemas):
+            if not fits(stock, schemas):
                 continue
             lo, hi = random.choice(stock.seen)
             count = min(max(each, -(-wanted // (len(candidates) - position))), wanted, hi - lo)
@@ -245,6 +245,6 @@ def _count(draws: list[Draw]) -> int:
     return sum(draw.hi - draw.lo for draw in draws)
 
 
-def _fits(stock: Stock, schemas: dict[str, bytes]) -> bool:
+def fits(stock: Stock, schemas: dict[str, bytes]) -> bool:
     """Ranks may disagree about a kind's shapes; such samples cannot be stacked in one batch."""
     return schemas.setdefault(stock.span.lot.kind, stock.columns.schema) == stock.columns.schema

@@ -4,8 +4,9 @@ from collections import deque
 from dataclasses import dataclass, field
 
 from headrace.core.columns import Bytes
-from headrace.core.host import Link
+from headrace.core.host import Link, Memory
 from headrace.core.layout import ModelSpec
+from headrace.core.messages import Part
 from headrace.stager.buffer import Draw
 from headrace.stager.sums import Vector
 
@@ -20,6 +21,20 @@ class Dealt:
     gradient: Bytes
     dealt_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
+
+
+def lay_out(
+    draws: list[Draw], memory: Memory, known: dict[str, bytes]
+) -> tuple[list[Part], dict[str, bytes]]:
+    """Where a trainer finds these samples, and the schemas of their kinds among the `known` ones."""
+    parts, schemas = [], dict(known)
+    for draw in draws:
+        columns = draw.stock.columns
+        at = memory.locate(columns.data) if len(columns.data) else 0
+        extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
+        parts.append(Part(draw.span, draw.fresh, extents))
+        schemas[draw.stock.span.lot.kind] = columns.schema
+    return parts, schemas
 
 
 @dataclass(eq=False)
@@ -42,6 +57,7 @@ class Seat:
     wants: int = 0
     wanted_at: float = 0.0
     batches: dict[int, Dealt] = field(default_factory=dict)
+    exam: tuple[int, list[Draw]] | None = None  # the version, and held-out samples that it may be reading
     base: int = -1  # of the batch that it is computing; -1 between batches
     offered_on: int = -1
     began_on_time: bool = False
@@ -58,11 +74,14 @@ class Seat:
 
     @property
     def batch_size(self) -> int:
-        return max(min(self.wants, MIN_BATCH), round(self.wants * self.scale))
+        return self.fitted(self.wants)
 
     @property
     def pleads(self) -> bool:
         return self.misses >= PLEA_AFTER_MISSES
+
+    def fitted(self, size: int) -> int:
+        return max(min(size, MIN_BATCH), round(size * self.scale))
 
     def note_hit(self) -> None:
         self.scale, self.misses, self.too_slow = min(1.0, self.scale * 1.05), 0, False

@@ -10,6 +10,7 @@ from headrace.core.layout import Layout, Member
 from headrace.core.messages import Hello, Message, Order, Status
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
+from headrace.stager.exams import Exams
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Reducer
 from headrace.stager.snapshots import Donor, Joiner
@@ -42,6 +43,7 @@ class Stager(Receiver):
             view,
             self._dealer.buffer,
             self._dealer.gate,
+            Exams(view, self._dealer.buffer, self._dealer.reserve),
             self._offers,
             self._log,
             lambda *saved: self._donor.on_saved(*saved),

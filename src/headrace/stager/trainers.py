@@ -19,18 +19,20 @@ from headrace.core.messages import (
     Leave,
     Message,
     Offer,
-    Part,
     Reached,
+    Score,
     Snapshot,
     Update,
     Verdict,
     WantBatch,
+    WantExam,
 )
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.exams import Exams
 from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
-from headrace.stager.seat import Dealt, Seat
+from headrace.stager.seat import Dealt, Seat, lay_out
 from headrace.stager.updates import JOINING_UPDATES, UpdateLog
 from headrace.stager.view import View
 
@@ -50,12 +52,13 @@ class Trainers(Receiver):
         view: View,
         buffer: ReplayBuffer,
         gate: Gate,
+        exams: Exams,
         offers: Offers,
         log: UpdateLog,
         on_saved: Callable[[Snapshot, Bytes], None],
     ) -> None:
         self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
-        self._gate, self._on_saved = gate, on_saved
+        self._gate, self._exams, self._on_saved = gate, exams, on_saved
         self.seats: dict[Link, Seat] = {}
         self._batches = 0
         self._committed = -1
@@ -180,13 +183,7 @@ class Trainers(Receiver):
     def _deal_to(self, seat: Seat) -> None:
         view = self._view
         dealt = Dealt(self._buffer.draw(seat.batch_size), view.memory.take(seat.model.nbytes), view.clock())
-        schemas, parts = dict(self._buffer.schemas), []
-        for draw in dealt.draws:
-            columns = draw.stock.columns
-            at = view.memory.locate(columns.data) if len(columns.data) else 0
-            extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
-            parts.append(Part(draw.span, draw.fresh, extents))
-            schemas[draw.stock.span.lot.kind] = columns.schema
+        parts, schemas = lay_out(dealt.draws, view.memory, self._buffer.schemas)
         self._batches += 1
         seat.batches[self._batches], seat.wants = dealt, 0
         seat.link.send(Deal(self._batches, parts, schemas, view.memory.locate(dealt.gradient)))
@@ -218,6 +215,8 @@ class Trainers(Receiver):
                     return  # its bundle has just been reported, or its miss can wait for the beat
             case Abandon(batch, why) if batch in seat.batches:
                 self._on_abandon(seat, seat.batches.pop(batch), why)
+            case WantExam() | Score():
+                return self._exams.on_message(seat, message)
             case Reached():
                 self._on_reached(seat, message)
             case Snapshot() if seat.saving:

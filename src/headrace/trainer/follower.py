@@ -21,6 +21,7 @@ from headrace.core.messages import (
     Committed,
     Deal,
     Dismiss,
+    Exam,
     Keep,
     Leave,
     Message,
@@ -32,6 +33,7 @@ from headrace.core.messages import (
     WantBatch,
     WantSnapshot,
 )
+from headrace.trainer.examiner import Examiner
 from headrace.trainer.ports import Replica
 
 BatchT = TypeVar("BatchT")
@@ -61,9 +63,10 @@ class Follower(Generic[BatchT]):
         now: Callable[[], float],
         copy_batch: Callable[[Deal, Bytes], BatchT],
         on_version: Callable[[int, str], None] | None,
+        examiner: Examiner[BatchT] | None = None,
     ) -> None:
         self.id, self._name, self._replica, self._now = trainer, name, replica, now
-        self._copy_batch, self._on_version = copy_batch, on_version
+        self._copy_batch, self._on_version, self._examiner = copy_batch, on_version, examiner
         self.version = self.committed = -1
         self.dismissed = False
         self.sit_out_until = 0.0
@@ -128,6 +131,8 @@ class Follower(Generic[BatchT]):
         (self._current, batch), self._next = self._next, None
         self._send(Begin(self._current.batch, self.version))
         self.want(self._size)  # dealt while we compute, and copied while the sum is under way
+        if self._examiner and (request := self._examiner.request(self.version, self._size)):
+            self._send(request)
         self._began_at, self._unchecked = self._now(), True
         return batch
 
@@ -174,6 +179,8 @@ class Follower(Generic[BatchT]):
                 self._outcome = Outcome("applied" if version else "missed", number, version or None)
                 if version:
                     self._loads = tuple(load for load in self._loads if load not in self._offered_loads)
+            case Exam(version) if version == self.version and self._size:
+                self._sit(message)
             case Update():
                 self._apply(message)
             case Snapshot(_, version, state):
@@ -200,6 +207,18 @@ class Follower(Generic[BatchT]):
                     raise HeadraceError(error)
                 if self._offers and self._outcome is None:  # its stager may be gone before it can say so
                     self._outcome = Outcome("missed", self._offers)
+
+    def _sit(self, exam: Exam) -> None:
+        if not self._examiner or not self._check():
+            return
+        self._unchecked = True
+        score = self._examiner.take(exam.version, self._copy_batch(exam.deal, self._memory))
+        self._replica.discard()
+        if not self._check():  # every replica would go wrong at once, at every exam
+            raise HeadraceError(
+                "`evaluate` changed the weights or the optimizer: have it only compute a loss."
+            )
+        self._send(score)
 
     def _apply(self, update: Update) -> None:
         decision = update.decision

@@ -17,6 +17,7 @@ from headrace.core.host import new_id
 from headrace.core.messages import Message
 from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch
+from headrace.trainer.evaluation import Evaluate, examiner_for
 from headrace.trainer.follower import Follower, Outcome
 from headrace.trainer.replica import TorchReplica
 from headrace.wire.blocking import Connection
@@ -45,6 +46,7 @@ class Trainer:
         *,
         clip_norm: float | None = None,
         on_version: Callable[[int, str], None] | None = None,
+        evaluate: Evaluate | None = None,
         run: str | os.PathLike[str] | None = None,
         node: str | None = None,
         name: str | None = None,
@@ -61,6 +63,7 @@ class Trainer:
             time.monotonic,
             lambda deal, memory: Batch(deal, memory, seed),
             on_version,
+            examiner_for(model, evaluate, self._run.config.training),
         )
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None

@@ -32,7 +32,7 @@ def main() -> None:
     metronome = Metronome(options.round_ms / 1e3)
 
     model, optimizer, scheduler = build(options.seed, options.rounds)
-    trainer = headrace.Trainer(model, optimizer, scheduler)
+    trainer = headrace.Trainer(model, optimizer, scheduler, evaluate=lambda batch: model.loss(batch.kinds))
     for batch in trainer.batches(options.batch):
         loss = model.loss(batch.kinds)
         loss.backward()  # type: ignore[no-untyped-call]

@@ -1,0 +1,37 @@
+"""The stager's side of an evaluation: held-out samples out, and the score into the diary."""
+
+import math
+
+from headrace.core.messages import Deal, Exam, Score, WantExam
+from headrace.core.records import Evaluated
+from headrace.core.tickets import MAX_COUNT
+from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.reserve import Reserve
+from headrace.stager.seat import Seat, lay_out
+from headrace.stager.view import View
+
+NO_BATCH = 0  # batches count from 1, so no offer can name an exam
+
+
+class Exams:
+    def __init__(self, view: View, buffer: ReplayBuffer, reserve: Reserve) -> None:
+        self._view, self._buffer, self._reserve = view, buffer, reserve
+
+    def on_message(self, seat: Seat, message: WantExam | Score) -> None:
+        """A trainer reads an exam only at its version, so either message frees the one that it had."""
+        view, sat, seat.exam = self._view, seat.exam, None
+        if (
+            view.closing
+            or view.diary.signed_off
+            or view.diary.full
+            or not 0 <= message.version <= view.version
+        ):
+            return
+        if isinstance(message, WantExam):
+            # A slow trainer's batches have been shrunk to fit the rounds, and so is its exam.
+            if draws := self._reserve.draw(seat.fitted(min(message.size, MAX_COUNT))):
+                seat.exam = message.version, draws
+                parts, schemas = lay_out(draws, view.memory, self._buffer.schemas)
+                seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas, gradient=0)))
+        elif sat and sat[0] == message.version and math.isfinite(message.loss):
+            view.diary.write(Evaluated(message.version, sum(len(draw.span) for draw in sat[1]), message.loss))

@@ -1,0 +1,45 @@
+"""The user's `evaluate`, run as PyTorch expects: in eval mode, and with no gradients recorded."""
+
+import logging
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import torch
+
+from headrace.core.config import TrainingSettings
+from headrace.trainer.batch import Batch
+from headrace.trainer.examiner import Examiner
+
+log = logging.getLogger(__name__)
+
+Evaluate = Callable[[Batch], Any]
+
+
+def examiner_for(
+    model: torch.nn.Module, evaluate: Evaluate | None, settings: TrainingSettings
+) -> Examiner[Batch] | None:
+    if evaluate is None:
+        return None
+    if not callable(evaluate):
+        raise TypeError("Pass as `evaluate` a function that takes a batch and returns its mean loss.")
+    if not settings.held_out_share:
+        log.warning("Nothing is held out, so `evaluate` is not called: set held_out_share in run.toml.")
+        return None
+    return Examiner(settings.evaluate_every, partial(score, model, evaluate))
+
+
+def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
+    modes = [(module, module.training) for module in model.modules()]
+    try:
+        model.eval()
+        with torch.no_grad():
+            loss = evaluate(batch)
+    finally:
+        for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
+            if module.training != training:
+                module.train(training)
+    try:
+        return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
+    except (TypeError, ValueError, RuntimeError):
+        raise TypeError("Have `evaluate` return one number: the mean loss over its batch.") from None

@@ -1,0 +1,38 @@
+import numpy as np
+import pytest
+
+from headrace.core.config import Config, RunSettings, TrainingSettings
+from headrace.core.holdout import Holdout
+from headrace.core.tickets import Lot
+
+
+def holdout(share, seed=0):
+    return Holdout(Config(RunSettings(seed=seed), training=TrainingSettings(held_out_share=share)))
+
+
+def drawn(held, ranks, steps):
+    return np.array([[Lot(rank, 1, step, "a", 9) in held for step in steps] for rank in range(ranks)])
+
+
+@pytest.mark.parametrize("every", [1, 2, 10, 64, 500, 1000])
+def test_each_rank_each_step_and_each_stretch_of_time_has_its_share(every):
+    grid = drawn(holdout(0.1, seed=every), 100, range(0, 400 * every, every))
+    assert grid.mean() == pytest.approx(0.1, abs=0.002)
+    assert grid.mean(axis=0) == pytest.approx(0.1, abs=0.03)
+    assert grid.reshape(100, 4, 100).mean(axis=2) == pytest.approx(0.1, abs=0.05)
+
+
+def test_every_step_has_the_same_chance():
+    assert np.mean([drawn(holdout(0.2, seed), 2, range(3)) for seed in range(2000)], 0) == pytest.approx(
+        0.2, abs=0.03
+    )
+
+
+def test_a_step_is_held_out_in_every_incarnation_and_kind():
+    held = holdout(0.3)
+    again = [[Lot(rank, 77, step, "b", 5) in held for step in range(50)] for rank in range(4)]
+    assert again == drawn(held, 4, range(50)).tolist()
+
+
+def test_nothing_is_held_out_by_default():
+    assert not drawn(Holdout(Config()), 50, range(200)).any()

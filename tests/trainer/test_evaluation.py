@@ -1,0 +1,69 @@
+"""An exam leaves the replica as it was, whatever the user's function does."""
+
+import time
+
+import numpy as np
+import pytest
+import torch
+
+from headrace.core.config import TrainingSettings
+from headrace.core.errors import HeadraceError
+from headrace.core.host import NOTHING
+from headrace.core.messages import Deal, Exam, Keep, Score
+from headrace.trainer.evaluation import examiner_for
+from headrace.trainer.follower import Follower
+from headrace.trainer.replica import TorchReplica
+
+X = torch.arange(12.0).view(4, 3)
+
+
+@pytest.fixture
+def model():
+    model = torch.nn.Sequential(torch.nn.Linear(3, 3), torch.nn.BatchNorm1d(3), torch.nn.Dropout(0.5))
+    model[2].eval()
+    return model
+
+
+def sit(model, evaluate, version=20):
+    """The scores that a trainer at version 20 sends for an exam."""
+    replica, sent = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.1)), []
+    examiner = examiner_for(model, evaluate, TrainingSettings(held_out_share=0.1))
+    follower = Follower(1, "t", replica, time.monotonic, lambda deal, memory: X, None, examiner)
+    follower.connected(sent.append, NOTHING)
+    follower.want(4)
+    follower.on_message(Keep(20, replica.digest()), NOTHING)
+    follower.on_message(Exam(version, Deal(0, [], {}, 0)), NOTHING)
+    return [message for message in sent if isinstance(message, Score)]
+
+
+def test_it_runs_in_eval_mode_and_puts_each_layer_back(model):
+    expected = float(model[0](X).detach().mean()) / np.sqrt(1 + model[1].eps)
+    (score,) = sit(model, lambda x: model(x).mean())
+    assert (score.version, score.loss) == (20, pytest.approx(expected))
+    assert [module.training for module in model.modules()] == [True, True, True, False]
+
+
+def test_buffers_and_gradients_that_it_touches_are_put_back(model):
+    def evaluate(x):
+        with torch.enable_grad():
+            (loss := model.train()(x).square().mean()).backward()
+        return loss
+
+    assert len(sit(model, evaluate)) == 1
+    assert int(model[1].num_batches_tracked) == 0 and not model[1].running_mean.any()
+    assert all(parameter.grad is None for parameter in model.parameters())
+    assert not model[2].training
+
+
+def test_an_exam_for_another_version_is_not_taken(model):
+    assert sit(model, lambda x: 1 / 0, version=0) == []
+
+
+def test_mistakes_are_named(model):
+    with pytest.raises(HeadraceError, match="changed the weights"):
+        sit(model, lambda x: model[0].weight.add_(1).sum())
+    with pytest.raises(TypeError, match="one number"):
+        sit(model, model)
+    with pytest.raises(ZeroDivisionError):
+        sit(model, lambda x: 1 / 0)
+    assert model.training
