@@ -1,0 +1,50 @@
+"""What the ranks of these tests declare and put, and what their trainers should therefore get."""
+
+from functools import lru_cache
+
+import numpy as np
+
+from tests.meshes import reference
+
+TARGET_AFTER = 3
+UNITS = {"phi": {"unitSI": 2.5, "unitDimension": [2, 1, -3]}}
+
+
+def declarations(rank):
+    return {
+        "fields": {
+            "tile": (4, 8, 4),
+            "halo": 2,
+            "periodic": (False, True, True),
+            "origin": (10 * rank, 0, -5),
+        }
+        | {"origin": (10 * rank, 0, -5), "ghosts": (2, 0, 0), "attributes": UNITS},
+        "state": {"tile": (8, 8), "halo": 1, "origin": (0, 30 * rank), "target_after": TARGET_AFTER},
+        "rows": {"target_after": TARGET_AFTER},
+        "electrons": {"bunch": 100},
+        "probes": {"attributes": {"where": "wall"}},
+    }
+
+
+def arrays(rank, step):
+    random = np.random.default_rng([rank, step]).random
+    electrons = (step + rank) % 4 * 330
+    return {
+        "fields": {
+            "phi": np.asfortranarray(random((14, 20, 9), np.float32)),
+            "u": np.moveaxis(random((3, 14, 20, 9)), 0, -1),
+        },
+        "state": {"n": random((48, 60))[::2, ::-2]},
+        "rows": {"line": random((4, 5))},
+        "electrons": {"xv": random((6, electrons)).T, "id": np.arange(electrons) + step},
+        "probes": {"signal": random((3, 7))},
+    }
+
+
+@lru_cache(maxsize=1024)
+def samples(rank, step, kind):
+    how = declarations(rank)[kind]
+    now = reference.cut(arrays(rank, step)[kind], **how)
+    if "target_after" not in how:
+        return now
+    return reference.paired(now, reference.cut(arrays(rank, step + TARGET_AFTER)[kind], **how))

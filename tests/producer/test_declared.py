@@ -1,0 +1,63 @@
+"""Whole arrays through a real ring and a real feeder, held against an independent cutting."""
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import POSITION, parse_attributes
+from tests.meshes import reference
+
+
+def as_delivered(samples, ragged=False):
+    return {
+        index: {name: array.tobytes() for name, array in fields.items()}
+        | {f"{name}.rows": len(array) for name, array in fields.items() if ragged}
+        | {POSITION: np.array(position, "<i8").tobytes()}
+        for index, (position, fields) in enumerate(samples)
+    }
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_a_mesh_of_many_blocks_arrives_as_tiles_with_its_attributes(world, order):
+    how = {"tile": (16, 32, 16), "halo": 2, "periodic": (True, False, True), "origin": (0, 128, -7)}
+    random = np.random.default_rng(0).random
+    mesh = {"n": random((70, 100, 90), "f4").copy(order), "u": random((70, 100, 90, 3)).copy(order)}
+    world.feeder()
+    out = world.producer()
+    out.declare("fields", **how, attributes={"n": {"unitSI": 1e19}})
+    receipt = out.put(0, kind="fields", **mesh)
+    world.until(lambda: receipt.staged)
+    assert world.delivered(receipt) == as_delivered(reference.cut(mesh, **how))
+    blocks = [block for stager in world.stagers for block, _ in stager.blocks]
+    assert len(blocks) > 16
+    assert all(parse_attributes(block.schema) == {"n": {"unitSI": 1e19}} for block in blocks)
+
+
+def test_particles_come_and_go(world):
+    world.feeder()
+    out = world.producer()
+    out.declare("electrons", bunch=1024)
+    for step, count in enumerate([0, 100_001, 5, 2048, 0]):
+        particles = {"xv": np.random.rand(count, 6), "id": np.arange(count)}
+        receipt = out.put(step, kind="electrons", **particles)
+        world.until(lambda receipt=receipt: receipt.staged)
+        assert world.delivered(receipt) == as_delivered(reference.cut(particles, bunch=1024), ragged=True)
+
+
+def test_steps_that_wait_for_their_targets_outlive_the_feeder(world):
+    how = {"tile": (8, 8), "halo": 1}
+    states = [{"phi": np.random.rand(20, 24)} for _ in range(6)]
+    feeder = world.spawn()
+    out = world.producer()
+    out.declare("state", **how, target_after=3)
+    receipts = [out.put(step, kind="state", **states[step]) for step in range(3)]
+    world.until(lambda: world.keeper.counts["holding"] == 27)
+    feeder.kill()
+    feeder.wait()
+    receipts += [out.put(step, kind="state", **states[step]) for step in range(3, 6)]
+    world.feeder()
+    out.close()
+    world.until(lambda: world.keeper.counts["dropped/no_target"] == world.keeper.counts["staged"] == 27)
+    for receipt, state, later in zip(receipts, states, states[3:], strict=False):
+        pairs = reference.paired(reference.cut(state, **how), reference.cut(later, **how))
+        assert world.delivered(receipt) == as_delivered(pairs)
+    assert [world.fates(receipt)["no_target"] for receipt in receipts[3:]] == [set(range(9))] * 3
