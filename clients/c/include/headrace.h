@@ -1,0 +1,130 @@
+/* Hands a simulation's arrays to a Headrace run. docs/guides/c-and-fortran.md shows how.
+ *
+ *     headrace *out;
+ *     if (headrace_open(&out, NULL, HEADRACE_ANY_RANK, NULL)) puts(headrace_message());
+ *     headrace_field phi = {.name = "phi", .dtype = HEADRACE_FLOAT32, .data = tiles, .ndim = 3, .shape = {n,
+ * 32, 32}}; headrace_put(out, step, "fields", &phi, 1, NULL); headrace_close(out, HEADRACE_FINISHED);
+ *
+ * No call aborts, prints, raises a signal, starts a thread or waits for another process. A call that fails
+ * has put nothing. Overload and dead peers are not failures: they show as drops in the receipt. Use a
+ * producer from one thread at a time.
+ */
+#ifndef HEADRACE_H
+#define HEADRACE_H
+
+#include <stdbool.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+#pragma GCC visibility push(default)
+
+#define HEADRACE_ABI 1 /* changes whenever a struct or a call below does */
+#define HEADRACE_MAX_AXES 8
+#define HEADRACE_ANY_RANK (-1)
+
+/* A dtype is written as NumPy's `dtype.str`. Besides these there are "<f2", ">" for big-endian numbers, and
+ * "|S12" or
+ * "|V12" for 12 bytes of text or of a struct. */
+#define HEADRACE_FLOAT32 "<f4"
+#define HEADRACE_FLOAT64 "<f8"
+#define HEADRACE_COMPLEX64 "<c8"
+#define HEADRACE_COMPLEX128 "<c16"
+#define HEADRACE_INT8 "|i1"
+#define HEADRACE_INT16 "<i2"
+#define HEADRACE_INT32 "<i4"
+#define HEADRACE_INT64 "<i8"
+#define HEADRACE_UINT8 "|u1"
+#define HEADRACE_UINT16 "<u2"
+#define HEADRACE_UINT32 "<u4"
+#define HEADRACE_UINT64 "<u8"
+#define HEADRACE_BOOL "|b1"
+
+typedef enum {
+    HEADRACE_OK = 0,
+    HEADRACE_BAD_ARGUMENT = 1,
+    HEADRACE_BAD_RUN = 2,       /* the run's directory, its secret or the environment */
+    HEADRACE_WRONG_VERSION = 3, /* of the library, against this header or against the feeder */
+    HEADRACE_NOT_OPEN = 4,      /* never opened, closed, or inherited through a fork */
+    HEADRACE_NO_RESOURCES = 5
+} headrace_status;
+
+typedef enum { HEADRACE_FINISHED = 1, HEADRACE_ABORTED = 2 } headrace_ending;
+
+typedef struct headrace headrace;
+
+/* A named array. Its first axis indexes samples, unless it is ragged or its kind is declared to be cut. */
+typedef struct {
+    const char *name;
+    const char *dtype;
+    const void *data; /* the element whose indices are all 0 */
+    int64_t ndim;
+    int64_t shape[HEADRACE_MAX_AXES];
+    const int64_t *strides; /* in bytes, one for each axis; NULL for C order without gaps */
+    const int64_t *offsets; /* if not NULL, sample i is rows offsets[i] to offsets[i + 1] - 1, */
+    int64_t samples;        /* and there is one more offset than this */
+} headrace_field;
+
+/* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
+typedef struct {
+    int64_t mesh_axes; /* tiles are cut along this many axes, the first ones; the rest are components */
+    int64_t tile[HEADRACE_MAX_AXES];
+    int64_t halo[HEADRACE_MAX_AXES];     /* cells added at each side of a tile */
+    int64_t ghosts[HEADRACE_MAX_AXES];   /* cells at each end of the array that only halos read */
+    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array, a halo wraps round if not 0, or else repeats the
+                                            edge */
+    int64_t origin[HEADRACE_MAX_AXES];   /* where this rank's cells or rows start in the whole domain */
+    int64_t bunch;                       /* instead of tiles: rows in a sample */
+    int64_t target_after;                /* pair each step with the one this much later */
+    const char *attributes;              /* a JSON object that stays with the kind, such as units */
+} headrace_declaration;
+
+/* What became of one put: offered = kept + the four counts of drops. It may be copied, and needs no freeing.
+ */
+typedef struct {
+    int64_t rank, incarnation, step;
+    int64_t offered, kept;
+    int64_t dropped_deadline, dropped_ring_full, dropped_run_ended, dropped_keep_rate;
+    int64_t start, stride, serial, slot; /* for headrace_index and headrace_staged */
+} headrace_receipt;
+
+/* NULL, HEADRACE_ANY_RANK and NULL take the run's directory, the rank and the node from the environment. On
+ * failure
+ * `*out` is NULL, which every call refuses politely. */
+#define headrace_open(out, run, rank, node) headrace_open_abi(HEADRACE_ABI, out, run, rank, node)
+headrace_status headrace_open_abi(int abi, headrace **out, const char *run, int64_t rank, const char *node);
+
+/* Optional: make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB. */
+headrace_status headrace_reserve(headrace *out, int64_t bytes);
+
+/* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default". */
+headrace_status headrace_declare(headrace *out, const char *kind, const headrace_declaration *declaration);
+
+/* The arrays may be reused once this returns. `receipt` may be NULL. */
+headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,
+                             int field_count, headrace_receipt *receipt);
+
+/* Whether a stager has had every kept sample, and the ledger knows it. It never waits, and works after
+ * closing. Receipts from more than a million puts ago are forgotten, and give false. */
+bool headrace_staged(headrace *out, const headrace_receipt *receipt);
+
+/* The index of the sample that holds a ticket, or -1 if there is none. Tickets below `kept` were kept, the
+ * last `dropped_keep_rate` were shed, and those between were dropped for the receipt's other reason. */
+int64_t headrace_index(const headrace_receipt *receipt, int64_t ticket);
+
+/* Says how this rank ended. Closing twice does nothing. */
+headrace_status headrace_close(headrace *out, headrace_ending how);
+
+/* Optional: forgets the producer, aborting it if it is open. Unmapping gigabytes is slow, so this has no
+ * deadline. */
+void headrace_free(headrace *out);
+
+/* One sentence that names the fix for this thread's last failed call. */
+const char *headrace_message(void);
+
+#pragma GCC visibility pop
+#ifdef __cplusplus
+}
+#endif
+#endif

@@ -1,0 +1,26 @@
+/* Checks the arrays of one put. Nothing that is refused here has changed anything. */
+#pragma once
+#include "copy.h"
+
+#define MAX_LOT_BYTES (INT64_C(1) << 55)
+
+typedef struct {
+    headrace_field given;
+    int64_t strides[HEADRACE_MAX_AXES];
+    int64_t item_bytes, row_bytes; /* one element, and one index of the first axis */
+    int64_t samples, bytes;        /* if the array is not cut; a ragged one's bytes include its lengths */
+    Route row_route;
+} Field;
+
+typedef struct {
+    int count;
+    Field *list; /* sorted by name, so that ranks agree */
+    int64_t bytes;
+} Fields;
+
+/* Free `list` even if this fails. If `stop_at` passes, some offsets stay unchecked, and nothing may be
+ * copied. */
+headrace_status hr_check_fields(Fields *fields, const headrace_field *given, int count, double stop_at);
+
+/* For arrays that are not cut: how many samples they all have. */
+headrace_status hr_count_samples(const Fields *fields, int64_t *samples);

@@ -1,0 +1,117 @@
+#include "handover.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <stddef.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include "status.h"
+
+static void close_descriptor(int *descriptor) {
+    if (*descriptor >= 0) close(*descriptor);
+    *descriptor = -1;
+}
+
+static bool map_new_file(Handover *handover, int64_t bytes) {
+    struct rlimit limit; /* going past it would bring SIGXFSZ */
+    if (getrlimit(RLIMIT_FSIZE, &limit) || (rlim_t)bytes > limit.rlim_cur) return errno = EFBIG, false;
+    int file = memfd_create("headrace-ring", MFD_CLOEXEC | MFD_ALLOW_SEALING);
+    if (file < 0) return false;
+    void *memory = MAP_FAILED;
+    if (!fchmod(file, 0600) && !ftruncate(file, bytes) &&
+        !fcntl(file, F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL))
+        memory = mmap(NULL, (size_t)bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    if (memory == MAP_FAILED) return close(file), false;
+    madvise(memory, (size_t)bytes, MADV_DONTDUMP); /* a core dump would put samples on a disk */
+    handover->file = file;
+    handover->memory = memory;
+    handover->bytes = bytes;
+    return true;
+}
+
+headrace_status hr_create_ring(Handover *handover, const Settings *settings, int64_t least_bytes,
+                               int64_t most_bytes) {
+    struct stat facts;
+    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .address_key = settings->address_key};
+    while (most_bytes >= least_bytes && !map_new_file(handover, most_bytes)) most_bytes /= 2;
+    if (handover->file < 0 || fstat(handover->file, &facts))
+        return hr_fail(HEADRACE_NO_RESOURCES,
+                       "Cannot make this rank's shared memory (%m): raise the limits in `ulimit -a`.");
+    uint64_t inode = facts.st_ino;
+    return hr_sign(&handover->token, &settings->ring_key, KEY_BYTES, &inode, sizeof inode);
+}
+
+static char *write_half_in_hex(char *to, const Key *key) {
+    for (int i = 0; i < KEY_BYTES / 2; i++) to += sprintf(to, "%02x", key->bytes[i]);
+    return to;
+}
+
+/* The feeder's abstract address, or the sign's. Returns its length. */
+static socklen_t make_address(const Handover *handover, bool of_sign, struct sockaddr_un *address) {
+    *address = (struct sockaddr_un){.sun_family = AF_UNIX};
+    char *end = write_half_in_hex(stpcpy(address->sun_path + 1, "headrace-"), &handover->address_key);
+    if (of_sign) end = write_half_in_hex(end + sprintf(end, "-%d-", handover->file), &handover->token);
+    return (socklen_t)(end - (char *)address);
+}
+
+static int new_socket(void) { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); }
+
+static void put_up_sign(Handover *handover) {
+    struct sockaddr_un address;
+    socklen_t length = make_address(handover, true, &address);
+    handover->sign = new_socket();
+    if (bind(handover->sign, (struct sockaddr *)&address, length) || listen(handover->sign, SOMAXCONN))
+        close_descriptor(&handover->sign); /* then a late feeder waits for the next offer */
+}
+
+static bool is_same_user(int peer) {
+    struct ucred credentials;
+    socklen_t length = sizeof credentials;
+    return !getsockopt(peer, SOL_SOCKET, SO_PEERCRED, &credentials, &length) && credentials.uid == geteuid();
+}
+
+static bool send_ring(Handover *handover) {
+    _Alignas(struct cmsghdr) char control[CMSG_SPACE(sizeof(int))] = {0};
+    struct iovec token = {&handover->token, KEY_BYTES};
+    struct msghdr message = {
+        .msg_iov = &token, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+    struct cmsghdr *rights = CMSG_FIRSTHDR(&message);
+    *rights = (struct cmsghdr){
+        .cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    memcpy(CMSG_DATA(rights), &handover->file, sizeof(int));
+    return sendmsg(handover->socket, &message, MSG_NOSIGNAL) == KEY_BYTES;
+}
+
+static bool offer(Handover *handover) {
+    if (handover->sign < 0)
+        put_up_sign(handover); /* first, so that a feeder that starts just now gets one or the other */
+    struct sockaddr_un address;
+    socklen_t length = make_address(handover, false, &address);
+    handover->socket = new_socket();
+    if (!connect(handover->socket, (struct sockaddr *)&address, length) && is_same_user(handover->socket) &&
+        send_ring(handover))
+        return true;
+    close_descriptor(&handover->socket);
+    return false;
+}
+
+bool hr_ring_doorbell(Handover *handover) {
+    if (handover->socket >= 0) {
+        if (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN) return true;
+        close_descriptor(&handover->socket);
+    }
+    return handover->file >= 0 && offer(handover);
+}
+
+void hr_hang_up(Handover *handover) {
+    close_descriptor(&handover->socket);
+    close_descriptor(&handover->sign);
+    close_descriptor(&handover->file);
+}

@@ -1,0 +1,141 @@
+#include "kinds.h"
+
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "status.h"
+#include "text.h"
+#include "whole.h"
+
+headrace_status hr_find_kind(Kind **kinds, const char *name, Kind **kind) {
+    if (!name) name = "default";
+    for (*kind = *kinds; *kind; *kind = (*kind)->next)
+        if (!strcmp((*kind)->name, name)) return HEADRACE_OK;
+    if (!hr_is_name(name))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `kind` a name of 1 to %d bytes of UTF-8.",
+                       MAX_NAME_BYTES);
+    if (!(*kind = calloc(1, sizeof(Kind)))) return hr_no_memory();
+    strcpy((*kind)->name, name);
+    (*kind)->next = *kinds;
+    *kinds = *kind;
+    return HEADRACE_OK;
+}
+
+void hr_forget_unused_kind(Kind **kinds) {
+    Kind *newest = *kinds;
+    if (!newest || newest->schema || newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
+    *kinds = newest->next;
+    newest->next = NULL;
+    hr_free_kinds(newest);
+}
+
+void hr_free_kinds(Kind *kinds) {
+    for (Kind *next; kinds; kinds = next) {
+        next = kinds->next;
+        free((char *)kinds->declared.attributes);
+        free(kinds->schema);
+        free(kinds->awaited);
+        free(kinds);
+    }
+}
+
+static bool same_but_for_origin(headrace_declaration one, headrace_declaration other) {
+    if (strcmp(one.attributes ? one.attributes : "{}", other.attributes ? other.attributes : "{}"))
+        return false;
+    one.attributes = other.attributes;
+    memcpy(one.origin, other.origin, sizeof one.origin);
+    return !memcmp(&one, &other, sizeof one);
+}
+
+headrace_status hr_declare(Kind *kind, const headrace_declaration *declaration) {
+    if (!declaration) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a declaration, not NULL.");
+    TRY(hr_check_declaration(declaration));
+    if (kind->schema && !same_but_for_origin(kind->declared, *declaration))
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Declare the kind '%s' before its first put: now only `origin` may change.",
+                       kind->name);
+    if (declaration->target_after && !kind->awaited && !(kind->awaited = calloc(SLOTS, sizeof(Awaited))))
+        return hr_no_memory();
+    char *attributes = NULL;
+    if (declaration->attributes && !(attributes = strdup(declaration->attributes))) return hr_no_memory();
+    free((char *)kind->declared.attributes);
+    kind->declared = *declaration;
+    kind->declared.attributes = attributes;
+    return HEADRACE_OK;
+}
+
+static void write_numbers(FILE *text, const char *before, const int64_t *numbers, int64_t count) {
+    fprintf(text, "%s[", before);
+    for (int64_t i = 0; i < count; i++) fprintf(text, i ? ",%ld" : "%ld", numbers[i]);
+    fputc(']', text);
+}
+
+static void write_cut(FILE *text, const headrace_declaration *declared) {
+    write_numbers(text, ",\"cut\":{\"tile\":", declared->tile, declared->mesh_axes);
+    write_numbers(text, ",\"halo\":", declared->halo, declared->mesh_axes);
+    write_numbers(text, ",\"ghosts\":", declared->ghosts, declared->mesh_axes);
+    fputs(",\"periodic\":[", text);
+    for (int axis = 0; axis < declared->mesh_axes; axis++)
+        fprintf(text, axis ? ",%s" : "%s", declared->periodic[axis] ? "true" : "false");
+    fprintf(text, "],\"bunch\":%ld,\"target_after\":%ld}", declared->bunch, declared->target_after);
+}
+
+static void write_schema(FILE *text, const Fields *fields, const headrace_declaration *declared) {
+    int cut_axes = hr_cut_axes(declared), skipped = MAX(1, cut_axes);
+    bool is_object = cut_axes || declared->attributes;
+    fputs(is_object ? "{\"fields\":[" : "[", text);
+    for (int i = 0; i < fields->count; i++) {
+        const headrace_field *given = &fields->list[i].given;
+        fprintf(text, "%s[\"%s\",\"%s\"", i ? "," : "", given->name, given->dtype);
+        write_numbers(text, ",", given->shape + skipped, given->ndim - skipped);
+        fputs(given->offsets ? ",true]" : ",false]", text);
+    }
+    fputc(']', text);
+    if (declared->attributes) fprintf(text, ",\"attributes\":%s", declared->attributes);
+    if (cut_axes) write_cut(text, declared);
+    if (is_object) fputc('}', text);
+}
+
+headrace_status hr_learn_schema(Kind *kind, const Fields *fields, Writer *writer) {
+    char *schema = NULL;
+    size_t bytes;
+    FILE *text = open_memstream(&schema, &bytes);
+    if (!text) return hr_no_memory();
+    write_schema(text, fields, &kind->declared);
+    bool incomplete = ferror(text);
+    headrace_status status = HEADRACE_OK;
+    if (fclose(text) || incomplete || !schema) status = hr_no_memory();
+    else if (!kind->schema) status = hr_add_name(writer, kind->name, schema, &kind->name_at);
+    else if (strcmp(schema, kind->schema))
+        status = hr_fail(HEADRACE_BAD_ARGUMENT,
+                         "Keep the fields, dtypes and shapes of the kind '%s' as %.320s, or put %.320s under "
+                         "another kind.",
+                         kind->name, kind->schema, schema);
+    if (status || kind->schema) free(schema);
+    else kind->schema = schema;
+    return status;
+}
+
+static void forget_oldest(Kind *kind) {
+    kind->awaited_bytes -= kind->awaited[kind->awaited_from++ % SLOTS].bytes;
+}
+
+void hr_await(Kind *kind, Awaited awaited) {
+    if (kind->awaited_to - kind->awaited_from == SLOTS)
+        forget_oldest(kind); /* the ring cannot still hold it */
+    kind->awaited[kind->awaited_to++ % SLOTS] = awaited;
+    kind->awaited_bytes += awaited.bytes;
+}
+
+bool hr_reach_step(Kind *kind, int64_t step) {
+    for (; kind->awaited_from < kind->awaited_to; forget_oldest(kind)) {
+        int64_t oldest = kind->awaited[kind->awaited_from % SLOTS].step;
+        if (oldest >= step) return oldest == step;
+    }
+    return false;
+}
+
+void hr_await_nothing(Kind *kinds) {
+    for (; kinds; kinds = kinds->next) kinds->awaited_from = kinds->awaited_to = kinds->awaited_bytes = 0;
+}

@@ -1,0 +1,187 @@
+/* The public calls: a shell of memory, sockets and forks around rank.c. */
+#include <pthread.h>
+#include <stdlib.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "handover.h"
+#include "rank.h"
+#include "status.h"
+
+#ifndef MADV_POPULATE_WRITE
+#define MADV_POPULATE_WRITE 23 /* Linux 5.14 and later */
+#endif
+#define MIN_CAPACITY_BYTES (64 * MB)
+#define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
+#define RETRY_S 0.01
+
+struct headrace {
+    headrace *next;
+    const char *refusal; /* why it is no longer open */
+    Handover handover;
+    Footprint footprint;
+    Rank rank;
+};
+
+static headrace *producers;
+static pthread_mutex_t producers_lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_once_t fork_watch = PTHREAD_ONCE_INIT;
+
+static void lock(void) { pthread_mutex_lock(&producers_lock); }
+static void unlock(void) { pthread_mutex_unlock(&producers_lock); }
+
+/* A ring has one writer, and a child that kept the socket open would hide the rank's death. */
+static void disown_in_child(void) {
+    for (headrace *out = producers; out; out = out->next) {
+        out->refusal = "This producer belongs to the parent process: open a new one after the fork.";
+        hr_hang_up(&out->handover);
+    }
+    unlock();
+}
+
+static void watch_forks(void) { pthread_atfork(lock, unlock, disown_in_child); }
+
+static double left_s(const headrace *out) { return out->rank.budget.deadline_s - out->rank.budget.spent_s; }
+
+/* Counts the time since then towards the present step. */
+static void spend(headrace *out, double since) {
+    Word *blocked_us = &out->rank.writer.ring->header.blocked_us;
+    int64_t spent_us = (int64_t)((out->rank.budget.spent_s += now_s() - since) * 1e6);
+    if (spent_us > load(blocked_us)) store(blocked_us, spent_us);
+}
+
+static headrace_status check_open(const headrace *out) {
+    if (!out) return hr_fail(HEADRACE_NOT_OPEN, "Open the producer first, and see that it succeeds.");
+    if (out->refusal) return hr_fail(HEADRACE_NOT_OPEN, "%s", out->refusal);
+    int64_t theirs = load(&out->rank.writer.ring->header.refused);
+    if (!theirs) return HEADRACE_OK;
+    return hr_fail(
+        HEADRACE_WRONG_VERSION,
+        "Build against the same Headrace as the feeder runs: it reads rings of version %.8s, not %s.",
+        (char *)&theirs, RING_MAGIC);
+}
+
+static headrace_status start(headrace *out, const char *run, int64_t number, const char *node) {
+    Rank *rank = &out->rank;
+    TRY(hr_read_settings(&rank->settings, run, number, node));
+    int64_t data_at = offsetof(Ring, data), ram_bytes = sysconf(_SC_PAGESIZE) * sysconf(_SC_PHYS_PAGES);
+    TRY(hr_create_ring(&out->handover, &rank->settings, data_at,
+                       data_at + MIN(rank->settings.ring_bytes, ram_bytes)));
+    TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
+    hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
+    rank->budget.deadline_s = rank->settings.deadline_s;
+    rank->step = NO_STEP;
+    return HEADRACE_OK;
+}
+
+static void destroy(headrace *out) {
+    if (out->handover.memory) {
+        hr_hang_up(&out->handover);
+        munmap(out->handover.memory, (size_t)out->handover.bytes);
+    }
+    hr_free_settings(&out->rank.settings);
+    hr_free_writer(&out->rank.writer);
+    hr_free_kinds(out->rank.kinds);
+    free(out);
+}
+
+headrace_status headrace_open_abi(int abi, headrace **opened, const char *run, int64_t rank,
+                                  const char *node) {
+    double began = now_s();
+    if (!opened) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `headrace *`, not NULL.");
+    *opened = NULL;
+    if (abi != HEADRACE_ABI)
+        return hr_fail(HEADRACE_WRONG_VERSION,
+                       "Compile again: this program was built for version %d of libheadrace's interface, but "
+                       "runs with %d.",
+                       abi, HEADRACE_ABI);
+    headrace *out = calloc(1, sizeof *out);
+    if (!out) return hr_no_memory();
+    headrace_status status = start(out, run, rank, node);
+    if (status) {
+        destroy(out);
+        return status;
+    }
+    pthread_once(&fork_watch, watch_forks);
+    lock();
+    out->next = producers;
+    *opened = producers = out;
+    unlock();
+    hr_ring_doorbell(&out->handover);
+    spend(out, began);
+    return HEADRACE_OK;
+}
+
+headrace_status headrace_reserve(headrace *out, int64_t bytes) {
+    TRY(check_open(out));
+    if (bytes < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Reserve 0 bytes or more, not %ld.", bytes);
+    Writer *writer = &out->rank.writer;
+    bytes = MIN(writer->data_bytes - CHUNK_BYTES, bytes) + CHUNK_BYTES;
+    hr_grow(writer, bytes);
+    out->footprint.reserved = MAX(out->footprint.reserved, bytes);
+    if (madvise(writer->ring->data, (size_t)bytes, MADV_POPULATE_WRITE))
+        for (volatile char *page = writer->ring->data; page < writer->ring->data + bytes; page += PAGE_BYTES)
+            *page = *page;
+    return HEADRACE_OK;
+}
+
+headrace_status headrace_declare(headrace *out, const char *name, const headrace_declaration *declaration) {
+    Kind *kind;
+    TRY(check_open(out));
+    TRY(hr_find_kind(&out->rank.kinds, name, &kind));
+    headrace_status status = hr_declare(kind, declaration);
+    hr_forget_unused_kind(&out->rank.kinds);
+    return status;
+}
+
+headrace_status headrace_put(headrace *out, int64_t step, const char *kind, const headrace_field *fields,
+                             int field_count, headrace_receipt *receipt) {
+    headrace_receipt unwanted;
+    if (!receipt) receipt = &unwanted;
+    *receipt = (headrace_receipt){0};
+    TRY(check_open(out));
+    bool new_step = step != out->rank.step;
+    TRY(hr_put(&out->rank, step, kind, fields, field_count, receipt));
+    double began = now_s();
+    hr_ring_doorbell(&out->handover);
+    hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, began);
+    Extent idle = left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
+    if (idle.bytes) madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+    spend(out, began);
+    return HEADRACE_OK;
+}
+
+bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
+    if (!out || !receipt) return false;
+    if (hr_is_staged(&out->rank.writer, receipt->serial, receipt->slot)) return true;
+    hr_ring_doorbell(&out->handover); /* its feeder may be a new one */
+    return false;
+}
+
+headrace_status headrace_close(headrace *out, headrace_ending how) {
+    if (how != HEADRACE_FINISHED && how != HEADRACE_ABORTED)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Close with HEADRACE_FINISHED or HEADRACE_ABORTED.");
+    if (out && out->refusal) return HEADRACE_OK;
+    headrace_status status = check_open(out); /* a refused ring is closed all the same */
+    if (!out) return status;
+    double began = now_s(), give_up_at = began + left_s(out) - 2 * RETRY_S;
+    store(&out->rank.writer.ring->header.closed, how);
+    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at)
+        nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
+    spend(out, began);
+    /* The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it. */
+    out->refusal = "This producer is closed: put before closing it, or open a new one.";
+    hr_hang_up(&out->handover);
+    return status;
+}
+
+void headrace_free(headrace *out) {
+    if (!out) return;
+    headrace_close(out, HEADRACE_ABORTED);
+    lock();
+    headrace **link = &producers;
+    while (*link != out) link = &(*link)->next;
+    *link = out->next;
+    unlock();
+    destroy(out);
+}

@@ -1,0 +1,134 @@
+#include "rank.h"
+
+#include <stdlib.h>
+
+#include "samples.h"
+#include "status.h"
+#include "whole.h"
+
+enum { STEPS_OF_ROOM = 3 };
+
+typedef struct {
+    Kind *kind;
+    Fields fields;
+    Budget budget;
+    double stop_at;
+    LotEntry lot;
+} Put;
+
+static headrace_status check(Rank *rank, Put *put, const char *name, const headrace_field *given, int count) {
+    int64_t step = put->lot.step;
+    if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
+    TRY(hr_find_kind(&rank->kinds, name, &put->kind));
+    Kind *kind = put->kind;
+    put->budget = rank->budget; /* opening counts towards the first step */
+    if (rank->step != NO_STEP && rank->step != step)
+        put->budget = hr_next_budget(&rank->budget, rank->kinds, (uint64_t)(rank->writer.incarnation ^ step));
+    if (hr_has_put(&put->budget, kind))
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Put the kind '%s' only once in step %ld: join its arrays, or add a kind.", kind->name,
+                       step);
+    put->stop_at = put->lot.put_at + hr_allowance_s(&put->budget, rank->kinds, kind);
+    TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
+    if (hr_cut_axes(&kind->declared)) TRY(hr_count_pieces(&put->fields, &kind->declared, &put->lot.samples));
+    else TRY(hr_count_samples(&put->fields, &put->lot.samples));
+    if (put->lot.samples > MAX_COUNT)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
+    return hr_learn_schema(kind, &put->fields, &rank->writer);
+}
+
+static headrace_status move_to_step(Rank *rank, Put *put) {
+    if (put->lot.step < rank->step) {
+        TRY(hr_new_incarnation(&rank->writer));
+        hr_await_nothing(rank->kinds);
+    }
+    rank->step_bytes =
+        MIN(MAX_LOT_BYTES, put->fields.bytes + (put->lot.step == rank->step ? rank->step_bytes : 0));
+    rank->step = put->lot.step;
+    rank->budget = put->budget;
+    return HEADRACE_OK;
+}
+
+static void make_room(Rank *rank) {
+    int64_t capacity = STEPS_OF_ROOM * rank->step_bytes;
+    /* Twice what waits for a target, since the gaps between large pieces are of no use. */
+    for (const Kind *kind = rank->kinds; kind; kind = kind->next) capacity += 2 * kind->awaited_bytes;
+    hr_grow(&rank->writer, capacity);
+    hr_reclaim(&rank->writer);
+}
+
+/* Copies the winners. Returns the share of that which there was time for. */
+static double copy(Rank *rank, Put *put, const Lottery *lottery, bool is_target) {
+    LotEntry *lot = &put->lot;
+    const headrace_declaration *declared = &put->kind->declared;
+    lot->wanted = MIN(lot->samples, (int64_t)(lot->keep_share * (double)lot->samples + lottery->dither));
+    if (!hr_cut_axes(declared)) {
+        hr_copy_samples(&rank->writer, &put->fields, lottery, lot, put->stop_at);
+        return lot->cut_reason == CUT_DEADLINE && lot->wanted ? (double)lot->kept / (double)lot->wanted : 1;
+    }
+    if (!lot->wanted && !(is_target && lot->samples)) return 1;
+    rank->budget.has_whole = true;
+    double done = hr_copy_whole(&rank->writer, &put->fields, declared, lot, put->stop_at);
+    if (lot->kept && declared->target_after && lot->step <= INT64_MAX - declared->target_after)
+        hr_await(put->kind, (Awaited){lot->step + declared->target_after, rank->writer.chunks[0].bytes});
+    return done;
+}
+
+static headrace_receipt make_receipt(int64_t rank, const LotEntry *lot, const Lottery *lottery) {
+    int64_t cut = lot->wanted - lot->kept;
+    return (headrace_receipt){
+        .rank = rank,
+        .incarnation = lot->incarnation,
+        .step = lot->step,
+        .offered = lot->samples,
+        .kept = lot->kept,
+        .dropped_deadline = lot->cut_reason == CUT_DEADLINE ? cut : 0,
+        .dropped_ring_full = lot->cut_reason == CUT_RING_FULL ? cut : 0,
+        .dropped_run_ended = lot->cut_reason == CUT_RUN_ENDED ? cut : 0,
+        .dropped_keep_rate = lot->samples - lot->wanted,
+        .start = lottery->start,
+        .stride = lottery->stride,
+    };
+}
+
+static headrace_receipt carry_out(Rank *rank, Put *put) {
+    Writer *writer = &rank->writer;
+    LotEntry *lot = &put->lot;
+    bool is_target = hr_reach_step(put->kind, lot->step);
+    make_room(rank);
+    lot->incarnation = writer->incarnation;
+    lot->wanted = lot->samples;
+    lot->bytes = put->fields.bytes;
+    lot->name_at = put->kind->name_at;
+    double share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name), done = 1;
+    lot->keep_share = MIN(1, share);
+    Lottery lottery = hr_draw(rank->settings.seed, rank->settings.rank, lot, put->kind->name);
+
+    bool has_slot = hr_catch_up(writer);
+    if (!has_slot) lot->cut_reason = CUT_RING_FULL;
+    else if (load(&writer->ring->header.stopped)) lot->cut_reason = CUT_RUN_ENDED;
+    else done = copy(rank, put, &lottery, is_target);
+    hr_finish_copying();
+    hr_charge(&rank->budget, rank->kinds, put->kind, now_s() - lot->put_at, done);
+    lot->blocked_ms = rank->budget.spent_s * 1e3;
+
+    headrace_receipt receipt = make_receipt(rank->settings.rank, lot, &lottery);
+    if (has_slot) {
+        receipt.slot = hr_publish_lot(writer, *lot);
+        receipt.serial = writer->serial;
+    } else {
+        hr_tally(writer, lot->step, lot->samples);
+    }
+    return receipt;
+}
+
+headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const headrace_field *fields,
+                       int field_count, headrace_receipt *receipt) {
+    Put put = {.lot = {.step = step, .put_at = now_s()}};
+    headrace_status status = check(rank, &put, kind, fields, field_count);
+    if (!status) status = move_to_step(rank, &put);
+    if (!status) *receipt = carry_out(rank, &put);
+    else hr_forget_unused_kind(&rank->kinds);
+    free(put.fields.list);
+    return status;
+}

@@ -1,0 +1,19 @@
+/* A rank's decisions, as in producer/rank.py: which samples of a put to keep, and when to stop copying them.
+ */
+#pragma once
+#include "budget.h"
+#include "settings.h"
+
+#define NO_STEP (-1)
+
+typedef struct {
+    Settings settings;
+    Writer writer;
+    Kind *kinds;
+    Budget budget;
+    int64_t step, step_bytes;
+} Rank;
+
+/* Nothing is published until the end, and nothing at all if it fails. */
+headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const headrace_field *fields,
+                       int field_count, headrace_receipt *receipt);

@@ -1,0 +1,63 @@
+/* Where everything lies in a ring. docs/ring.md is the specification. */
+#pragma once
+#include <stdatomic.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#if !defined(__linux__) || !defined(__LP64__) || __BYTE_ORDER__ != __ORDER_LITTLE_ENDIAN__
+#error "Headrace needs 64-bit little-endian Linux."
+#endif
+
+#define RING_MAGIC "HEADRNG1"
+enum { SLOTS = 8192, NAMES_BYTES = 1 << 20, NO_SLOT = -1, PAGE_BYTES = 4096 };
+typedef enum { OPEN_ENTRY = 1, LOT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
+typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
+
+typedef _Atomic int64_t Word;
+
+/* Whoever loads a word that was stored so also sees all that its writer did before. */
+static inline void store(Word *word, int64_t value) {
+    atomic_store_explicit(word, value, memory_order_release);
+}
+static inline int64_t load(const Word *word) { return atomic_load_explicit(word, memory_order_acquire); }
+
+typedef struct {
+    char magic[8];
+    Word rank, slots, names_bytes, incarnation, published, slots_used, closed, blocked_us;
+    Word tally_first, tally_last, tally_samples;
+    _Alignas(128) _Atomic double keep_rate; /* from here on, the feeder writes */
+    Word stopped, feeder, releases, refused;
+} Header;
+
+typedef struct {
+    Word serial, check, type, body[15];
+    Word recorded, staged, settled, sent, sender, freed;
+} Slot;
+
+typedef struct {
+    Header header;
+    _Alignas(PAGE_BYTES) Word queue[SLOTS];
+    Slot table[SLOTS];
+    char names[NAMES_BYTES];
+    char data[];
+} Ring;
+
+_Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
+_Static_assert(offsetof(Ring, data) % PAGE_BYTES == 0 && ATOMIC_LONG_LOCK_FREE == 2, "see docs/ring.md");
+
+typedef struct {
+    int64_t incarnation, previous;
+} OpenEntry;
+
+typedef struct {
+    int64_t incarnation, step, samples, wanted, kept, cut_reason, bytes, name_at, first_chunk;
+    double keep_share, blocked_ms, put_at;
+} LotEntry;
+
+typedef struct {
+    int64_t lo, hi, offset, bytes, next_chunk;
+} ChunkEntry;
+
+typedef struct {
+    int64_t incarnation, first_step, last_step, samples;
+} TallyEntry;

@@ -1,0 +1,94 @@
+#include "samples.h"
+
+#include <string.h>
+#include <xxhash.h>
+
+enum { MAX_CHUNK_SAMPLES = 1 << 17 }; /* tiny samples cost time by the piece, not by the byte */
+
+static int64_t gcd(int64_t a, int64_t b) { return b ? gcd(b, a % b) : a; }
+
+Lottery hr_draw(uint64_t seed, int64_t rank, const LotEntry *lot, const char *kind) {
+    static const int64_t fractions[] = {0x9E3779B9, 0x61C88647, 0x6A09E667, 0x95F61999,
+                                        0xB504F333, 0x4AFB0CCD, 0xBB67AE85, 0x4498517B};
+    struct {
+        int64_t rank, incarnation, step;
+        char kind[MAX_NAME_BYTES + 1];
+    } name = {rank, lot->incarnation, lot->step, ""};
+    XXH128_hash_t key = XXH3_128bits_withSeed(&name, (size_t)(stpcpy(name.kind, kind) - (char *)&name), seed);
+    int64_t count = MAX(lot->samples, 1), stride = MAX(1, count * fractions[key.low64 & 7] >> 32);
+    while (gcd(stride, count) != 1) stride++;
+    return (Lottery){count, (int64_t)(key.high64 % (uint64_t)count), stride,
+                     (double)(key.low64 >> 32) / 0x1p32};
+}
+
+static int64_t index_of(const Lottery *lottery, int64_t ticket) {
+    return (lottery->stride * ticket + lottery->start) % lottery->count;
+}
+
+static int64_t index_after(const Lottery *lottery, int64_t index) {
+    index += lottery->stride;
+    return index < lottery->count ? index : index - lottery->count;
+}
+
+int64_t headrace_index(const headrace_receipt *receipt, int64_t ticket) {
+    if (!receipt || ticket < 0 || ticket >= receipt->offered) return -1;
+    return index_of(&(Lottery){receipt->offered, receipt->start, receipt->stride, 0}, ticket);
+}
+
+static int64_t rows_of(const Field *field, int64_t index) {
+    return field->given.offsets ? field->given.offsets[index + 1] - field->given.offsets[index] : 1;
+}
+
+/* The end of the tickets from `lo` whose samples fit in `room`, but at least one; and their size. */
+static int64_t fit(const Fields *fields, const Lottery *lottery, int64_t lo, int64_t end, int64_t room,
+                   int64_t *bytes) {
+    int64_t hi = lo;
+    *bytes = 0;
+    for (int64_t index = index_of(lottery, lo); hi < end; hi++, index = index_after(lottery, index)) {
+        int64_t size = 0;
+        for (const Field *field = fields->list; field < fields->list + fields->count; field++)
+            size += rows_of(field, index) * field->row_bytes +
+                    (field->given.offsets ? (int64_t)sizeof(uint32_t) : 0);
+        if (hi > lo && *bytes + size > room) break;
+        *bytes += size;
+    }
+    return hi;
+}
+
+static bool copy_chunk(Copier *copier, const Fields *fields, const Lottery *lottery, int64_t lo, int64_t hi) {
+    const Field *end = fields->list + fields->count;
+    for (const Field *field = fields->list; field < end; field++) {
+        if (!field->given.offsets) continue;
+        for (int64_t ticket = lo, index = index_of(lottery, lo); ticket < hi;
+             ticket++, index = index_after(lottery, index))
+            copier->to = mempcpy(copier->to, &(uint32_t){(uint32_t)rows_of(field, index)}, sizeof(uint32_t));
+    }
+    for (const Field *field = fields->list; field < end; field++) {
+        if (!field->row_bytes || !field->given.shape[0]) continue;
+        for (int64_t ticket = lo, index = index_of(lottery, lo); ticket < hi;
+             ticket++, index = index_after(lottery, index)) {
+            int64_t row = field->given.offsets ? field->given.offsets[index] : index;
+            const char *from = (const char *)field->given.data + row * field->strides[0];
+            if (!hr_copy(copier, from, rows_of(field, index), field->strides[0], &field->row_route))
+                return false;
+        }
+    }
+    return true;
+}
+
+void hr_copy_samples(Writer *writer, const Fields *fields, const Lottery *lottery, LotEntry *lot,
+                     double stop_at) {
+    lot->cut_reason = CUT_DEADLINE;
+    while (lot->kept < lot->wanted && now_s() < stop_at) {
+        int64_t bytes, room = MIN(CHUNK_BYTES, hr_largest_free(&writer->extents));
+        int64_t end = MIN(lot->wanted, lot->kept + MAX(1, MAX_CHUNK_SAMPLES / fields->count));
+        int64_t hi = fit(fields, lottery, lot->kept, end, room, &bytes);
+        Copier copier = {.to = hr_add_chunk(writer, lot->kept, hi, bytes), .stop_at = stop_at};
+        if (!copier.to) {
+            lot->cut_reason = CUT_RING_FULL;
+            return;
+        }
+        if (copy_chunk(&copier, fields, lottery, lot->kept, hi)) lot->kept = hi;
+        else hr_drop_last_chunk(writer);
+    }
+}

@@ -1,0 +1,219 @@
+#include "settings.h"
+
+#include <errno.h>
+#include <limits.h>
+#include <locale.h>
+#include <math.h>
+#include <openssl/hmac.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "status.h"
+#include "toml.h"
+
+#define WHITE_SPACE " \t\n\r\v\f"
+enum { MIN_SECRET_BYTES = 16 };
+
+static const char *given(const char *text) { return text && *text ? text : NULL; }
+
+static const char *or_variable(const char *text, const char *name) {
+    return given(text) ? text : given(getenv(name));
+}
+
+/* Returns the end of the digits, or NULL if there is no such number. */
+static const char *read_natural(const char *text, int base, int64_t *number) {
+    char *end;
+    errno = 0;
+    *number = strtoll(text, &end, base);
+    return errno || end == text || *number < 0 ? NULL : end;
+}
+
+static void drop_underscores(const char *value, char *plain) {
+    do *plain = *value, plain += *value != '_';
+    while (*value++);
+}
+
+static bool read_integer(const char *value, int64_t *number) {
+    char plain[TOML_TEXT_BYTES] = "";
+    drop_underscores(value, plain);
+    int base = plain[0] != '0' ? 10 : plain[1] == 'x' ? 16 : plain[1] == 'o' ? 8 : plain[1] == 'b' ? 2 : 10;
+    const char *end = read_natural(plain + (base == 10 ? 0 : 2), base, number);
+    return end && !*end;
+}
+
+static bool read_positive(const char *value, double most, double *number) {
+    int64_t integer;
+    char plain[TOML_TEXT_BYTES], *end;
+    if (read_integer(value, &integer)) return (*number = (double)integer) > 0 && *number <= most;
+    drop_underscores(value, plain);
+    locale_t with_points = newlocale(LC_ALL_MASK, "C", 0); /* the simulation's may have a decimal comma */
+    if (!with_points) return false;
+    *number = strtod_l(plain, &end, with_points);
+    freelocale(with_points);
+    return !*end && isgreater(*number, 0) && *number <= most;
+}
+
+static bool note_kind_weight(Settings *settings, const char *kind, double weight) {
+    KindWeight *entry = malloc(sizeof *entry + strlen(kind) + 1);
+    if (!entry) return false;
+    entry->next = settings->kind_weights;
+    entry->weight = weight;
+    strcpy(entry->kind, kind);
+    settings->kind_weights = entry;
+    settings->least_kind_weight = MIN(settings->least_kind_weight, weight);
+    return true;
+}
+
+static bool note_rank_weight(Settings *settings, const char *ranks, double weight) {
+    int64_t first, last;
+    const char *end = read_natural(ranks, 10, &first);
+    last = first;
+    if (end && *end == '-') end = read_natural(end + 1, 10, &last);
+    if (!settings->rank_weight && first <= settings->rank && settings->rank <= last)
+        settings->rank_weight = weight;
+    settings->least_rank_weight = MIN(settings->least_rank_weight, weight);
+    return end && !*end;
+}
+
+static bool is(const TomlPath *path, int depth, const char *section, const char *key) {
+    return path->depth == depth && !strcmp(path->keys[0], section) && !strcmp(path->keys[1], key);
+}
+
+static bool note_setting(void *context, const TomlPath *path, const char *value) {
+    Settings *settings = context;
+    double number;
+    if (is(path, 2, "run", "seed")) return read_integer(value, (int64_t *)&settings->seed);
+    if (is(path, 2, "simulation", "deadline_ms")) {
+        if (!read_positive(value, 450, &number)) return false;
+        settings->deadline_s = number / 1e3;
+    } else if (is(path, 2, "simulation", "ring_mb")) {
+        if (!read_positive(value, 1e9, &number)) return false;
+        settings->ring_bytes = (int64_t)(number * MB);
+    } else if (is(path, 3, "drops", "kind_weights")) {
+        return read_positive(value, 1e9, &number) && number >= 1e-9 &&
+               note_kind_weight(settings, path->keys[2], number);
+    } else if (is(path, 3, "drops", "rank_weights")) {
+        return read_positive(value, 1e9, &number) && number >= 1e-9 &&
+               note_rank_weight(settings, path->keys[2], number);
+    }
+    return true;
+}
+
+/* Returns text to be freed, or NULL with errno set. */
+static char *read_file(const char *directory, const char *name, struct stat *facts) {
+    char *path, *text = NULL;
+    if (asprintf(&path, "%s/%s", directory, name) < 0) return NULL;
+    FILE *file = fopen(path, "re");
+    if (file && !fstat(fileno(file), facts) && (text = calloc((size_t)facts->st_size + 1, 1)) &&
+        fread(text, 1, (size_t)facts->st_size, file) < (size_t)facts->st_size) {
+        free(text);
+        text = NULL;
+    }
+    int error = errno;
+    if (file) fclose(file);
+    free(path);
+    errno = error;
+    return text;
+}
+
+static headrace_status read_toml(Settings *settings, const char *run) {
+    struct stat facts;
+    char *text = read_file(run, "run.toml", &facts);
+    if (!text)
+        return hr_fail(HEADRACE_BAD_RUN,
+                       "Cannot read %s/run.toml (%m): check the path, or run `headrace init %s`.", run, run);
+    int line = hr_walk_toml(text, note_setting, settings);
+    free(text);
+    if (!line) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_RUN,
+                   "Correct line %d of %s/run.toml (docs/configuration.md lists the settings).", line, run);
+}
+
+static headrace_status derive_keys(Settings *settings, const char *secret, const char *node) {
+    secret += strspn(secret, WHITE_SPACE);
+    size_t length = strlen(secret);
+    while (length && strchr(WHITE_SPACE, secret[length - 1])) length--;
+    if (length < MIN_SECRET_BYTES)
+        return hr_fail(HEADRACE_BAD_RUN, "The run's secret is too short: use at least %d random characters.",
+                       MIN_SECRET_BYTES);
+    TRY(hr_sign(&settings->ring_key, secret, length, "ring", strlen("ring")));
+    char host[HOST_NAME_MAX + 1] = "", *purpose;
+    gethostname(host, HOST_NAME_MAX);
+    node = or_variable(node, "HEADRACE_NODE");
+    if (asprintf(&purpose, "address/feeder/%s", node ? node : host) < 0) return hr_no_memory();
+    headrace_status status = hr_sign(&settings->address_key, secret, length, purpose, strlen(purpose));
+    free(purpose);
+    return status;
+}
+
+static headrace_status read_secret(Settings *settings, const char *run, const char *node) {
+    const char *variable = given(getenv("HEADRACE_SECRET"));
+    if (variable) return derive_keys(settings, variable, node);
+    struct stat facts;
+    char *secret = read_file(run, "secret", &facts);
+    if (!secret)
+        return hr_fail(
+            HEADRACE_BAD_RUN,
+            "Cannot read %s/secret (%m): copy it from where the run was made, or set HEADRACE_SECRET.", run);
+    headrace_status status;
+    if (facts.st_mode & 077)
+        status = hr_fail(HEADRACE_BAD_RUN,
+                         "Other users can read the run's secret: run `chmod 600 %s/secret`.", run);
+    else if (strlen(secret) < (size_t)facts.st_size)
+        status = hr_fail(HEADRACE_BAD_RUN, "Make %s/secret text, as `headrace init` does.", run);
+    else status = derive_keys(settings, secret, node);
+    explicit_bzero(secret, (size_t)facts.st_size);
+    free(secret);
+    return status;
+}
+
+static headrace_status rank_from_environment(int64_t *rank) {
+    static const char *const names[] = {"HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK",
+                                        "PMI_RANK",      "SLURM_PROCID",         NULL};
+    *rank = 0;
+    for (const char *const *name = names; *name; name++) {
+        const char *text = given(getenv(*name));
+        if (!text) continue;
+        const char *end = read_natural(text, 10, rank);
+        if (end && !*end) break;
+        return hr_fail(HEADRACE_BAD_RUN, "Set %s to this rank's number, not '%s'.", *name, text);
+    }
+    return HEADRACE_OK;
+}
+
+headrace_status hr_read_settings(Settings *settings, const char *run, int64_t rank, const char *node) {
+    *settings = (Settings){
+        .deadline_s = 0.4, .ring_bytes = 4096 * MB, .least_rank_weight = 1, .least_kind_weight = 1};
+    if (!(run = or_variable(run, "HEADRACE_RUN")))
+        return hr_fail(HEADRACE_BAD_RUN,
+                       "Start this program with `headrace run`, or set HEADRACE_RUN to the run directory.");
+    if (rank == HEADRACE_ANY_RANK) TRY(rank_from_environment(&rank));
+    if (rank < 0 || rank > MAX_COUNT)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a rank from 0 to %d, not %ld.", MAX_COUNT, rank);
+    settings->rank = rank;
+    TRY(read_toml(settings, run));
+    return read_secret(settings, run, node);
+}
+
+void hr_free_settings(Settings *settings) {
+    for (KindWeight *next; settings->kind_weights; settings->kind_weights = next) {
+        next = settings->kind_weights->next;
+        free(settings->kind_weights);
+    }
+}
+
+double hr_weight(const Settings *settings, const char *kind) {
+    const KindWeight *named = settings->kind_weights;
+    while (named && strcmp(named->kind, kind)) named = named->next;
+    double by_rank = settings->rank_weight ? settings->rank_weight : 1, by_kind = named ? named->weight : 1;
+    return by_rank * by_kind / (settings->least_kind_weight * settings->least_rank_weight);
+}
+
+headrace_status hr_sign(Key *signature, const void *key, size_t key_bytes, const void *text,
+                        size_t text_bytes) {
+    if (HMAC(EVP_sha256(), key, (int)key_bytes, text, text_bytes, signature->bytes, NULL)) return HEADRACE_OK;
+    return hr_fail(HEADRACE_NO_RESOURCES, "OpenSSL cannot compute HMAC-SHA256: check OPENSSL_CONF.");
+}

@@ -1,0 +1,38 @@
+/* What a rank needs of its run: five settings, and two keys that are derived from the secret.
+ *
+ * They come from the same two files and the same variables as in wire/run.py, so no other process need be up.
+ */
+#pragma once
+#include "common.h"
+#include "headrace.h"
+
+enum { KEY_BYTES = 32 };
+
+typedef struct {
+    unsigned char bytes[KEY_BYTES];
+} Key;
+
+typedef struct KindWeight {
+    struct KindWeight *next;
+    double weight;
+    char kind[];
+} KindWeight;
+
+typedef struct {
+    int64_t rank, ring_bytes;
+    uint64_t seed;
+    double deadline_s;
+    KindWeight *kind_weights;
+    double rank_weight, least_rank_weight, least_kind_weight; /* the first is 0 if no range has this rank */
+    Key address_key, ring_key;
+} Settings;
+
+/* The arguments are headrace_open's. Free the settings even if this fails. */
+headrace_status hr_read_settings(Settings *settings, const char *run, int64_t rank, const char *node);
+void hr_free_settings(Settings *settings);
+
+/* As DropSettings.weight in core/config.py. */
+double hr_weight(const Settings *settings, const char *kind);
+
+headrace_status hr_sign(Key *signature, const void *key, size_t key_bytes, const void *text,
+                        size_t text_bytes);

@@ -1,0 +1,13 @@
+/* How a call fails: it returns a status, and leaves one sentence for its thread to read. */
+#pragma once
+#include "headrace.h"
+
+__attribute__((format(printf, 2, 3))) headrace_status hr_fail(headrace_status status, const char *format,
+                                                              ...);
+headrace_status hr_no_memory(void);
+
+#define TRY(call)                                                                                            \
+    do {                                                                                                     \
+        headrace_status tried = (call);                                                                      \
+        if (tried != HEADRACE_OK) return tried;                                                              \
+    } while (0)

@@ -1,0 +1,140 @@
+#include "whole.h"
+
+#include <stdlib.h>
+#include <string.h>
+
+#include "status.h"
+#include "text.h"
+
+#define MAX_NUMBER (INT64_C(1) << 61)
+enum { MAX_SAMPLE_BYTES = 1 << 30, MAX_ATTRIBUTES_BYTES = 1 << 16, ALIGNMENT = 64 };
+
+int hr_cut_axes(const headrace_declaration *declared) {
+    return declared->mesh_axes ? (int)declared->mesh_axes : declared->bunch || declared->target_after;
+}
+
+static bool within(int64_t number, int64_t least) { return least <= number && number <= MAX_NUMBER; }
+
+headrace_status hr_check_declaration(const headrace_declaration *declared) {
+    if (declared->mesh_axes < 0 || declared->mesh_axes > HEADRACE_MAX_AXES)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `tile` at most %d axes.", HEADRACE_MAX_AXES);
+    if (declared->mesh_axes && declared->bunch)
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `tile` for a mesh or `bunch` for particles, not both.");
+    if (!within(declared->bunch, 0) || !within(declared->target_after, 0))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `bunch` and `target_after` as numbers from 0 to 2**61.");
+    for (int axis = 0; axis < HEADRACE_MAX_AXES; axis++) {
+        int64_t tile = declared->tile[axis], halo = declared->halo[axis], ghosts = declared->ghosts[axis];
+        if (axis >= declared->mesh_axes && (tile || halo || ghosts || declared->periodic[axis]))
+            return hr_fail(
+                HEADRACE_BAD_ARGUMENT,
+                "Give `tile`, `halo`, `ghosts` and `periodic` only for the mesh's axes: `mesh_axes` is %ld.",
+                declared->mesh_axes);
+        if (axis < declared->mesh_axes && !(within(tile, 1) && within(halo, 0) && within(ghosts, 0)))
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Give a `tile` of 1 or more along each axis, and nothing negative.");
+        if (axis < hr_cut_axes(declared) ? !within(declared->origin[axis], -MAX_NUMBER)
+                                         : declared->origin[axis] != 0)
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Give `origin` one number for each axis that is cut, which makes %d.",
+                           hr_cut_axes(declared));
+    }
+    const char *attributes = declared->attributes;
+    if (attributes && (strlen(attributes) > MAX_ATTRIBUTES_BYTES || !hr_is_json_object(attributes)))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `attributes` as a JSON object of at most %d bytes.",
+                       MAX_ATTRIBUTES_BYTES);
+    return HEADRACE_OK;
+}
+
+/* Adds the size of one cell or particle to `cell_bytes`. */
+static headrace_status check_whole(const Field *field, const Field *first,
+                                   const headrace_declaration *declared, int64_t *cell_bytes) {
+    const headrace_field *given = &field->given;
+    int axes = hr_cut_axes(declared);
+    if (given->offsets || given->ndim < axes)
+        return hr_fail(
+            HEADRACE_BAD_ARGUMENT,
+            "Give `%s` as one whole array of %d axes or more: its kind was declared to be cut or paired.",
+            given->name, axes);
+    if (memcmp(given->shape, first->given.shape, (size_t)axes * sizeof(int64_t)))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` and `%s` the same size along the axes that are cut.",
+                       first->given.name, given->name);
+    if (!strcmp(given->name, "@position") ||
+        (declared->target_after && !strncmp(given->name, "target/", strlen("target/"))))
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Rename the field `%s`: the cutting adds fields with such names.", given->name);
+    int64_t bytes = field->item_bytes;
+    for (int axis = axes; axis < given->ndim; axis++) bytes *= given->shape[axis];
+    *cell_bytes = MIN(MAX_LOT_BYTES, *cell_bytes + bytes);
+    return HEADRACE_OK;
+}
+
+headrace_status hr_count_pieces(const Fields *fields, const headrace_declaration *declared,
+                                int64_t *samples) {
+    int64_t cell_bytes = 0, bunch = MAX(1, declared->bunch);
+    for (int i = 0; i < fields->count; i++)
+        TRY(check_whole(&fields->list[i], fields->list, declared, &cell_bytes));
+    const int64_t *sizes = fields->list->given.shape;
+    double sample_bytes = (double)cell_bytes * (double)bunch;
+    *samples = declared->mesh_axes ? 1 : round_up(sizes[0], bunch) / bunch;
+    for (int axis = 0; axis < declared->mesh_axes; axis++) {
+        int64_t inner = sizes[axis] - 2 * declared->ghosts[axis], tile = declared->tile[axis];
+        if (inner && inner < tile)
+            return hr_fail(HEADRACE_BAD_ARGUMENT,
+                           "Give a mesh at least as large as its tile: it has %ld cells (less ghosts) where "
+                           "the tile has %ld.",
+                           inner, tile);
+        *samples *= round_up(inner, tile) / tile;
+        sample_bytes *= (double)(tile + 2 * declared->halo[axis]);
+    }
+    if (sample_bytes <= MAX_SAMPLE_BYTES) return HEADRACE_OK;
+    return hr_fail(HEADRACE_BAD_ARGUMENT,
+                   "Declare a smaller `tile`, `halo` or `bunch`: a sample may have at most 1 GiB.");
+}
+
+/* The route that reads the array slowest axis first, and the strides of the copy that it makes. */
+static Route plan_in_memory_order(const Field *field, int64_t *copied_strides) {
+    int axes = (int)field->given.ndim, order[HEADRACE_MAX_AXES];
+    for (int axis = 0; axis < axes; axis++) {
+        int at = axis;
+        for (; at && llabs(field->strides[order[at - 1]]) < llabs(field->strides[axis]); at--)
+            order[at] = order[at - 1];
+        order[at] = axis;
+    }
+    int64_t shape[HEADRACE_MAX_AXES], strides[HEADRACE_MAX_AXES], bytes = field->item_bytes;
+    for (int at = axes - 1; at >= 0; at--) {
+        shape[at] = field->given.shape[order[at]];
+        strides[at] = field->strides[order[at]];
+        copied_strides[order[at]] = bytes;
+        bytes *= shape[at];
+    }
+    return hr_plan_route(axes, shape, strides, field->item_bytes);
+}
+
+double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
+                     LotEntry *lot, double stop_at) {
+    const Field *end = fields->list + fields->count;
+    int64_t axes = hr_cut_axes(declared), words = 2 * axes, values_bytes = 0;
+    for (const Field *field = fields->list; field < end; field++) {
+        words += 1 + field->given.ndim;
+        values_bytes += round_up(field->bytes, ALIGNMENT);
+    }
+    int64_t head_bytes = round_up(words * 8, ALIGNMENT), at = head_bytes;
+    char *chunk = hr_add_chunk(writer, 0, lot->wanted, head_bytes + values_bytes);
+    lot->cut_reason = chunk ? CUT_DEADLINE : CUT_RING_FULL;
+    if (!chunk) return 1;
+    int64_t *head = mempcpy(mempcpy(chunk, fields->list->given.shape, (size_t)axes * 8), declared->origin,
+                            (size_t)axes * 8);
+    for (const Field *field = fields->list; field < end; field++) {
+        *head++ = at;
+        Route route = plan_in_memory_order(field, head);
+        head += field->given.ndim;
+        Copier copier = {.to = chunk + at, .stop_at = stop_at};
+        if (!hr_copy(&copier, field->given.data, 1, 0, &route)) {
+            hr_drop_last_chunk(writer);
+            return (double)(copier.to - chunk - head_bytes) / (double)values_bytes;
+        }
+        at += round_up(field->bytes, ALIGNMENT);
+    }
+    lot->kept = lot->wanted;
+    return 1;
+}

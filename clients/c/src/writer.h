@@ -1,0 +1,65 @@
+/* The rank's side of a ring: who owns which slots and bytes, and how entries are published.
+ *
+ * Data comes back chunk by chunk and slots put by put, both in any order. What is lent is noted here, in
+ * private memory, so nothing that another process writes can send this one astray.
+ */
+#pragma once
+#include "extents.h"
+#include "headrace.h"
+
+enum { REMEMBERED_SERIALS = 1 << 20 };
+
+typedef struct {
+    int64_t serial; /* an entry's */
+    int next_chunk;
+    bool holds_data;
+    Extent extent; /* a chunk's */
+} Loan;
+
+/* An incarnation that has found no slot yet, with what it has dropped meanwhile. */
+typedef struct Unopened {
+    struct Unopened *next;
+    TallyEntry tally;
+} Unopened;
+
+typedef struct {
+    Ring *ring;
+    int64_t data_bytes;
+    int64_t incarnation, recorded_incarnation;
+    int64_t serial, releases, names_used;
+    Unopened *unopened, *last_unopened;
+    Extents extents;
+    int slots_used, free_count, live_count;
+    int free_slots[SLOTS], live[SLOTS];
+    Loan loans[SLOTS];
+    uint8_t staged[REMEMBERED_SERIALS / 8]; /* marks, copied before their slots are reused */
+    int chunk_count;
+    ChunkEntry chunks[SLOTS]; /* of the lot that is being copied */
+} Writer;
+
+/* `writer` and `memory` must be zeroed. */
+headrace_status hr_start_writer(Writer *writer, char *memory, int64_t bytes, int64_t rank);
+void hr_free_writer(Writer *writer);
+
+headrace_status hr_new_incarnation(Writer *writer);
+headrace_status hr_add_name(Writer *writer, const char *kind, const char *schema, int64_t *name_at);
+void hr_grow(Writer *writer, int64_t capacity);
+double hr_keep_rate(const Writer *writer);
+
+/* Takes back what the feeder has finished with. */
+void hr_reclaim(Writer *writer);
+
+/* Publishes the tally and new incarnations, if there is room. Returns whether a lot may follow. */
+bool hr_catch_up(Writer *writer);
+
+/* Counts a lot for which there is no slot. */
+void hr_tally(Writer *writer, int64_t step, int64_t samples);
+
+/* Room for tickets lo..hi-1 of the coming lot, or NULL. */
+char *hr_add_chunk(Writer *writer, int64_t lo, int64_t hi, int64_t bytes);
+void hr_drop_last_chunk(Writer *writer);
+
+/* With the chunks that were added. Returns its slot; its serial is the writer's. */
+int hr_publish_lot(Writer *writer, LotEntry lot);
+
+bool hr_is_staged(const Writer *writer, int64_t serial, int64_t slot);

@@ -1,0 +1,101 @@
+!> headrace.h, word for word. Simulations use the module `headrace` instead.
+module headrace_binding
+    use, intrinsic :: iso_c_binding
+    implicit none
+
+    integer(c_int), parameter :: abi = 1, finished = 1, aborted = 2
+    integer, parameter :: max_axes = 8, any_rank = -1
+    integer, parameter :: HEADRACE_OK = 0, HEADRACE_BAD_ARGUMENT = 1, HEADRACE_BAD_RUN = 2, &
+                          HEADRACE_WRONG_VERSION = 3, HEADRACE_NOT_OPEN = 4, HEADRACE_NO_RESOURCES = 5
+
+    type, bind(c) :: c_field
+        type(c_ptr) :: name, dtype, data
+        integer(c_int64_t) :: ndim, shape(max_axes)
+        type(c_ptr) :: strides, offsets
+        integer(c_int64_t) :: samples
+    end type
+
+    type, bind(c) :: c_declaration
+        integer(c_int64_t) :: mesh_axes = 0
+        integer(c_int64_t), dimension(max_axes) :: tile = 0, halo = 0, ghosts = 0, periodic = 0, origin = 0
+        integer(c_int64_t) :: bunch = 0, target_after = 0
+        type(c_ptr) :: attributes = c_null_ptr
+    end type
+
+    type, bind(c) :: headrace_receipt
+        integer(c_int64_t) :: rank = 0, incarnation = 0, step = 0, offered = 0, kept = 0
+        integer(c_int64_t) :: dropped_deadline = 0, dropped_ring_full = 0, dropped_run_ended = 0, dropped_keep_rate = 0
+        integer(c_int64_t) :: start = 0, stride = 0, serial = 0, slot = 0
+    end type
+
+    interface
+        integer(c_int) function c_open(abi, out, run, rank, node) bind(c, name="headrace_open_abi")
+            import :: c_char, c_int, c_int64_t, c_ptr
+            integer(c_int), value :: abi
+            type(c_ptr), intent(out) :: out
+            character(kind=c_char), intent(in) :: run(*), node(*)
+            integer(c_int64_t), value :: rank
+        end function
+
+        integer(c_int) function c_reserve(out, bytes) bind(c, name="headrace_reserve")
+            import :: c_int, c_int64_t, c_ptr
+            type(c_ptr), value :: out
+            integer(c_int64_t), value :: bytes
+        end function
+
+        integer(c_int) function c_declare(out, kind, declaration) bind(c, name="headrace_declare")
+            import :: c_char, c_declaration, c_int, c_ptr
+            type(c_ptr), value :: out
+            character(kind=c_char), intent(in) :: kind(*)
+            type(c_declaration), intent(in) :: declaration
+        end function
+
+        integer(c_int) function c_put(out, step, kind, fields, field_count, receipt) bind(c, name="headrace_put")
+            import :: c_char, c_field, c_int, c_int64_t, c_ptr, headrace_receipt
+            type(c_ptr), value :: out
+            integer(c_int64_t), value :: step
+            character(kind=c_char), intent(in) :: kind(*)
+            type(c_field), intent(in) :: fields(*)
+            integer(c_int), value :: field_count
+            type(headrace_receipt), intent(out) :: receipt
+        end function
+
+        logical(c_bool) function c_staged(out, receipt) bind(c, name="headrace_staged")
+            import :: c_bool, c_ptr, headrace_receipt
+            type(c_ptr), value :: out
+            type(headrace_receipt), intent(in) :: receipt
+        end function
+
+        pure integer(c_int64_t) function c_index(receipt, ticket) bind(c, name="headrace_index")
+            import :: c_int64_t, headrace_receipt
+            type(headrace_receipt), intent(in) :: receipt
+            integer(c_int64_t), value :: ticket
+        end function
+
+        integer(c_int) function c_close(out, how) bind(c, name="headrace_close")
+            import :: c_int, c_ptr
+            type(c_ptr), value :: out
+            integer(c_int), value :: how
+        end function
+
+        subroutine c_free(out) bind(c, name="headrace_free")
+            import :: c_ptr
+            type(c_ptr), value :: out
+        end subroutine
+
+        type(c_ptr) function c_message() bind(c, name="headrace_message")
+            import :: c_ptr
+        end function
+
+        integer(c_size_t) function c_length(text) bind(c, name="strlen")
+            import :: c_ptr, c_size_t
+            type(c_ptr), value :: text
+        end function
+
+        type(c_ptr) function c_locate(array, strides) bind(c, name="headrace_fortran_locate")
+            import :: c_int64_t, c_ptr
+            type(*), intent(in), target :: array(..)
+            integer(c_int64_t), intent(out) :: strides(*)
+        end function
+    end interface
+end module

@@ -1,0 +1,192 @@
+!> Hands a simulation's arrays to a Headrace run. docs/guides/c-and-fortran.md shows how.
+!>
+!> No call stops the program. Each takes `stat` and `errmsg`, as ALLOCATE does; a call that fails without `stat` writes
+!> its message to standard error instead. Either way it has put nothing.
+module headrace
+    use, intrinsic :: iso_c_binding
+    use, intrinsic :: iso_fortran_env, only: error_unit
+    use headrace_binding
+    use headrace_fields
+    implicit none
+    private
+    public :: headrace_producer, headrace_field, headrace_receipt, headrace_index
+    public :: HEADRACE_OK, HEADRACE_BAD_ARGUMENT, HEADRACE_BAD_RUN, HEADRACE_WRONG_VERSION, HEADRACE_NOT_OPEN
+    public :: HEADRACE_NO_RESOURCES
+
+    type :: headrace_producer
+        private
+        type(c_ptr) :: handle = c_null_ptr
+    contains
+        procedure :: open => open_producer, close => close_producer
+        procedure :: reserve, declare, put, staged, free
+    end type
+
+contains
+
+    !> What is not given comes from the environment.
+    subroutine open_producer(self, run, rank, node, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        character(*), intent(in), optional :: run, node
+        class(*), intent(in), optional :: rank
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        integer(c_int64_t) :: number
+        number = any_rank
+        if (present(rank)) number = wide(rank)
+        call report(c_open(abi, self%handle, c_text(run, ""), number, c_text(node, "")), stat, errmsg)
+    end subroutine
+
+    subroutine reserve(self, bytes, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: bytes
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        call report(c_reserve(self%handle, wide(bytes)), stat, errmsg)
+    end subroutine
+
+    !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
+    subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, attributes, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        character(*), intent(in) :: kind
+        integer, intent(in), optional :: tile(:), halo(:), ghosts(:), bunch, target_after
+        class(*), intent(in), optional :: origin(:)
+        logical, intent(in), optional :: periodic(:)
+        character(*), intent(in), optional :: attributes
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        type(c_declaration) :: declared
+        character(:, c_char), allocatable, target :: json
+        integer :: axes, i
+        logical :: fits
+        axes = 1
+        if (present(tile)) axes = size(tile)
+        fits = 1 <= axes .and. axes <= max_axes
+        if (present(tile)) declared%mesh_axes = axes
+        if (present(tile)) call reverse(int(tile, c_int64_t), declared%tile)
+        if (present(halo)) call reverse(int(halo, c_int64_t), declared%halo)
+        if (present(ghosts)) call reverse(int(ghosts, c_int64_t), declared%ghosts)
+        if (present(periodic)) call reverse(merge(1_c_int64_t, 0_c_int64_t, periodic), declared%periodic)
+        if (present(origin)) then
+            fits = fits .and. size(origin) == axes
+            call reverse([(wide(origin(i)), i=1, size(origin))], declared%origin)
+        end if
+        if (present(bunch)) declared%bunch = bunch
+        if (present(target_after)) declared%target_after = target_after
+        if (present(attributes)) then
+            json = c_text(attributes, "")
+            declared%attributes = c_loc(json)
+        end if
+        if (fits) then
+            call report(c_declare(self%handle, c_text(kind, ""), declared), stat, errmsg)
+        else
+            call fail(HEADRACE_BAD_ARGUMENT, "Give `tile` 1 to 8 axes, `origin` as many, and `halo`, `ghosts` and " &
+                      //"`periodic` one value or as many.", stat, errmsg)
+        end if
+    contains
+        subroutine reverse(given, reversed)
+            integer(c_int64_t), intent(in) :: given(:)
+            integer(c_int64_t), intent(inout) :: reversed(max_axes)
+            fits = fits .and. (size(given) == 1 .or. size(given) == axes)
+            if (fits) reversed(axes:1:-1) = reshape(given, [axes], pad=given)
+        end subroutine
+    end subroutine
+
+    !> The arrays may be reused once this returns.
+    subroutine put(self, step, fields, kind, receipt, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: step
+        type(headrace_field), intent(in), target :: fields(:)
+        character(*), intent(in), optional :: kind
+        type(headrace_receipt), intent(out), optional :: receipt
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        type(headrace_receipt) :: got
+        integer :: i
+        if (mistake_in(fields) /= "") then
+            call fail(HEADRACE_BAD_ARGUMENT, trim(mistake_in(fields)), stat, errmsg)
+        else
+            call report(c_put(self%handle, wide(step), c_text(kind, "default"), [(to_c(fields(i)), i=1, size(fields))], &
+                              int(size(fields), c_int), got), stat, errmsg)
+        end if
+        if (present(receipt)) receipt = got
+    end subroutine
+
+    logical function staged(self, receipt)
+        class(headrace_producer), intent(in) :: self
+        type(headrace_receipt), intent(in) :: receipt
+        staged = c_staged(self%handle, receipt)
+    end function
+
+    !> As in C, but tickets and samples both count from 1: the first `kept` tickets were kept. 0 means no such ticket.
+    elemental integer function headrace_index(receipt, ticket)
+        type(headrace_receipt), intent(in) :: receipt
+        integer, intent(in) :: ticket
+        headrace_index = int(c_index(receipt, ticket - 1_c_int64_t)) + 1
+    end function
+
+    !> Says that this rank has finished, or with `abort` that it has not.
+    subroutine close_producer(self, abort, stat, errmsg)
+        class(headrace_producer), intent(inout) :: self
+        logical, intent(in), optional :: abort
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        integer(c_int) :: how
+        how = finished
+        if (present(abort)) how = merge(aborted, finished, abort)
+        call report(c_close(self%handle, how), stat, errmsg)
+    end subroutine
+
+    !> Optional, and without a deadline: gives the ring's address space back.
+    subroutine free(self)
+        class(headrace_producer), intent(inout) :: self
+        call c_free(self%handle)
+        self%handle = c_null_ptr
+    end subroutine
+
+    !> An integer of any kind. Anything else becomes a number that every call refuses.
+    pure integer(c_int64_t) function wide(number)
+        class(*), intent(in) :: number
+        select type (number)
+        type is (integer(c_int16_t))
+            wide = number
+        type is (integer(c_int32_t))
+            wide = number
+        type is (integer(c_int64_t))
+            wide = number
+        class default
+            wide = -huge(wide)
+        end select
+    end function
+
+    function c_text(text, otherwise)
+        character(*), intent(in), optional :: text
+        character(*), intent(in) :: otherwise
+        character(:, c_char), allocatable :: c_text
+        c_text = otherwise//c_null_char
+        if (present(text)) c_text = trim(text)//c_null_char
+    end function
+
+    subroutine report(status, stat, errmsg)
+        integer(c_int), intent(in) :: status
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        character(kind=c_char), pointer :: letters(:)
+        if (present(stat)) stat = HEADRACE_OK
+        if (status == HEADRACE_OK) return
+        call c_f_pointer(c_message(), letters, [c_length(c_message())])
+        call fail(int(status), transfer(letters, repeat(" ", size(letters))), stat, errmsg)
+    end subroutine
+
+    subroutine fail(status, message, stat, errmsg)
+        integer, intent(in) :: status
+        character(*), intent(in) :: message
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        if (present(errmsg)) errmsg = message
+        if (present(stat)) then
+            stat = status
+        else
+            write (error_unit, "(2a)") "headrace: ", message
+        end if
+    end subroutine
+end module
