@@ -4,9 +4,11 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from pathlib import Path
 
 import msgspec
 import numpy as np
+import pytest
 
 from headrace.core.columns import LENGTH, Columns, parse_schema
 from headrace.core.host import Receiver
@@ -19,6 +21,9 @@ from headrace.producer.producer import Producer
 from headrace.producer.service import FeederService
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run, create_secret
+from tests.clients.native import NativeProducer
+
+each_client = pytest.mark.parametrize("client", ["python", "c"])
 
 FEEDER = (
     "import sys; from headrace.wire.run import Run; from headrace.producer.service import run_feeder as f; "
@@ -88,8 +93,9 @@ class Stager(Receiver):
 
 
 class World:
-    def __init__(self, directory, settings="", groups=2, members=2, every_s=0.05):
-        self.directory = directory
+    def __init__(self, directory, settings="", groups=2, members=2, every_s=0.05, library=None):
+        """Ranks use the C `library` if one is given."""
+        self.directory, self.library = directory, library
         create_secret(directory)
         (directory / "run.toml").write_text("")
         self.host = RealHost(Run.open(directory))
@@ -118,7 +124,19 @@ class World:
         self.processes.append(subprocess.Popen([sys.executable, "-c", code, str(self.directory)]))
         return self.processes[-1]
 
+    def spawn_rank(self, code):
+        """`code` finds the name `Producer`."""
+        if not self.library:
+            return self.spawn(f"from headrace import Producer\n{code}")
+        return self.spawn(
+            f"import sys, functools; sys.path.insert(0, {str(Path(__file__).parents[2])!r})\n"
+            "from tests.clients.native import NativeProducer\n"
+            f"Producer = functools.partial(NativeProducer, {str(self.library)!r})\n{code}"
+        )
+
     def producer(self, rank=0, node="node"):
+        if self.library:
+            return NativeProducer(self.library, self.directory, rank=rank, node=node)
         return Producer(self.directory, rank=rank, node=node)
 
     def run_for(self, seconds):

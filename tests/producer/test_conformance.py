@@ -1,7 +1,5 @@
 """What is put arrives exact, or is dropped on the record."""
 
-import subprocess
-import sys
 import time
 
 import numpy as np
@@ -10,6 +8,9 @@ import pytest
 from headrace import HeadraceError, Ragged
 from headrace.core.columns import parse_schema
 from headrace.core.records import Offered, Phase, RankClosed, RankOpened, SignedOff
+from tests.producer.rig import each_client
+
+pytestmark = each_client
 
 RANDOM = np.random.default_rng(0)
 
@@ -36,6 +37,8 @@ def test_every_layout_and_dtype_arrives_exact(world):
         "structured": noise((20, 2), [("a", "i1"), ("b", ">f8", (2,))])[::2],
         "dates": noise((17,), "M8[ns]"),
         "text": np.array(["a", "bcd", "é"]),
+        "bytes": noise((9, 2), "S5"),
+        "opaque": noise((20, 2), "V17")[::2],
         "one byte": noise((1000,), "u1"),
         "zero-size": np.empty((12, 0, 3), "f4"),
         "no samples": np.empty((0, 4), "f4"),
@@ -49,6 +52,9 @@ def test_every_layout_and_dtype_arrives_exact(world):
         "list of arrays": [noise((n, 4), "i4")[:, ::2] for n in short],
         "empty list": [],
     }
+    if world.library:  # C has no such things
+        for kind in ("structured", "dates", "text", "list of arrays", "empty list"):
+            del cases[kind]
     with world.producer() as out:
         for step, (kind, x) in enumerate(cases.items()):
             tag = np.arange(len(x))
@@ -195,11 +201,11 @@ def test_draining_and_closing(world):
 
 def test_a_rank_needs_no_torch_no_event_loop_and_no_thread(world):
     code = (
-        "import sys, threading, numpy, headrace\n"
-        "with headrace.Producer(sys.argv[1]) as out: out.reserve(1 << 20); out.put(0, x=numpy.ones(3))\n"
+        "import sys, threading, numpy\n"
+        "with Producer(sys.argv[1]) as out: out.reserve(1 << 20); out.put(0, x=numpy.ones(3))\n"
         "assert not {'torch', 'uvloop'} & set(sys.modules) and threading.active_count() == 1"
     )
-    subprocess.run([sys.executable, "-c", code, world.directory], check=True)
+    assert world.spawn_rank(code).wait() == 0
 
 
 def test_demand_is_reported_once_a_period_is_known(world):

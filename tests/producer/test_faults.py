@@ -11,6 +11,9 @@ from headrace.core.records import RankClosed, RankOpened, Superseded
 from headrace.producer.handover import create_ring_file, socket_address
 from headrace.producer.ring import Geometry
 from headrace.producer.writer import RingWriter
+from tests.producer.rig import each_client
+
+pytestmark = each_client
 
 TILES = np.arange(400 * 16384, dtype="f4").reshape(400, -1)  # 25 MB
 EVERY = set(range(400))
@@ -51,8 +54,8 @@ def test_late_feeders_take_the_ring_with_no_call_from_the_rank(world, then):
 
 
 def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):
-    rank = world.spawn(
-        "import sys, time, pathlib, headrace; out = headrace.Producer(sys.argv[1], node='node');"
+    rank = world.spawn_rank(
+        "import sys, time, pathlib; out = Producer(sys.argv[1], node='node');"
         "pathlib.Path(sys.argv[1], 'open').touch(); time.sleep(300)"
     )
     world.until((world.directory / "open").exists)
@@ -108,12 +111,12 @@ def test_a_new_feeder_never_resends_what_the_dead_one_may_have_sent(world, durab
 def test_a_killed_rank_is_recorded_and_its_samples_still_arrive(world):
     world.feeder()
     code = (
-        "import os, sys, time, numpy, headrace\n"
-        "out = headrace.Producer(sys.argv[1], rank=7, node='node'); out.put(0, x=numpy.ones(9))\n"
+        "import os, sys, time, numpy\n"
+        "out = Producer(sys.argv[1], rank=7, node='node'); out.put(0, x=numpy.ones(9))\n"
         "if not os.fork(): time.sleep(1); os._exit(0)\n"
         "os.kill(os.getpid(), 9)"
     )
-    world.spawn(code)
+    world.spawn_rank(code)
     world.until(lambda: world.keeper.of(RankClosed) and world.keeper.counts["staged"] == 9)
     assert [(row.rank, row.how) for row in world.keeper.of(RankClosed)] == [(7, "died")]
 

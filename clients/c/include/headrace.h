@@ -95,6 +95,9 @@ typedef struct {
 #define headrace_open(out, run, rank, node) headrace_open_abi(HEADRACE_ABI, out, run, rank, node)
 headrace_status headrace_open_abi(int abi, headrace **out, const char *run, int64_t rank, const char *node);
 
+/* It changes when the rank goes back to an earlier step. 0 if `out` is NULL. */
+int64_t headrace_incarnation(const headrace *out);
+
 /* Optional: make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB. */
 headrace_status headrace_reserve(headrace *out, int64_t bytes);
 

@@ -23,6 +23,7 @@ bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset) {
         Extent *hole = &extents->holes[at];
         if (hole->bytes < bytes) continue;
         *offset = hole->offset;
+        extents->in_use += bytes;
         *hole = (Extent){hole->offset + bytes, hole->bytes - bytes};
         if (!hole->bytes) remove_hole(extents, at);
         return true;
@@ -30,12 +31,14 @@ bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset) {
     if (bytes > extents->capacity - extents->top) return false;
     *offset = extents->top;
     extents->top += bytes;
+    extents->in_use += bytes;
     return true;
 }
 
 void hr_give_back(Extents *extents, Extent extent) {
     Extent *holes = extents->holes;
     int64_t start = extent.offset, end = start + aligned(extent.bytes);
+    extents->in_use -= end - start;
     int at = extents->hole_count;
     while (at && holes[at - 1].offset > start) at--;
     if (at < extents->hole_count && holes[at].offset == end) {

@@ -15,6 +15,7 @@ typedef struct {
 typedef struct {
     int64_t capacity; /* may be raised at any time */
     int64_t top;      /* everything from here on is free */
+    int64_t in_use;
     int hole_count;
     Extent holes[SLOTS]; /* by offset; each is followed by a chunk, so there are no more than slots */
 } Extents;

@@ -43,11 +43,14 @@ static void watch_forks(void) { pthread_atfork(lock, unlock, disown_in_child); }
 
 static double left_s(const headrace *out) { return out->rank.budget.deadline_s - out->rank.budget.spent_s; }
 
+static void raise_to(Word *word, int64_t value) {
+    if (value > load(word)) store(word, value);
+}
+
 /* Counts the time since then towards the present step. */
 static void spend(headrace *out, double since) {
-    Word *blocked_us = &out->rank.writer.ring->header.blocked_us;
-    int64_t spent_us = (int64_t)((out->rank.budget.spent_s += now_s() - since) * 1e6);
-    if (spent_us > load(blocked_us)) store(blocked_us, spent_us);
+    out->rank.budget.spent_s += now_s() - since;
+    raise_to(&out->rank.writer.ring->header.blocked_us, (int64_t)(out->rank.budget.spent_s * 1e6));
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -112,11 +115,15 @@ headrace_status headrace_open_abi(int abi, headrace **opened, const char *run, i
     return HEADRACE_OK;
 }
 
+int64_t headrace_incarnation(const headrace *out) { return out ? out->rank.writer.incarnation : 0; }
+
 headrace_status headrace_reserve(headrace *out, int64_t bytes) {
     TRY(check_open(out));
     if (bytes < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Reserve 0 bytes or more, not %ld.", bytes);
     Writer *writer = &out->rank.writer;
-    bytes = MIN(writer->data_bytes - CHUNK_BYTES, bytes) + CHUNK_BYTES;
+    bytes = MIN(writer->data_bytes, bytes);
+    raise_to(&writer->ring->header.reserved, bytes);
+    bytes = MIN(writer->data_bytes, bytes + CHUNK_BYTES);
     hr_grow(writer, bytes);
     out->footprint.reserved = MAX(out->footprint.reserved, bytes);
     if (madvise(writer->ring->data, (size_t)bytes, MADV_POPULATE_WRITE))

@@ -67,10 +67,15 @@ static double copy(Rank *rank, Put *put, const Lottery *lottery, bool is_target)
         return lot->cut_reason == CUT_DEADLINE && lot->wanted ? (double)lot->kept / (double)lot->wanted : 1;
     }
     if (!lot->wanted && !(is_target && lot->samples)) return 1;
+    int64_t bytes = hr_whole_bytes(&put->fields, declared);
+    if (declared->target_after && !is_target && !hr_has_room_for_two(&rank->writer, bytes)) {
+        lot->cut_reason = CUT_RING_FULL; /* it would take the room that the targets need */
+        return 1;
+    }
     rank->budget.has_whole = true;
     double done = hr_copy_whole(&rank->writer, &put->fields, declared, lot, put->stop_at);
     if (lot->kept && declared->target_after && lot->step <= INT64_MAX - declared->target_after)
-        hr_await(put->kind, (Awaited){lot->step + declared->target_after, rank->writer.chunks[0].bytes});
+        hr_await(put->kind, (Awaited){lot->step + declared->target_after, bytes});
     return done;
 }
 

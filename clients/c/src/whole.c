@@ -110,16 +110,24 @@ static Route plan_in_memory_order(const Field *field, int64_t *copied_strides) {
     return hr_plan_route(axes, shape, strides, field->item_bytes);
 }
 
+static int64_t head_bytes(const Fields *fields, const headrace_declaration *declared) {
+    int64_t words = 2 * hr_cut_axes(declared);
+    for (int i = 0; i < fields->count; i++) words += 1 + fields->list[i].given.ndim;
+    return round_up(words * 8, ALIGNMENT);
+}
+
+int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared) {
+    int64_t bytes = head_bytes(fields, declared);
+    for (int i = 0; i < fields->count; i++) bytes += round_up(fields->list[i].bytes, ALIGNMENT);
+    return bytes;
+}
+
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      LotEntry *lot, double stop_at) {
     const Field *end = fields->list + fields->count;
-    int64_t axes = hr_cut_axes(declared), words = 2 * axes, values_bytes = 0;
-    for (const Field *field = fields->list; field < end; field++) {
-        words += 1 + field->given.ndim;
-        values_bytes += round_up(field->bytes, ALIGNMENT);
-    }
-    int64_t head_bytes = round_up(words * 8, ALIGNMENT), at = head_bytes;
-    char *chunk = hr_add_chunk(writer, 0, lot->wanted, head_bytes + values_bytes);
+    int64_t axes = hr_cut_axes(declared), bytes = hr_whole_bytes(fields, declared);
+    int64_t values_at = head_bytes(fields, declared), at = values_at;
+    char *chunk = hr_add_chunk(writer, 0, lot->wanted, bytes);
     lot->cut_reason = chunk ? CUT_DEADLINE : CUT_RING_FULL;
     if (!chunk) return 1;
     int64_t *head = mempcpy(mempcpy(chunk, fields->list->given.shape, (size_t)axes * 8), declared->origin,
@@ -131,7 +139,7 @@ double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declar
         Copier copier = {.to = chunk + at, .stop_at = stop_at};
         if (!hr_copy(&copier, field->given.data, 1, 0, &route)) {
             hr_drop_last_chunk(writer);
-            return (double)(copier.to - chunk - head_bytes) / (double)values_bytes;
+            return (double)(copier.to - chunk - values_at) / (double)(bytes - values_at);
         }
         at += round_up(field->bytes, ALIGNMENT);
     }

@@ -13,6 +13,9 @@ headrace_status hr_check_declaration(const headrace_declaration *declared);
 /* Checks the arrays against the declaration, and says how many samples they will make. */
 headrace_status hr_count_pieces(const Fields *fields, const headrace_declaration *declared, int64_t *samples);
 
+/* The size of the chunk that the arrays need. */
+int64_t hr_whole_bytes(const Fields *fields, const headrace_declaration *declared);
+
 /* Adds one chunk or none, and fills in `kept` and `cut_reason`. Returns the share that there was time for. */
 double hr_copy_whole(Writer *writer, const Fields *fields, const headrace_declaration *declared,
                      LotEntry *lot, double stop_at);

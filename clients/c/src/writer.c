@@ -178,6 +178,10 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples) {
     else store_tally(writer, tally);
 }
 
+bool hr_has_room_for_two(const Writer *writer, int64_t bytes) {
+    return writer->extents.in_use + 2 * bytes <= writer->data_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
+}
+
 static bool find_room(Writer *writer, int64_t bytes, int64_t *offset) {
     return writer->chunk_count + 2 <= slots_left(writer) - SPARE_SLOTS &&
            hr_take_extent(&writer->extents, bytes, offset);

@@ -148,6 +148,10 @@ class Producer:
     def _check_open(self) -> None:
         if self._refusal:
             raise HeadraceError(self._refusal)
+        if self._rank.writer.refused:
+            raise HeadraceError(
+                "Install the same Headrace as the feeder runs: it reads rings of another version."
+            )
 
 
 def _rank_from_environment() -> int:

@@ -27,6 +27,7 @@ class RingReader:
         self.geometry = geometry = Geometry(header[ring.SLOTS], header[ring.NAMES_BYTES])
         self.rank = header[ring.RANK]
         if header[ring.VERSION] != ring.MAGIC:
+            header[ring.REFUSED] = ring.MAGIC  # so that the rank's next call can say what is wrong
             raise ValueError("it is not a ring of this version")
         if not 0 < geometry.slots <= MAX_SLOTS or geometry.names_bytes < 0 or geometry.data_at > len(buffer):
             raise ValueError("its parts do not fit in it")

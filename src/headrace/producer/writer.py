@@ -55,6 +55,11 @@ class RingWriter:
         return bool(self._header[ring.STOPPED])
 
     @property
+    def refused(self) -> bool:
+        """Whether a feeder of another version has turned the ring down."""
+        return bool(self._header[ring.REFUSED])
+
+    @property
     def slots_for_lots(self) -> int:
         return self._slots_left - self._spare_slots
 

@@ -1,0 +1,137 @@
+"""The C library behind the Python producer's interface, so that the same tests run on both.
+
+It only translates. It copies no values and checks nothing, beyond what C's types could not even express.
+"""
+
+import ctypes as c
+import json
+import operator
+import os
+from functools import cache
+
+import numpy as np
+
+from headrace import HeadraceError, Ragged
+
+ABI, BAD_ARGUMENT, FINISHED, ABORTED = 1, 1, 1, 2
+REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
+Axes = c.c_int64 * 8
+
+
+def words(*names):
+    return [(name, c.c_int64) for name in names]
+
+
+class Field(c.Structure):
+    _fields_ = (
+        *[("name", c.c_char_p), ("dtype", c.c_char_p), ("data", c.c_void_p), *words("ndim"), ("shape", Axes)],
+        *[("strides", c.POINTER(c.c_int64)), ("offsets", c.c_void_p), *words("samples")],
+    )
+
+
+class Declaration(c.Structure):
+    _fields_ = (
+        *words("mesh_axes"),
+        *[(name, Axes) for name in ("tile", "halo", "ghosts", "periodic", "origin")],
+        *words("bunch", "target_after"),
+        ("attributes", c.c_char_p),
+    )
+
+
+class Receipt(c.Structure):
+    _fields_ = words("rank", "incarnation", "step", "offered", "kept", *REASONS, "_a", "_b", "_c", "_d")
+
+    @property
+    def dropped(self):
+        return {reason: count for reason in REASONS if (count := getattr(self, reason))}
+
+    @property
+    def staged(self):
+        return self.producer.library.headrace_staged(self.producer.handle, c.byref(self))
+
+    def indices(self, reason=None):
+        lo = {None: 0, "keep_rate": self.offered - self.keep_rate}.get(reason, self.kept)
+        index = self.producer.library.headrace_index
+        tickets = range(lo, lo + getattr(self, reason or "kept"))
+        return np.array(sorted(index(c.byref(self), c.c_int64(ticket)) for ticket in tickets), np.int64)
+
+
+@cache
+def load(path):
+    library = c.CDLL(path)
+    library.headrace_message.restype = c.c_char_p
+    library.headrace_staged.restype = c.c_bool
+    library.headrace_index.restype = library.headrace_incarnation.restype = c.c_int64
+    return library
+
+
+def text(value):
+    return None if value is None else os.fsencode(value)
+
+
+class NativeProducer:
+    def __init__(self, library, run=None, *, rank=-1, node=None, abi=ABI):
+        self.library, self.handle = load(os.fspath(library)), c.c_void_p()
+        self._check(
+            self.library.headrace_open_abi(abi, c.byref(self.handle), text(run), c.c_int64(rank), text(node))
+        )
+
+    @property
+    def incarnation(self):
+        return self.library.headrace_incarnation(self.handle)
+
+    def reserve(self, nbytes):
+        self._check(self.library.headrace_reserve(self.handle, c.c_int64(nbytes)))
+
+    def declare(
+        self, kind, *, tile=(), origin=None, bunch=None, target_after=None, attributes=None, **per_axis
+    ):
+        declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
+        declared.origin = Axes(*np.atleast_1d(origin or 0))
+        for name, value in per_axis.items():
+            setattr(declared, name, Axes(*map(int, value if np.ndim(value) else [value] * (len(tile) or 1))))
+        if attributes is not None:
+            declared.attributes = (
+                attributes if isinstance(attributes, bytes) else json.dumps(attributes).encode()
+            )
+        self._check(self.library.headrace_declare(self.handle, text(kind), c.byref(declared)))
+
+    def put(self, step, kind="default", **values):
+        alive, receipt = [], Receipt()
+        fields = (Field * len(values))(*(_field(name, value, alive) for name, value in values.items()))
+        step = c.c_int64(operator.index(step))
+        self._check(
+            self.library.headrace_put(self.handle, step, text(kind), fields, len(fields), c.byref(receipt))
+        )
+        receipt.kind, receipt.producer = kind, self
+        return receipt
+
+    def close(self, how=FINISHED):
+        self._check(self.library.headrace_close(self.handle, how))
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, kind, error, trace):
+        self.close(ABORTED if kind else FINISHED)
+
+    def __del__(self):
+        self.library.headrace_free(self.handle)
+
+    def _check(self, status):
+        if status:
+            message = self.library.headrace_message().decode(errors="replace")
+            raise (ValueError if status == BAD_ARGUMENT else HeadraceError)(message)
+
+
+def _field(name, value, alive):
+    array = np.asarray(value.values if isinstance(value, Ragged) else value)
+    field = Field(text(name), array.dtype.str.encode(), array.ctypes.data, array.ndim, Axes(*array.shape))
+    if not array.flags.c_contiguous:
+        field.strides = Axes(*array.strides)
+    if isinstance(value, Ragged):
+        offsets = np.asarray(value.offsets).astype(np.int64, order="C", casting="safe", copy=False)
+        field.offsets, field.samples = offsets.ctypes.data, len(offsets) - 1
+        alive.append(offsets)
+    alive += [array, field]
+    return field
