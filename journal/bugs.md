@@ -64,6 +64,7 @@ the first four by `tests/system/test_accidents.py`.
 | **All training since the last commit was undone** if the stream ended while the only replica was evaluating for more than 8 s | 320 of 320 samples `rolled_back`, with no fault | The last commit waits for an attached trainer, until a stop's patience ends |
 | Ctrl-C in `step` or `batches`, if caught, could leave training stuck for ever | A trainer interrupted every 37 ms | Any exception drops the link, and the next call attaches afresh |
 | A tied vote on a version's state gave up on the other replicas after 80 ms, so a wrong step beat five right ones | Seed 190; `tests/keeper/test_vote.py` | A split vote waits for `lost_after_s` more |
+| **With two replicas, a wrong optimizer step could become the version:** a tie went to whoever had voted first | `test_a_wrong_step_in_one_of_two_replicas_is_undone` | A tie trusts nobody, and the next version restores the last commit. A replica that goes wrong more often than commits come then stops progress, loudly, until it is removed or a third joins. |
 | Accumulating gradients over several batches silently trained on the last alone | 240 of 320 samples `skipped` | The ledger was right, so: a warning, and the way to do it in `docs/api.md` |
 
 Tried, and found sound: two trainers of 400 MB with steps of 30 s; both evaluating for a minute in mid-run; four on two
@@ -90,7 +91,8 @@ The simulator had missed the cuts because it asked for progress only after heali
 
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
-  their rows. Fetching it slice by slice would save it; so would deciding on whole copies while anybody is shunned.
+  their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in
+  which the cut begins. Fetching slice by slice was not built: if the cut splits every row, neither side has them all.
 - **Training through such a cut is slow:** gaps of up to 6 s, and a third of the versions.
 - **Three tests in `tests/system/` ran out of their 120 s** at 3a1136e, while other work held the load at 80 to 150 on 32
   cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores, and

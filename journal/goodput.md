@@ -44,6 +44,26 @@ under 5% here, and so did the smaller blocks. That is where we stopped.
 Not built: scattering before the digest is checked, and copying the mean out while etcd decides. By the table each is
 worth under 2%, for a second message in the protocol.
 
+## The first ten seconds
+
+All of the above looked at the median round. On a Xeon whose hypervisor takes free memory back, a 30 s run had a median gap
+between versions of 88 ms but a mean of 105, and made 622 MB/s where its last third made 740. Listing the slow rounds showed
+nearly all of them in the first ten seconds: 767, 663 and 440 ms, then a long tail. The buffers were filling, and each new page
+was faulted in on the stager's event loop. Slow answers also stretch the keeper's patience, so the first pause cost 963 ms
+and the later ones 150.
+
+| Design | |
+|---|---|
+| A thread touches 64 MB ahead of need | Tried before, for 1%: a step fills the buffers faster than any thread can run ahead. Those runs also had warm memory. |
+| Touch all the declared buffers at the start | Works: stagers' CPU in the first 12 s fell from 80 s to 34, and the worst gap from 851 ms to 241. But a light load would hold 512 MB a stager that it never uses. |
+| **Touch four steps' worth, up to the declared buffers** | The same (34 s; 281 ms). Ranks say what they have reserved, or else offered; the keeper passes on each stager's share. Kept. |
+
+The last two ran beside other work that took three quarters of the cores, and the first figure did not.
+
+Alone, a digest takes 0.6 ms and Adam's step 2.2; among sixteen they take 2.1 and 6.4, even with the state just touched. So they
+are bound by the shared memory system, and threads would not help. Only fewer bytes would. Dropping the digest after the step
+(2.4% of a round) would let a change made alike on most replicas pass for the version, so it stays.
+
 ## What would reach the target
 
 The share is a miss. Two things would move it, and both change what a user gets. Overlap costs accuracy. Or each root
