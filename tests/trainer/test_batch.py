@@ -29,7 +29,7 @@ def staged(lot):
     return Columns(SCHEMA, lot.count, np.frombuffer(b"".join(c.tobytes() for c in columns), np.uint8))
 
 
-def dealt(schemas):
+def dealt(schemas, place=None):
     memory, parts = bytearray(b"odd"), []
     for rank, lo, hi, fresh in [(1, 2, 7, True), (2, 0, 3, False), (1, 9, 11, True)]:
         lot = Lot(rank, 1 << 61, 4, "mixed", COUNT)
@@ -38,7 +38,7 @@ def dealt(schemas):
         parts.append(Part(Span(lot, lo, hi), fresh, extents))
         memory += columns.data.tobytes()
     shared = np.frombuffer(memory, np.uint8)
-    batch = Batch(Deal(1, parts, schemas, 0), shared, SEED)
+    batch = Batch(Deal(1, parts, schemas, 0), shared, SEED, place)
     shared[:] = 255  # the stager reuses its memory
     return batch
 

@@ -4,6 +4,7 @@ Nothing here waits for a trainer. One that is paused holds only its own two batc
 updates, and is left out of the counts that the keeper waits on.
 """
 
+from collections import deque
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
@@ -38,10 +39,11 @@ from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0
 LONG_COMPUTE_S = 0.1
+QUARANTINE_S, MOST_QUARANTINED = 2.0, 16
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
-    "use the same code, settings, PyTorch build and kind of processor as its first trainer, "
+    "use the same code, settings, PyTorch build and kind of processor (CPU or GPU) as its first trainer, "
     "or a new run directory."
 )
 
@@ -62,6 +64,8 @@ class Trainers(Receiver):
         self.seats: dict[Link, Seat] = {}
         self._batches = 0
         self._committed = -1
+        # A GPU may finish copying a gradient out after its trainer has died, so that memory lies fallow.
+        self._quarantine: deque[tuple[float, Bytes]] = deque(maxlen=MOST_QUARANTINED)
         self._empty_at = 0.0  # when the buffer was last seen with nothing to deal
 
     def active(self) -> list[Seat]:
@@ -140,6 +144,8 @@ class Trainers(Receiver):
             self._close()
 
     def tick(self) -> None:
+        while self._quarantine and self._quarantine[0][0] < self._view.clock():
+            self._quarantine.popleft()
         self.deal()
         if self._view.order and self._view.order.phase is Phase.DRAINING:
             active = self.active()
@@ -239,6 +245,8 @@ class Trainers(Receiver):
 
     def on_down(self, link: Link) -> None:
         if seat := self.seats.pop(link, None):
+            until = self._view.clock() + QUARANTINE_S
+            self._quarantine.extend((until, dealt.gradient) for dealt in seat.batches.values())
             self._revoke(seat)
             self._write(seat, "left", seat.version)
             self._view.changed()

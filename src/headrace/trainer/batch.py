@@ -17,17 +17,35 @@ from headrace.trainer.recycler import Recycler
 _recycler = Recycler()
 
 
+class Placement:
+    """Where a batch's fields are put: in ordinary memory, unless a subclass takes them on to a device."""
+
+    def take(self, nbytes: int) -> Bytes:
+        return _recycler.take(nbytes)
+
+    def tensor(self, array: NDArray[Any]) -> Any:
+        try:
+            return torch.from_numpy(array)
+        except (TypeError, ValueError):  # PyTorch lacks the dtype, or its byte order
+            return array
+
+    def wait(self) -> None:
+        """Until the tensors may be used."""
+
+
 class Samples:
     """A batch's samples of one kind."""
 
-    def __init__(self, kind: str, schema: bytes, parts: list[Part], memory: Bytes, seed: int) -> None:
-        self.kind, self._parts, self._seed = kind, parts, seed
+    def __init__(
+        self, kind: str, schema: bytes, parts: list[Part], memory: Bytes, seed: int, place: Placement
+    ) -> None:
+        self.kind, self._parts, self._seed, self._place = kind, parts, seed, place
         self._schema = schema
         self._counts = [len(part.span) for part in parts]
         self._count = sum(self._counts)
         fields = parse_schema(schema)
         ragged = [field.name for field in fields if field.ragged]
-        columns = (_gather(memory, parts, column) for column in range(len(ragged) + len(fields)))
+        columns = (_gather(memory, parts, column, place) for column in range(len(ragged) + len(fields)))
         offsets = {}
         for name in ragged:
             offsets[name] = np.zeros(self._count + 1, np.int64)
@@ -35,9 +53,10 @@ class Samples:
         self._fields: dict[str, Any] = {}
         for field, column in zip(fields, columns, strict=True):
             rows = int(offsets[field.name][-1]) if field.ragged else self._count
-            values = _tensor(np.ndarray((rows, *field.shape), field.dtype, column))
+            array = np.ndarray((rows, *field.shape), field.dtype, column)
+            values = array if field.name == POSITION else place.tensor(array)
             self._fields[field.name] = (
-                Ragged(values, _tensor(offsets[field.name])) if field.ragged else values
+                Ragged(values, place.tensor(offsets[field.name])) if field.ragged else values
             )
 
     def __len__(self) -> int:
@@ -49,6 +68,7 @@ class Samples:
     def __getitem__(self, name: str) -> Any:
         if name not in self._fields:
             raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {list(self._fields)}.")
+        self._place.wait()
         return self._fields[name]
 
     def __repr__(self) -> str:
@@ -80,7 +100,7 @@ class Samples:
     def position(self) -> NDArray[np.int64]:
         if POSITION not in self._fields:
             return self.index[:, None]
-        return np.asarray(torch.as_tensor(self._fields[POSITION]).cpu())
+        return np.asarray(self._fields[POSITION])
 
     @cached_property
     def attributes(self) -> dict[str, Any]:
@@ -101,11 +121,14 @@ class Samples:
 class Batch:
     """Owns its data: the stager may reuse its memory as soon as the constructor returns."""
 
-    def __init__(self, deal: Deal, memory: Bytes, seed: int) -> None:
+    def __init__(self, deal: Deal, memory: Bytes, seed: int, place: Placement | None = None) -> None:
+        place = place or Placement()
         parts: dict[str, list[Part]] = {kind: [] for kind in sorted(deal.schemas)}
         for part in deal.parts:
             parts[part.span.lot.kind].append(part)
-        self.kinds = {kind: Samples(kind, deal.schemas[kind], parts[kind], memory, seed) for kind in parts}
+        self.kinds = {
+            kind: Samples(kind, deal.schemas[kind], parts[kind], memory, seed, place) for kind in parts
+        }
 
     def __len__(self) -> int:
         return sum(map(len, self.kinds.values()))
@@ -127,16 +150,9 @@ class Batch:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"
 
 
-def _gather(memory: Bytes, parts: list[Part], column: int) -> Bytes:
+def _gather(memory: Bytes, parts: list[Part], column: int, place: Placement) -> Bytes:
     extents = np.array([part.extents[column] for part in parts], np.int64).reshape(-1, 2)
     starts, sizes = extents[:, 0].copy(), extents[:, 1] - extents[:, 0]
-    out = _recycler.take(int(sizes.sum()))
+    out = place.take(int(sizes.sum()))
     runs.gather(memory, starts, sizes, out)
     return out
-
-
-def _tensor(array: NDArray[Any]) -> Any:
-    try:
-        return torch.from_numpy(array)
-    except (TypeError, ValueError):  # PyTorch lacks the dtype, or its byte order
-        return array

@@ -1,9 +1,9 @@
 """What forward passes change in a model, kept apart from what the version says.
 
-Each persistent buffer has a *settled* copy: its value at the version. The vector carries the change
-from that, so an element that nobody touched stays exact, whatever it holds. No change can be measured
-from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries the
-new value, and each buffer has one more element for the weight of those who sent one.
+Each persistent buffer has a *settled* copy on the host: its value at the version. The vector carries the
+change from that, so an element that nobody touched stays exact, whatever it holds. No change can be
+measured from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries
+the new value, and each buffer has one more element for the weight of those who sent one.
 """
 
 from typing import Any
@@ -23,11 +23,11 @@ ALMOST_ZERO = 1e-30  # stands for a new value of 0, since 0 means no change
 class Buffer:
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor) -> None:
         self.name, self._module, self._key, self._home = name, module, key, tensor
-        self.settled = tensor.detach().clone(memory_format=torch.contiguous_format)
+        self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
         self.elements = as_real(self.settled).numel() + 1
         self._whole = not as_real(self.settled).is_floating_point()
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
-            tensor.data = self.settled.clone()
+            tensor.data = self.settled.to(tensor.device, copy=True)
 
     @property
     def current(self) -> Tensor:
@@ -76,7 +76,7 @@ class Buffer:
 
     def _wide(self, tensor: Tensor) -> NDArray[Any]:
         return (
-            as_real(tensor.detach()).to("cpu", torch.int64 if self._whole else torch.float64).numpy().ravel()
+            as_real(tensor.detach()).cpu().to(torch.int64 if self._whole else torch.float64).numpy().ravel()
         )
 
 

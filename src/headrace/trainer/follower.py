@@ -153,6 +153,12 @@ class Follower(Generic[BatchT]):
                 self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
         self._replica.discard()
 
+    def forgo(self) -> None:
+        """In place of an offer: this gradient is of no use, but its samples are worth another try."""
+        self._offers += 1
+        self._outcome = Outcome("missed", self._offers)
+        self.abandon("unused")
+
     def abandon(self, why: Literal["skipped", "unused"]) -> None:
         if self._current:
             self._send(Abandon(self._current.batch, why))

@@ -6,6 +6,7 @@ are packed two to an element; the flags never are.
 """
 
 import math
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 NORM_CHUNK, WRITE_CHUNK = 1 << 15, 1 << 16
+HOST = torch.device("cpu")
 
 
 def as_real(tensor: Tensor) -> Tensor:
@@ -21,7 +23,9 @@ def as_real(tensor: Tensor) -> Tensor:
 
 
 class Gradients:
-    def __init__(self, parameters: list[Tensor], sparse: bool, halved: bool) -> None:
+    def __init__(
+        self, parameters: list[Tensor], sparse: bool, halved: bool, device: torch.device = HOST
+    ) -> None:
         """With `sparse`, the optimizer is handed only the rows that are not zero."""
         self.parameters, self._sparse = parameters, sparse
         reals = [as_real(parameter.detach()) for parameter in parameters]
@@ -35,17 +39,20 @@ class Gradients:
         self._flags_at = self.pairs or count
         self.elements = self._flags_at + len(parameters)
 
-        self._flat = flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device="cpu")
-        self._mean: NDArray[Any] = flat.numpy()
-        self.dtype = self._mean.dtype
+        self._flat = flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device=device)
+        self.dtype = np.dtype(np.float64 if self._dtype == torch.float64 else np.float32)
         self._views = [flat[lo:hi].view(shape) for lo, hi, shape in self._slots]
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
         self._grads = [
             view
-            if p.dtype == self._dtype and p.is_cpu and p.stride() == view.stride()
+            if p.dtype == self._dtype and p.device == device and p.stride() == view.stride()
             else torch.empty_like(p)
             for p, view in zip(parameters, self._views, strict=True)
         ]
+
+    @cached_property
+    def _mean(self) -> NDArray[Any]:
+        return self._flat.numpy()
 
     def write(self, out: NDArray[Any], samples: int) -> float:
         """Returns the sum of the squares of what was written, which is taken while each chunk is in cache."""
@@ -83,6 +90,9 @@ class Gradients:
             np.multiply(values, scale, out=self._mean)
         elif not self.pairs:
             np.copyto(self._mean, values)
+        self._hand_out(mean)
+
+    def _hand_out(self, mean: NDArray[Any]) -> None:
         flags = mean[self._flags_at : self.elements].tolist()
         for parameter, grad, view, flag in zip(self.parameters, self._grads, self._views, flags, strict=True):
             if flag:

@@ -18,6 +18,8 @@ def parameters_of(optimizer: Optimizer) -> list[Tensor]:
 
 def is_thread_proof(optimizer: Optimizer) -> bool:
     """Whether the step is known to give the same bits however its elements are split among threads."""
+    if not any(p.is_cpu for p in parameters_of(optimizer)):
+        return True
     plain = all(
         p.dtype in (torch.float32, torch.float64) and p.is_contiguous() for p in parameters_of(optimizer)
     )

@@ -22,7 +22,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.trainer import optimizing
 from headrace.trainer.buffers import Buffer, persistent_buffers
-from headrace.trainer.gradients import Gradients, as_real
+from headrace.trainer.cuda.gpu import device_of
+from headrace.trainer.gradients import as_real
 from headrace.wire import snapshot
 
 TRIAL_STEPS = 3
@@ -51,10 +52,12 @@ class TorchReplica:
         self._frozen = [p for p in optimized if not p.requires_grad]
         self._thread_proof = optimizing.is_thread_proof(optimizer)
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
-        self._gradients = Gradients(trained, isinstance(optimizer, SparseAdam), wire_dtype == "bfloat16")
         inside: dict[Tensor, None] = dict.fromkeys(model.parameters())
         self._outside = [p for p in optimized if p not in inside]
         self._parameters = [*inside, *self._outside]
+        self.device = device_of(self._parameters)
+        sparse, halved = isinstance(optimizer, SparseAdam), wire_dtype == "bfloat16"
+        self._gradients = self.device.gradients(trained, sparse, halved)
         self._constants = [buffer for buffer in model.buffers() if buffer.layout is not torch.strided]
 
         self._buffers: list[tuple[Buffer, slice]] = []
@@ -86,7 +89,7 @@ class TorchReplica:
     def digest(self) -> int:
         settled = [buffer.settled for buffer, _ in self._buffers]
         model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
-        return snapshot.digest([self._structure, model, self._optimizing_state()]) or 1
+        return self.device.digest([self._structure, model, self._optimizing_state()]) or 1
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)
@@ -162,6 +165,7 @@ class TorchReplica:
         return {"optimizer": self._optimizer.state_dict(), "scheduler": scheduler}
 
     def _settle(self) -> None:
+        torch.clear_autocast_cache()  # inside autocast, the next pass would use casts of the old weights
         for buffer, _ in self._buffers:
             buffer.settle()
         self._extras = {module: copy.deepcopy(module.get_extra_state()) for module in self._extras}
@@ -231,7 +235,9 @@ class TorchReplica:
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
         clip_norm = self._clip_norm and float(self._clip_norm)
-        return snapshot.digest([self._structure, clip_norm, trained, self._optimizing_state()])
+        # A CPU and a GPU round differently, even if these few steps do not show it.
+        places = [parameter.device.type for parameter in self._parameters]
+        return self.device.digest([self._structure, clip_norm, places, trained, self._optimizing_state()])
 
 
 def _fill(tensor: Tensor, values: NDArray[Any]) -> None:

@@ -9,17 +9,20 @@ import logging
 import os
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
-from headrace.core.host import new_id
-from headrace.core.messages import Message
+from headrace.core.host import NOTHING, new_id
+from headrace.core.messages import Deal, Message
 from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
-from headrace.trainer.batch import Batch
+from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.evaluation import Evaluate, examiner_for
 from headrace.trainer.follower import Follower, Outcome
 from headrace.trainer.replica import TorchReplica
+from headrace.trainer.scaling import Scaling
 from headrace.wire.blocking import Connection
 from headrace.wire.memory import ArenaView
 from headrace.wire.run import Run, node_name
@@ -45,6 +48,8 @@ class Trainer:
         scheduler: Any = None,
         *,
         clip_norm: float | None = None,
+        scaler: Any = None,
+        fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
         evaluate: Evaluate | None = None,
         run: str | os.PathLike[str] | None = None,
@@ -56,17 +61,21 @@ class Trainer:
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
         replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
+        self._device = replica.device
+        self._scaling = None if scaler is None else Scaling(scaler, optimizer)
+        placement = self._device.placement if fetch_to_device else Placement
         self._follower = Follower(
             self.id,
             (name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME],
             replica,
             time.monotonic,
-            lambda deal, memory: Batch(deal, memory, seed),
+            lambda deal, memory: Batch(deal, memory, seed, placement()),
             on_version,
             examiner_for(model, evaluate, self._run.config.training),
         )
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
+        self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._in_batch = self._has_skipped = self._closed = False
         self._pid = os.getpid()
         atexit.register(self.close)
@@ -93,10 +102,15 @@ class Trainer:
             raise HeadraceError(
                 "Call trainer.step once for each batch, inside the loop over trainer.batches."
             )
+        if self._device.busy():
+            self._fetch_ahead()
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         with self._starting_over_if_interrupted():
             follower, self._in_batch = self._follower, False
-            follower.offer(value)
+            if self._scaling is None or self._scaling.unscale(value):
+                follower.offer(value)
+            else:
+                follower.forgo()
             while (outcome := follower.outcome) is None:
                 if self._closed:
                     raise HeadraceError(
@@ -154,6 +168,18 @@ class Trainer:
                 wait_s = resting_s if resting_s > 0 else 0.05
         return None
 
+    def _fetch_ahead(self) -> None:
+        """While a GPU finishes the backward pass, send the next batch on its way there.
+
+        Any other message is left for after the offer, because an update would clear the gradient.
+        """
+        with self._starting_over_if_interrupted():
+            while self._connection and self._device.busy():
+                if received := self._read(0.0):
+                    if isinstance(received[0], Deal):
+                        return self._follower.on_message(*received)
+                    self._deferred.append(received)
+
     @contextlib.contextmanager
     def _starting_over_if_interrupted(self) -> Iterator[None]:
         """Ctrl-C, or a hook that raises, can leave a frame half sent or the optimizer half stepped.
@@ -164,13 +190,13 @@ class Trainer:
             yield
         except BaseException:
             self._disconnect()
-            self._follower.abandon("unused")  # or the next backward pass would add to what is left
+            self._abandon("unused")  # or the next backward pass would add to what is left
             raise
 
     def _put_down(self, why: Any) -> None:
         if self._in_batch:
             self._in_batch = False
-            self._follower.abandon(why)
+            self._abandon(why)
             if why == "skipped" and not self._has_skipped:
                 self._has_skipped = True
                 log.warning(
@@ -178,18 +204,26 @@ class Trainer:
                     "To accumulate gradients, ask for a larger batch and go through it in parts."
                 )
 
+    def _abandon(self, why: Any) -> None:
+        self._follower.abandon(why)
+        if self._scaling:
+            self._scaling.forget()
+
     def _receive(self, timeout_s: float | None) -> bool:
         """Handle one message; False if none came."""
-        connection = self._connection or self._connect()
-        try:
-            received = connection.receive(timeout_s)
-        except OSError:
-            log.warning("Lost the stager on %s; waiting for it to come back", self._node)
-            self._disconnect()
-            return False
+        received = self._deferred.popleft() if self._deferred else self._read(timeout_s)
         if received:
             self._follower.on_message(*received)
         return received is not None
+
+    def _read(self, timeout_s: float | None) -> tuple[Message, Bytes] | None:
+        connection = self._connection or self._connect()
+        try:
+            return connection.receive(timeout_s)
+        except OSError:
+            log.warning("Lost the stager on %s; waiting for it to come back", self._node)
+            self._disconnect()
+            return None
 
     def _send(self, message: Message, *payload: Any) -> None:
         # What the stager said before it went is still to be read; reading then finds the link down.
@@ -218,11 +252,15 @@ class Trainer:
             return None
         self._vigil.heard()
         assert connection.shared_fd is not None
-        self._follower.connected(self._send, ArenaView(connection.shared_fd).data)
+        memory = ArenaView(connection.shared_fd).data
+        self._device.share(memory)
+        self._follower.connected(self._send, memory)
         return connection
 
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None
+        self._deferred.clear()
         self._follower.disconnected()
         if connection:
             connection.close()
+        self._device.share(NOTHING)

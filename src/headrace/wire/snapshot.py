@@ -26,7 +26,7 @@ class _Contents(msgspec.Struct):
 
 
 def dumps(state: Any) -> bytes:
-    text, tensors = _flatten(state, canonical=False)
+    text, tensors = flatten(state, canonical=False)
     named, storages = {}, set()
     for number, tensor in enumerate(tensors):
         # Safetensors refuses tensors that share memory, as tied weights do.
@@ -55,10 +55,11 @@ def loads(data: Bytes | bytes, like: Any = tree.ABSENT) -> Any:
 
 def digest(state: Any) -> int:
     """Equal for equal states, whatever their devices, strides and orders of insertion."""
-    return _checksum(*_flatten(state, canonical=True))
+    return _checksum(*flatten(state, canonical=True))
 
 
-def _flatten(state: Any, canonical: bool) -> tuple[bytes, list[Tensor]]:
+def flatten(state: Any, canonical: bool) -> tuple[bytes, list[Tensor]]:
+    """The tree as JSON, and the dense, real tensors that it names by number."""
     tensors: list[Tensor] = []
 
     def node(value: Any) -> Any:

@@ -1,0 +1,112 @@
+"""Gradients, updates and batches arrive exact."""
+
+import math
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from headrace.core.columns import encode_schema
+from headrace.core.host import NOTHING
+from headrace.core.messages import Deal, Part
+from headrace.core.tickets import Lot, Span
+from headrace.trainer.batch import Batch
+from headrace.trainer.cuda.gpu import Gpu
+from headrace.trainer.cuda.gradients import DeviceGradients
+from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
+from headrace.trainer.gradients import Gradients
+from headrace.wire.memory import Arena, ArenaView
+from tests.trainer.test_batch import OTHER, SCHEMA, SEED, dealt
+
+
+def with_gradients(device, widest):
+    torch.manual_seed(0)
+    dtypes = [widest, torch.bfloat16, torch.float16, torch.complex64]
+    values = [torch.randn(70, 33, dtype=dtype) for dtype in dtypes] + [torch.randn(5, 3).t(), torch.ones(())]
+    parameters = [nn.Parameter(value.to(device)) for value in [*values, torch.eye(3), torch.ones(2)]]
+    for parameter in parameters[:-1]:
+        parameter.grad = parameter.detach() * 4
+    parameters[-2].grad = parameters[-2].grad.to_sparse(1)
+    return parameters
+
+
+@pytest.mark.parametrize("clip_norm", [None, 3.0])
+@pytest.mark.parametrize(
+    ("widest", "halved"), [(torch.float32, False), (torch.float32, True), (torch.float64, False)]
+)
+def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm):
+    ours = DeviceGradients(with_gradients(device, widest), False, halved, Pinning(device))
+    plain = Gradients(with_gradients("cpu", widest), False, halved)
+    vector, expected = np.full((2, plain.elements), np.nan, plain.dtype)
+    assert ours.write(vector, 7) == pytest.approx(plain.write(expected, 7), rel=1e-4)
+    assert vector.tobytes() == expected.tobytes()
+    for gradients in (ours, plain):
+        gradients.install(vector, clip_norm)
+    assert vector.tobytes() == expected.tobytes()
+    for got, wanted in zip(ours.parameters[:-1], plain.parameters, strict=False):
+        assert (got.grad.device, got.grad.stride()) == (device, got.stride())
+        torch.testing.assert_close(got.grad.cpu(), wanted.grad)
+    assert ours.parameters[-1].grad is None
+
+
+@pytest.mark.parametrize("bad", [math.nan, math.inf, 1e19])
+def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
+    gradients = DeviceGradients(with_gradients(device, torch.float32), False, False, Pinning(device))
+    gradients.parameters[0].grad[3, 3] = bad
+    assert not math.isfinite(gradients.write(np.empty(gradients.elements, np.float32), 7))
+
+
+def test_vectors_cross_tracts_of_a_stagers_memory_which_is_pinned_until_it_is_left(gpu):
+    arena, pinning = Arena(), Pinning(gpu)
+    memory = ArenaView(arena.fd).data
+    pinning.share(memory)
+    for start, nbytes in ((TRACT_BYTES - 64, 128), (192, 2 * TRACT_BYTES), (TRACT_BYTES - 64, 128)):
+        vector, sent = memory[start : start + nbytes].view(np.float32), torch.randn(nbytes // 4, device=gpu)
+        pinning.download(sent, vector)
+        pinning.upload(vector, back := torch.empty_like(sent))
+        assert torch.equal(back, sent) and np.array_equal(vector, sent.cpu())
+    tracts = [torch.from_numpy(memory[number * TRACT_BYTES :][:8]) for number in range(4)]
+    assert [tract.is_pinned() for tract in tracts] == [True, True, True, False]
+    pinning.share(NOTHING)
+    assert not any(tract.is_pinned() for tract in tracts)
+
+
+def test_memory_that_cannot_be_pinned_is_still_copied(gpu, caplog):
+    arena, first, second = Arena(), Pinning(gpu), Pinning(gpu)
+    memory, sent = ArenaView(arena.fd).data, torch.randn(1 << 20, device=gpu)
+    vector = memory[: sent.nbytes].view(np.float32)
+    for pinning in (first, second):  # CUDA refuses to register the same memory twice
+        pinning.share(memory)
+        pinning.download(sent.neg_(), vector)
+        assert np.array_equal(vector, (sent * 1).cpu())
+    first.share(NOTHING)
+    assert "cannot pin" in caplog.text
+
+
+def test_every_kind_of_field_reaches_the_gpu(gpu):
+    schemas = {"mixed": SCHEMA, "other": OTHER}
+    batch, plain = dealt(schemas, Gpu(gpu).placement()), dealt(schemas)
+    assert np.array_equal(batch["record"], plain["record"])
+    for pick in (
+        lambda b: b.kinds["mixed"]["tile"],
+        lambda b: b["xv"].values,
+        lambda b: b["xv"].offsets,
+        lambda b: b["cloud"].values,
+    ):
+        assert pick(batch).device == gpu and torch.equal(pick(batch).cpu(), pick(plain))
+
+
+def test_later_batches_never_overwrite_one_that_the_gpu_has_yet_to_read(gpu):
+    count, device = 1 << 22, Gpu(gpu)
+    memory, schema = np.empty(count, np.uint8), encode_schema([("x", np.dtype("u1"), (), False)])
+    deal = Deal(1, [Part(Span(Lot(0, 1, 0, "k", count), 0, count), True, [(0, count)])], {"k": schema}, 0)
+    load, sums = torch.randn(8192, 8192, device=gpu), []
+    for value in range(20):
+        memory[:] = value
+        x = Batch(deal, memory, SEED, device.placement())["x"]
+        load @ load  # so that the sum is queued long before it runs
+        sums.append(x.sum())
+    assert device.busy()
+    assert [int(total) for total in sums] == [value * count for value in range(20)]
+    assert not device.busy()

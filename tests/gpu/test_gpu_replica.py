@@ -1,0 +1,80 @@
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+from torch import optim
+
+from headrace.trainer.cuda.digest import Digester
+from headrace.trainer.replica import TorchReplica
+from tests.trainer.test_replica import Zoo, make, mlp
+
+
+def train(pairs, device):
+    vectors = []
+    for size, (model, replica) in enumerate(pairs, 3):
+        with device:
+            model(torch.randn(size, 4)).square().mean().backward()
+        vectors.append(np.full(replica.spec.elements, np.nan, replica.spec.dtype))
+        assert replica.write_gradient(vectors[-1], size)
+    for _, replica in pairs:
+        replica.apply(sum(vectors) / sum(range(3, 3 + len(pairs))), 0.5)
+
+
+@pytest.mark.parametrize(
+    ("build", "optimizer"),
+    [
+        (Zoo, optim.AdamW),
+        (Zoo, optim.NAdam),
+        (Zoo, partial(optim.SGD, momentum=0.9)),
+        (mlp, partial(optim.Adam, fused=True)),
+        (mlp, partial(optim.Adam, capturable=True)),
+        (mlp, optim.Adafactor),
+    ],
+)
+def test_a_joiner_becomes_the_same_replica_and_stays_so(gpu, build, optimizer):
+    first, joiner = (make(lambda: build().to(gpu), optimizer, seed=seed, clip_norm=0.1) for seed in (1, 2))
+    assert first[1].spec == joiner[1].spec and first[1].digest() != joiner[1].digest()
+    train([first], gpu)
+    joiner[1].load(first[1].save())
+    states = set()
+    for _ in range(4):
+        train([first, joiner], gpu)
+        assert first[1].digest() == joiner[1].digest()
+        states.add(first[1].digest())
+    assert len(states) == 4
+    assert first[1].save() == joiner[1].save()
+    assert all(tensor.device == gpu for tensor in (*joiner[0].parameters(), *joiner[0].buffers()))
+    next(joiner[0].parameters()).detach().view(torch.int32)[1, 1] ^= 1
+    assert first[1].digest() != joiner[1].digest()
+
+
+def test_a_cpu_can_check_a_saved_state_against_its_digest_but_cannot_pass_for_a_gpu(gpu):
+    trained, (_, checker) = make(lambda: Zoo().to(gpu)), make(Zoo)
+    train([trained], gpu)
+    assert checker.spec != trained[1].spec
+    checker.load(trained[1].save())
+    checker.device = Digester(torch.device("cpu"))
+    assert checker.digest() == trained[1].digest()
+
+
+def test_a_model_that_is_partly_on_the_host_trains_too(gpu):
+    def build():
+        model = mlp()
+        model[0].to(gpu).register_forward_hook(lambda _layer, _inputs, output: output.cpu())
+        return model
+
+    pairs = [make(build), make(build)]
+    before = pairs[0][1].digest()
+    train(pairs, gpu)
+    assert before != pairs[0][1].digest() == pairs[1][1].digest()
+
+
+def test_a_loop_inside_autocast_uses_the_new_weights(device):
+    model, x = torch.nn.Linear(4, 2).to(device), torch.ones(1, 4, device=device)
+    replica = TorchReplica(model, optim.SGD(model.parameters(), 0.1))
+    with torch.autocast(device.type, torch.bfloat16):
+        train([(model, replica)], device)
+        inside = model(x)
+    with torch.autocast(device.type, torch.bfloat16):
+        assert torch.equal(model(x), inside)

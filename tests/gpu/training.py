@@ -1,0 +1,86 @@
+"""A trainer in mixed precision that notes all it does, and marks each gradient. Its name picks its part."""
+
+import argparse
+import os
+import random
+import time
+
+import torch
+from torch import nn
+from torch.utils._pytree import tree_map_only
+
+import headrace
+from tests.system.model import digest
+from tests.system.notes import Notes
+from tests.system.samples import STREAMS
+
+parser = argparse.ArgumentParser()
+parser.add_argument("notes", type=Notes)
+parser.add_argument("device")
+parser.add_argument("precision", choices=["float32", "bfloat16", "float16"])
+parser.add_argument("--batch", type=int, default=16)
+parser.add_argument("--width", type=int, default=256)
+parser.add_argument("--compute-s", type=float, default=0.0)
+options = parser.parse_args()
+notes, name = options.notes, os.environ["HEADRACE_NAME"]
+device, dtype = "cpu" if name == "cpu" else options.device, getattr(torch, options.precision)
+
+torch.manual_seed(os.getpid())  # each starts from weights of its own
+model = nn.Sequential(
+    nn.Conv1d(8, 16, 1), nn.BatchNorm1d(16), nn.Flatten(), nn.Linear(512, options.width), nn.GELU()
+)
+model.append(nn.Linear(options.width, 32))
+model.marks = nn.Parameter(torch.zeros(2))
+model.to(device)
+optimizer = torch.optim.AdamW(model.parameters(), 1e-3)
+# No two have the same scale, and the hot one's overflows again and again.
+settings = (
+    {"init_scale": 2.0**24, "growth_interval": 2} if name == "hot" else {"init_scale": 2.0 ** len(name)}
+)
+scaler = torch.amp.GradScaler(device, enabled=dtype == torch.float16, **settings)
+ballast = torch.ones(4096, 4096, device=device) if device == "cuda" else torch.ones(1, 1)
+
+
+def on_version(version, how):
+    weights, state = tree_map_only(
+        torch.Tensor, torch.Tensor.cpu, (model.state_dict(), optimizer.state_dict())
+    )
+    whole = digest([weights, state])
+    notes.write("version", id=trainer.id, version=version, how=how, weights=digest(weights), whole=whole)
+
+
+def is_intact(samples):
+    put = [STREAMS["plain"](rank, step)[kind]["x"][index] for rank, _, step, kind, index in samples.ids]
+    return samples["x"].cpu().numpy().tobytes() == b"".join(sample.tobytes() for sample in put)
+
+
+optimizer.register_step_pre_hook(
+    lambda *_: notes.write("update", version=trainer.version + 1, marks=model.marks.grad.tolist())
+)
+trainer = headrace.Trainer(model, optimizer, scaler=scaler, on_version=on_version)
+try:
+    for number, batch in enumerate(trainer.batches(options.batch + 8 * len(name)), 1):
+        kinds, mark = batch.kinds.values(), random.random()
+        x = torch.cat([samples["x"] for samples in kinds])
+        with torch.autocast(device, dtype, enabled=dtype != torch.float32):
+            loss = nn.functional.mse_loss(model(x), x[:, 0])
+        scaler.scale(loss + model.marks[0] + mark * model.marks[1]).backward()
+        notes.write("offer", id=trainer.id, number=number, mark=mark, size=len(batch))
+        scale = scaler.get_scale()
+        time.sleep(options.compute_s)
+        ballast @ ballast  # a GPU is still at work when the step begins, as with a real model
+        outcome = trainer.step(loss)
+        notes.write(
+            "step",
+            name=name,
+            id=trainer.id,
+            number=outcome.number,
+            version=outcome.version,
+            status=outcome.status,
+            overflowed=scaler.get_scale() < scale,
+            size=len(batch),
+            fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
+            wrong=[samples.kind for samples in kinds if not is_intact(samples)],
+        )
+except headrace.HeadraceError as error:
+    notes.write("refusal", name=name, error=str(error))
