@@ -32,6 +32,8 @@ def table(status: Status) -> Table:
     grid.add_row("Samples", ", ".join(f"{samples[key]:,} {key}" for key in ("offered", "used", "in_flight")))
     dropped = ", ".join(f"{count:,} {reason}" for reason, count in samples["dropped"].items() if count)
     grid.add_row("Dropped", dropped or "none")
+    if status.get("skipped_steps"):
+        grid.add_row("Skipped", f"{status['skipped_steps']:,} steps of a stream, summed over its bridges")
     grid.add_row("Simulation", f"blocked for at most {status['max_block_ms']:.1f} ms a step")
     if status["live"]:
         grid.add_row(

@@ -226,6 +226,21 @@ def stager(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     run_stager(Run.open(run_dir), node, host)
 
 
+@app.command(rich_help_panel=ROLES)
+def bridge(
+    stream: Annotated[str, Argument(help="The name that its writer opened; {rank} for one stream a bridge.")],
+    file: Annotated[Path, Argument(help="A TOML file of the kinds to take.")],
+    run_dir: Annotated[Path | None, Option("--run", help="The default is HEADRACE_RUN.")] = None,
+    rank: Annotated[int | None, Option(min=0, max=2**31 - 1, help="The default is the launcher's.")] = None,
+    ranks: Annotated[int | None, Option(min=1, help="How many bridges share the stream.")] = None,
+    node: Node = None,
+) -> None:
+    """Be a rank that reads an ADIOS2 SST stream, or an openPMD series over SST."""
+    from headrace.bridge.service import run_bridge
+
+    run_bridge(stream, file, run_dir, rank, ranks, node)
+
+
 def _console() -> "Console":
     from rich.console import Console
 

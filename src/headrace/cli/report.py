@@ -34,6 +34,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     for rank, incarnation, step in (ranges := ledger.open_ranges())[:MOST_SHOWN]:
         console.print(f"Open range: rank {rank} (incarnation {incarnation}), from step {step} on.")
     console.print(f"{len(ranges) or 'No'} open range(s).")
+    _tell_of_ranks(ledger, console)
     if totals["offered"]:
         console.print(Padding(_bias(ledger), (1, 0), expand=False))
 
@@ -68,6 +69,21 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
     if not any(rank == gap.rank and step >= gap.from_step for gap in ledger.open_ranges()):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
+
+
+def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:
+    """Those that did not finish, and what bridges never got."""
+    failed = [(*who, how) for who, how in sorted(ledger.endings().items()) if how in ("aborted", "died")]
+    for rank, incarnation, how in failed[:MOST_SHOWN]:
+        console.print(f"Rank {rank} (incarnation {incarnation}) did not finish: it {how}.")
+    skips = ledger.skipped_steps()
+    for skip in skips[:MOST_SHOWN]:
+        which = f"any from {skip.first} on" if skip.last is None else f"{skip.first} to {skip.last}"
+        console.print(f"Skipped steps: rank {skip.rank}, {which} of its stream ({skip.reason}).")
+    if skips:
+        console.print(
+            f"Bridges skipped {sum(skip.steps for skip in skips):,} step(s), in {len(skips):,} gap(s)."
+        )
 
 
 def _bias(ledger: "headrace.Ledger") -> Table:

@@ -9,6 +9,7 @@ from headrace.core.records import (
     RankClosed,
     RankOpened,
     Reason,
+    Relayed,
     Row,
     SignedOff,
     pack_rows,
@@ -18,7 +19,7 @@ from headrace.core.tickets import Span
 MAX_BYTES = 8 << 20
 PAGE_OVERHEAD_BYTES = 512
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
-_TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated)
+_TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated, Relayed)
 
 
 class Diary:
@@ -84,6 +85,7 @@ class Diary:
         # A rank that finished and opened again on one page is open.
         finished: dict[int, bool] = {}
         scores = []
+        relayed = []
         for row in self._rows:
             if not isinstance(row, _TOLD_ON_THE_PAGE):
                 continue
@@ -93,6 +95,8 @@ class Diary:
                 finished[row.rank] = True
             elif isinstance(row, Evaluated):
                 scores.append(row)
+            elif isinstance(row, Relayed):
+                relayed.append((row.rank, row.stream, row.number, row.step is not None))
         page = Page(
             self.writer,
             self.open_page,
@@ -102,6 +106,7 @@ class Diary:
             finished_ranks=[rank for rank, done in finished.items() if done],
             last=self.signed_off,
             scores=tuple(scores),
+            relayed=tuple(relayed),
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES

@@ -124,6 +124,16 @@ class Unrecorded(Record):
     so_far: bool = False  # the rank is still counting: if the run is resumed, its own row replaces this one
 
 
+class Relayed(Record):
+    """A bridge has put all of this step of an outside stream. With no `step`, the stream ended before it."""
+
+    rank: int
+    incarnation: int
+    stream: int
+    number: int  # the stream's own, from 0
+    step: int | None
+
+
 class Superseded(Record):
     """The writer took over a ring from this feeder, which is therefore dead."""
 
@@ -147,7 +157,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | HeldOut | Evaluated | TrainerEvent | SignedOff
+    | HeldOut | Evaluated | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
@@ -163,6 +173,7 @@ class Page(Record):
     finished_ranks: list[Int31]
     last: bool  # ends with SignedOff
     scores: tuple[Evaluated, ...] = ()
+    relayed: tuple[tuple[Int31, Tally, Tally, bool], ...] = ()  # rank, stream, number, whether it is a step
 
 
 # Entries, written by the active keeper.

@@ -63,6 +63,7 @@ class Books(Struct):
     keep_rate: float = 1.0
     stop_patience_s: float | None = None
     score: Evaluated | None = None  # of the latest version that was evaluated, so far
+    streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
 
     @property
     def closed(self) -> bool:
@@ -134,6 +135,11 @@ class Books(Struct):
         self._add(page.counts)
         for score in page.scores:
             self._enter_score(score)
+        for rank, stream, number, is_step in page.relayed:
+            known, due = self.streams.get(rank, (stream, 0))
+            due = due if known == stream else 0
+            self._add({"skipped_steps": max(0, number - due)})
+            self.streams[rank] = stream, max(due, number + is_step)
         if page.opened_ranks or page.finished_ranks:
             opened, finished = BitMap(page.opened_ranks), BitMap(page.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()

@@ -45,6 +45,7 @@ def describe(
             "in_flight": max(0, offered - used - held_out - sum(dropped.values())),
             "dropped": dropped,
         },
+        "skipped_steps": counts.get("skipped_steps", 0),
         "max_block_ms": feeders.blocked_ms,
         "keeper": head.keeper,
         "keep_rate": feeders.throttle.rate,

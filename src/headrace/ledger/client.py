@@ -37,6 +37,7 @@ def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,
         "samples": ledger.totals(),
+        "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),
         "error": replies.error or None,
     }

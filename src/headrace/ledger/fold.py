@@ -31,7 +31,7 @@ class LotFacts:
 class Incarnation:
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
-    closed: bool = False
+    closed: str | None = None  # how
     unrecorded: set[tuple[int, int, int]] = field(default_factory=set)  # first step, last step, samples
     provisional: tuple[int, int, int] | None = None  # the one of those that was still growing
 
@@ -40,6 +40,7 @@ class Fold:
     def __init__(self) -> None:
         self.lots: defaultdict[Lot, LotFacts] = defaultdict(LotFacts)
         self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
+        self.relayed: defaultdict[tuple[int, int], dict[int, records.Relayed]] = defaultdict(dict)
         self.timeline: list[Version | Commit | Lost | PhaseChange] = []
         self.trainer_events: list[records.TrainerEvent] = []
         self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
@@ -154,8 +155,10 @@ class Fold:
                 self.scores[version] = self.scores[version].pooled(row) if version in self.scores else row
             case records.RankOpened(rank, incarnation):
                 self._incarnation(rank, incarnation, writer)
-            case records.RankClosed(rank, incarnation):
-                self._incarnation(rank, incarnation, writer).closed = True
+            case records.RankClosed(rank, incarnation, how):
+                self._incarnation(rank, incarnation, writer).closed = how
+            case records.Relayed(rank, _, stream, number):
+                self.relayed[rank, stream][number] = row
             case records.Unrecorded(rank, incarnation, first, last, samples, so_far):
                 life = self._incarnation(rank, incarnation, writer)
                 if life.provisional and life.provisional[0] == first:

@@ -21,6 +21,7 @@ from headrace.ledger.bias import Bias, bias
 from headrace.ledger.fates import Fate, Fates, OpenRange, reached
 from headrace.ledger.fold import Fold
 from headrace.ledger.history import Commit, HeldOutLoss, History, Version
+from headrace.ledger.skips import Skip, skips
 from headrace.ledger.source import Source, await_keepers
 from headrace.wire.run import Run
 
@@ -114,6 +115,12 @@ class Ledger:
 
     def open_ranges(self) -> list[OpenRange]:
         return self._fates.open_ranges(self._config.simulation.ranks)
+
+    def endings(self) -> dict[tuple[int, int], str]:
+        return {key: life.closed for key, life in self._fold.incarnations.items() if life.closed}
+
+    def skipped_steps(self) -> list[Skip]:
+        return skips(self._fold, {*self.endings(), *(gap[:2] for gap in self.open_ranges())})
 
     def max_block_ms(self) -> float:
         return max((f.offered.blocked_ms for f in self._fold.lots.values() if f.offered), default=0.0)

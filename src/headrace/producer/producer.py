@@ -17,9 +17,9 @@ from headrace.producer import declaration
 from headrace.producer.footprint import Footprint
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.handover import Doorbell, create_ring_file
-from headrace.producer.rank import Rank
+from headrace.producer.rank import Rank, checked_step
 from headrace.producer.receipt import Receipt
-from headrace.producer.ring import PAGE_BYTES, Ending, Geometry
+from headrace.producer.ring import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
 from headrace.wire.memory import MADV_POPULATE_WRITE
 from headrace.wire.run import Run
 
@@ -115,6 +115,15 @@ class Producer:
             self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         self._rank.spend(time.monotonic() - began)
         return receipt
+
+    def relayed(self, stream: int, number: int, step: int | None) -> None:
+        """For bridges: step `number` of a stream is now put, as `step`; or, with None, it ended first."""
+        self._check_open()
+        if not all(0 <= operator.index(word) < MAX_RELAYED for word in (stream, number)):
+            raise ValueError(f"Give a stream and a number from 0 to {MAX_RELAYED - 1}.")
+        step = STREAM_ENDED if step is None else checked_step(step)
+        self._rank.writer.publish_relayed(RelayedEntry(self.incarnation, stream, number, step))
+        self._doorbell.ring()
 
     def close(self) -> None:
         """Say that this rank has finished."""

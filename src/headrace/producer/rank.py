@@ -63,7 +63,7 @@ class Rank:
 
     def put(self, step: int, kind: str, values: Mapping[str, Any]) -> Receipt:
         began = self._now()
-        step = _checked_step(step)
+        step = checked_step(step)
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
         # Opening counts towards the first step.
@@ -226,7 +226,7 @@ def _check_kind(kind: Any) -> None:
         raise ValueError(f"Give `kind` a name of 1 to {MAX_KIND_BYTES} bytes.")
 
 
-def _checked_step(step: Any) -> int:
+def checked_step(step: Any) -> int:
     try:
         number = operator.index(step)
     except TypeError:

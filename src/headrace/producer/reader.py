@@ -167,6 +167,12 @@ def _sensible(entry: Entry) -> bool:
             return entry.incarnation > 0 and entry.previous >= 0
         case TallyEntry():
             return entry.incarnation > 0 and 0 <= entry.first_step <= entry.last_step and entry.samples > 0
+        case ring.RelayedEntry():
+            return (
+                entry.incarnation > 0
+                and entry.step >= ring.STREAM_ENDED
+                and all(0 <= word < ring.MAX_RELAYED for word in entry[1:3])
+            )
         case LotEntry():
             return (
                 entry.incarnation > 0

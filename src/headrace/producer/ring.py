@@ -31,7 +31,8 @@ RECORDED, STAGED, SETTLED = range(18, 21)
 SENT, SENDER, FREED = range(21, 24)
 SLOT_WORDS = 24
 
-NO_SLOT = -1
+NO_SLOT = STREAM_ENDED = -1
+MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers
 NAME_HEAD = struct.Struct("<QII")  # a checksum, then the lengths of the kind and of its schema
 CUT_REASONS = (Reason.DEADLINE, Reason.RING_FULL, Reason.RUN_ENDED)
 Ending = Literal["finished", "aborted"]
@@ -75,12 +76,20 @@ class TallyEntry(NamedTuple):
     samples: int
 
 
-Entry = OpenEntry | LotEntry | ChunkEntry | TallyEntry
+class RelayedEntry(NamedTuple):
+    incarnation: int
+    stream: int
+    number: int
+    step: int  # or STREAM_ENDED
+
+
+Entry = OpenEntry | LotEntry | ChunkEntry | TallyEntry | RelayedEntry
 _FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
     OpenEntry: (1, struct.Struct("<2q")),
     LotEntry: (2, struct.Struct("<9q3d")),
     ChunkEntry: (3, struct.Struct("<5q")),
     TallyEntry: (4, struct.Struct("<4q")),
+    RelayedEntry: (5, struct.Struct("<4q")),
 }
 _TYPES = {code: kind for kind, (code, _) in _FORMATS.items()}
 

@@ -19,6 +19,7 @@ from headrace.core.records import (
     RankClosed,
     RankOpened,
     Reason,
+    Relayed,
     Superseded,
     Unrecorded,
 )
@@ -29,7 +30,16 @@ from headrace.producer.declaration import Recipe, read_recipe
 from headrace.producer.demand import Demand
 from headrace.producer.pairs import Copy, Pairs
 from headrace.producer.reader import Place, RingReader
-from headrace.producer.ring import CUT_REASONS, NO_SLOT, ChunkEntry, LotEntry, OpenEntry, TallyEntry
+from headrace.producer.ring import (
+    CUT_REASONS,
+    NO_SLOT,
+    STREAM_ENDED,
+    ChunkEntry,
+    LotEntry,
+    OpenEntry,
+    RelayedEntry,
+    TallyEntry,
+)
 
 ENTRIES_AT_ONCE = 256
 
@@ -88,6 +98,10 @@ class Source:
                 self._settle(place)
             elif isinstance(entry, TallyEntry):
                 self._write_tally(entry)
+                self._settle(place)
+            elif isinstance(entry, RelayedEntry):
+                step = None if entry.step == STREAM_ENDED else entry.step
+                self._diary.write(Relayed(reader.rank, *entry[:3], step))
                 self._settle(place)
         if reader.unread:
             return True

@@ -14,6 +14,7 @@ from headrace.producer import ring
 from headrace.producer.ring import ChunkEntry, Ending, Entry, Geometry, LotEntry, OpenEntry, Ring, TallyEntry
 
 Chunk = tuple[int, int, int, int]  # tickets lo and hi, then offset and size in the data
+MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
 
 
 @dataclass(slots=True)
@@ -43,6 +44,7 @@ class RingWriter:
         self._live: list[Published] = []
         self._recorded_incarnation = 0
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
+        self._relayed: deque[ring.RelayedEntry] = deque(maxlen=MAX_WAITING_RELAYED)
         self.catch_up(incarnation)
 
     @property
@@ -141,6 +143,13 @@ class RingWriter:
 
     def note_reserved(self, nbytes: int) -> None:
         self._header[ring.RESERVED] = max(self._header[ring.RESERVED], nbytes)
+
+    def publish_relayed(self, entry: ring.RelayedEntry) -> None:
+        """With no slot for it, it waits for a later call."""
+        self._relayed.append(entry)
+        self.reclaim()
+        while self._relayed and self.slots_for_lots > 0:
+            self._publish(self._relayed.popleft())
 
     def note_blocked(self, seconds: float) -> None:
         self._header[ring.BLOCKED_US] = max(self._header[ring.BLOCKED_US], int(seconds * 1e6))

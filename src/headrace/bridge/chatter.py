@@ -1,0 +1,70 @@
+"""Learns how many steps a writer made, from what SST prints.
+
+A writer under `Discard` may throw its last steps away. It tells its readers the number of the very last as
+it closes, but no call returns that: it appears only in SST's verbose output. So while a stream is open that
+output goes to files in memory, and Python's own goes where it did. A pipe would not do, since SST can print
+without end while it holds the interpreter. If the line is not seen, the ledger says that the end is unknown.
+"""
+
+import os
+import re
+import sys
+from collections import deque
+from typing import Self
+
+FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
+LEVEL = 3  # a few lines a step
+ROTATE_BYTES = 1 << 16
+
+
+class Chatter:
+    def __enter__(self) -> Self:
+        self._steps: int | None = None
+        self._files: deque[int] = deque()
+        asked = os.environ.get("SstVerbose")  # noqa: SIM112
+        self._is_wanted = asked is not None
+        level = max(LEVEL, int(asked)) if asked and asked.isdecimal() else LEVEL
+        os.environ["SstVerbose" if self._is_wanted else "SstCPVerbose"] = str(level)
+        sys.stderr.flush()
+        self._python, self._real = sys.stderr, os.dup(2)
+        sys.stderr = os.fdopen(self._real, "w", buffering=1, closefd=False)
+        self._begin_file()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        sys.stderr.flush()
+        sys.stderr = self._python
+        os.dup2(self._real, 2)
+        while self._files:
+            self._end_file()
+        os.close(self._real)
+
+    def trim(self) -> None:
+        """Call now and then. The file before the present one stays, since a line may be on its way there."""
+        if self._is_wanted or os.fstat(self._files[-1]).st_size > ROTATE_BYTES:
+            self._begin_file()
+            if len(self._files) > 2:
+                self._end_file()
+
+    @property
+    def steps(self) -> int | None:
+        """Once the writer has closed."""
+        for file in self._files:
+            self._scan(file)
+        return self._steps
+
+    def _begin_file(self) -> None:
+        self._files.append(os.memfd_create("headrace-sst"))
+        os.dup2(self._files[-1], 2)
+
+    def _end_file(self) -> None:
+        text = self._scan(file := self._files.popleft())
+        os.close(file)
+        if self._is_wanted:
+            os.write(self._real, text)
+
+    def _scan(self, file: int) -> bytes:
+        text = os.pread(file, os.fstat(file).st_size, 0)
+        if found := FINAL_STEP.search(text):
+            self._steps = int(found[1]) + 1
+        return text

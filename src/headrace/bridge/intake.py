@@ -1,0 +1,179 @@
+"""One kind's way from a frame to a put: check its arrays, read this bridge's share, and say how to cut it.
+
+Everything that could make a put fail is found here, so that a step goes in with all its kinds or none.
+"""
+
+import json
+import logging
+import math
+import re
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from headrace.bridge.arrays import Array, Attributes, Frame, Values, listed
+from headrace.bridge.settings import Kind
+from headrace.bridge.share import Share, with_halo
+from headrace.core.columns import POSITION
+from headrace.core.errors import HeadraceError
+from headrace.producer import declaration
+from headrace.producer.whole import Whole
+
+log = logging.getLogger(__name__)
+
+STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
+RESERVED = ("self", "step", "kind", POSITION, STREAM_KEY)
+GIVES_MEANING = re.compile("unit|^grid|^position$", re.IGNORECASE)
+
+
+class Load(NamedTuple):
+    """The arguments of `Producer.declare`, and of `put`."""
+
+    options: dict[str, Any]
+    fields: dict[str, Values]
+
+
+class Intake:
+    def __init__(self, name: str, kind: Kind, share: Share) -> None:
+        self.name, self._kind, self._share = name, kind, share
+        self._attributes: dict[str, Attributes] = {}
+        self._layout: dict[str, tuple[str, tuple[int, ...]]] = {}
+        self._tile = kind.tile
+
+    def read(self, frame: Frame) -> Load | None:
+        """None if the kind is optional, and not in this frame."""
+        arrays = self._renamed(frame.arrays(self._kind))
+        if not arrays:
+            return None
+        try:
+            load = self._read(frame, arrays)
+            cut, origin, _ = declaration.declare(**load.options)
+            if cut:
+                Whole(cut, origin, load.fields)
+        except (TypeError, ValueError) as error:
+            raise HeadraceError(
+                f"The kind {self.name!r} cannot go in at step {frame.step}. {error}"
+            ) from None
+        return load
+
+    def _read(self, frame: Frame, arrays: dict[str, Array]) -> Load:
+        kind, first = self._kind, next(iter(arrays.values()))
+        if self._tile is None and frame.is_openpmd and not kind.species and not kind.bunch:
+            self._tile = first.shape
+        axes = len(self._tile or (1,))
+        if (
+            len({(array.shape[:axes], array.blocks) for array in arrays.values()}) > 1
+            or len(first.shape) < axes
+        ):
+            shapes = ", ".join(f"{name} {array.shape}" for name, array in arrays.items())
+            raise ValueError(
+                f"Take arrays that agree in their first {axes} axes and their blocks, not {shapes}."
+            )
+        self._check_layout({name: (array.dtype.name, array.shape[axes:]) for name, array in arrays.items()})
+        options = {"attributes": self._steady_attributes(frame, arrays), "target_after": kind.target_after}
+        if self._tile:
+            return self._read_mesh(self._tile, arrays, options)
+        rows = self._share.rows(first.shape[0], kind.bunch or 1, overlap=False)
+        numbers = np.arange(rows.start, rows.stop)
+        fields = {name: array.read(numbers) for name, array in arrays.items()}
+        if kind.bunch or kind.target_after:
+            return Load(options | {"bunch": kind.bunch, "origin": (rows.start,)}, fields)
+        return Load(options, fields | {POSITION: numbers[:, None]})
+
+    def _read_mesh(self, tile: tuple[int, ...], arrays: dict[str, Array], options: dict[str, Any]) -> Load:
+        kind, first = self._kind, next(iter(arrays.values()))
+        halo, ghosts, periodic = (
+            np.broadcast_to(value, len(tile)).tolist() for value in (kind.halo, kind.ghosts, kind.periodic)
+        )
+        origin = self._window(first, len(tile))
+        if first.blocks:
+            if len(set(first.blocks)) > 1:
+                raise ValueError(
+                    f"Write blocks of one size to tile them, not of {sorted(set(first.blocks))} rows."
+                )
+            arrays = {name: array.stacked() for name, array in arrays.items()}
+            tile, origin = (1, *tile), [0, *origin]
+            halo, ghosts, periodic = [0, *halo], [0, *ghosts], [False, *periodic]
+        elif any(ghosts):
+            raise ValueError("Remove `ghosts`: they are for local blocks, and a global array has none.")
+        size = next(iter(arrays.values())).shape[0]
+        if size < tile[0]:
+            raise ValueError(f"Give a `tile` that fits in the mesh {first.shape}, not {tile}.")
+        rows = self._share.rows(size, tile[0], overlap=True)
+        numbers = with_halo(rows, size, halo[0], periodic[0])
+        origin[0], ghosts[0], periodic[0] = origin[0] + rows.start, halo[0], False
+        cut = {"tile": tile, "halo": halo, "ghosts": ghosts, "periodic": periodic, "origin": origin}
+        return Load(options | cut, {name: array.read(numbers) for name, array in arrays.items()})
+
+    def _window(self, mesh: Array, axes: int) -> list[int]:
+        """How many cells a moving mesh is from the coordinates' zero."""
+        if not self._kind.moving:
+            return [0] * axes
+        offsets, spacings = (
+            np.atleast_1d(mesh.attributes.get(key, ())) for key in ("gridGlobalOffset", "gridSpacing")
+        )
+        if not 0 < len(offsets) == len(spacings) <= axes or not spacings.all():
+            raise ValueError(
+                "Give a `moving` mesh a gridGlobalOffset and a gridSpacing for each axis of its tile."
+            )
+        # Whole and half cells are both usual, so neither may lie where rounding could go either way.
+        cells = [
+            math.floor(offset / spacing + 0.25) for offset, spacing in zip(offsets, spacings, strict=True)
+        ]
+        return [0] * (axes - len(cells)) + cells  # azimuthal modes come first, and have no spacing
+
+    def _renamed(self, arrays: dict[str, Array]) -> dict[str, Array]:
+        rename = self._kind.rename
+        if arrays and (unknown := rename.keys() - arrays.keys()):
+            raise HeadraceError(
+                f"Rename only {listed(arrays)} in the kind {self.name!r}, not {listed(sorted(unknown))}."
+            )
+        renamed = {rename.get(name, name): array for name, array in arrays.items()}
+        if len(renamed) < len(arrays) or renamed.keys() & RESERVED:
+            raise HeadraceError(
+                f"Use `rename` to give each field of the kind {self.name!r} a name of its own, "
+                f"other than {listed(RESERVED)}."
+            )
+        return renamed
+
+    def _check_layout(self, layout: dict[str, tuple[str, tuple[int, ...]]]) -> None:
+        self._layout = self._layout or layout
+        for name in sorted(layout.keys() | self._layout.keys()):
+            was, now = (_describe(fields.get(name)) for fields in (self._layout, layout))
+            if was != now:
+                raise ValueError(f"Keep {name!r} as it began: it was {was}, and is now {now}.")
+
+    def _steady_attributes(self, frame: Frame, arrays: dict[str, Array]) -> dict[str, Attributes]:
+        """A kind keeps the attributes of its first step, so those that give its values a meaning must stay."""
+        own = {name: dict(array.attributes) for name, array in arrays.items()}
+        if self._kind.moving:
+            for attributes in own.values():
+                attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset"))
+        if not self._attributes:
+            self._attributes = own | {STREAM_KEY: _fitting(frame.attributes, own)}
+        for name, attributes in own.items():
+            for key, was in self._attributes[name].items():
+                if GIVES_MEANING.search(key) and (now := attributes.get(key)) != was:
+                    fix = "Set `moving = true` for" if key == "gridGlobalOffset" else "Keep steady"
+                    raise ValueError(f"{fix} the {key} of {name!r}: it was {was}, and is now {now}.")
+        return self._attributes
+
+
+def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
+    if field is None:
+        return "absent"
+    dtype, components = field
+    return f"{dtype} with further axes {components}" if components else dtype
+
+
+def _fitting(attributes: Attributes, own: dict[str, Attributes]) -> Attributes:
+    """A stream may carry its whole input file. The fields' own attributes come first, and then the shortest."""
+    room, kept = declaration.MAX_ATTRIBUTES_BYTES - len(json.dumps(own | {STREAM_KEY: {}})), {}
+    for size, name in sorted((len(json.dumps({name: value})), name) for name, value in attributes.items()):
+        if (room := room - size) >= 0:
+            kept[name] = attributes[name]
+    if len(kept) < len(attributes):
+        log.warning(
+            "There is no room for the attributes %s.", listed(sorted(attributes.keys() - kept.keys()))
+        )
+    return kept

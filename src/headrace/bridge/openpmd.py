@@ -1,0 +1,132 @@
+"""The openPMD standard, as openPMD-api lays it out in ADIOS2's variables and attributes.
+
+A step names its iterations in `/data/snapshot`. A component is a variable at its path or, if it is constant,
+the attributes `value` and `shape` there. Attributes outlive their step, so a table of groups tells in which
+step each path was last written. openPMD-api's own reader hides the stream's step numbers, without which no
+skip could be reported; journal/bridge.md has the comparison.
+"""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from headrace.bridge.arrays import Array, Frame, Values, choose, listed
+from headrace.bridge.settings import Kind
+from headrace.bridge.step import Step
+from headrace.core.errors import HeadraceError
+
+LAYOUT, GROUPS = "__openPMD_internal/openPMD2_adios2_schema", "__openPMD_groups"
+STANDARDS = ("1", "2")
+SERIES_ATTRIBUTES = ("openPMD", "openPMDextension", "software", "softwareVersion", "author", "comment")
+ITERATION_ATTRIBUTES = ("dt", "timeUnitSI")
+
+
+def is_openpmd(step: Step) -> bool:
+    return step.attribute("/openPMD") is not None or step.attribute(LAYOUT) is not None
+
+
+def frames(step: Step) -> list[Frame]:
+    standard, snapshots = step.attribute("/openPMD"), step.attribute("/data/snapshot")
+    if step.attribute(LAYOUT) or snapshots is None:
+        raise HeadraceError(
+            "This openPMD stream is in a layout that the bridge cannot read: "
+            "write it with openPMD-api 0.15 or later, and its default ADIOS2 schema."
+        )
+    if str(standard).partition(".")[0] not in STANDARDS:
+        raise HeadraceError(f"This stream follows openPMD {standard}: write it in version 1 or 2.")
+    series = {name: value for name, value in step.attributes("").items() if name in SERIES_ATTRIBUTES}
+    found = []
+    for index in np.atleast_1d(snapshots).tolist():
+        base = "/data" if step.attribute("/iterationEncoding") == "variableBased" else f"/data/{index}"
+        times = {name: value for name, value in step.attributes(base).items() if name in ITERATION_ATTRIBUTES}
+        if _is_current(step, base):
+            found.append(Frame(index, series | times, partial(_arrays, step, base, index), is_openpmd=True))
+    return found
+
+
+def _arrays(step: Step, base: str, index: int, kind: Kind) -> dict[str, Array]:
+    if kind.species is None:
+        root = f"{base}/{step.attribute('/meshesPath') or 'meshes/'}"
+        names = choose(_components(step, root), kind, f"Iteration {index}")
+        return _cropped({name: _component(step, root, name) for name in names})
+
+    particles = f"{base}/{step.attribute('/particlesPath') or 'particles/'}"
+    root = f"{particles}{kind.species}/"
+    offered = {name for name in _components(step, root) if not name.startswith("particlePatches/")}
+    if not offered and not kind.optional:
+        species = sorted({name.partition("/")[0] for name in _components(step, particles)})
+        raise HeadraceError(
+            f"Iteration {index} lacks the species {kind.species!r} and has {listed(species)}: "
+            "correct the kind, or set `optional = true` if only some steps have it."
+        )
+    names = choose(offered, kind, f"The species {kind.species!r} in iteration {index}")
+    if any(wanted.startswith("positionOffset") for wanted in kind.take):
+        return {name: _component(step, root, name) for name in names}
+    arrays = {name: _component(step, root, name) for name in names if not name.startswith("positionOffset")}
+    for name, array in arrays.items():
+        record, slash, axis = name.partition("/")
+        if record == "position" and (offset := f"positionOffset{slash}{axis}") in offered:
+            arrays[name] = _absolute(array, _component(step, root, offset))
+    return arrays
+
+
+def _components(step: Step, root: str) -> set[str]:
+    constants = (
+        path
+        for path, names in step.owners.items()
+        if path.startswith(root) and f"{path}/value" in names and _is_current(step, path)
+    )
+    return {path.removeprefix(root) for path in (*step.variables, *constants) if path.startswith(root)}
+
+
+def _is_current(step: Step, path: str) -> bool:
+    written_in = step.attribute(GROUPS + path)
+    return written_in is None or int(written_in) == step.number
+
+
+def _component(step: Step, root: str, name: str) -> Array:
+    """With its record's attributes beneath its own."""
+    path = root + name
+    attributes = step.attributes(root + name.partition("/")[0]) | step.attributes(path)
+    attributes = {key: value for key, value in attributes.items() if key not in ("value", "shape")}
+    if path in step.variables:
+        return replace(step.array(path), attributes=attributes)
+    value, shape = step.attribute(f"{path}/value"), step.attribute(f"{path}/shape")
+    if not isinstance(value, np.generic) or shape is None:
+        raise HeadraceError(f"The constant {path!r} is not a number with a shape: leave it out of `take`.")
+    return Array(
+        tuple(np.atleast_1d(shape).tolist()), value.dtype, lambda _, out: out.fill(value), attributes
+    )
+
+
+def _absolute(position: Array, offset: Array) -> Array:
+    """The two may have different units, and a cell's index plus a fraction of it needs double precision."""
+    if position.shape != offset.shape:
+        raise HeadraceError(
+            f"Write position and positionOffset alike, not {position.shape} and {offset.shape}."
+        )
+
+    def fill(row: int, out: Values) -> None:
+        rows = np.arange(row, row + len(out))
+        out[...] = 0
+        for part in (position, offset):
+            out += part.read(rows).astype(np.float64) * part.attributes.get("unitSI", 1.0)
+
+    return Array(position.shape, np.dtype(np.float64), fill, position.attributes | {"unitSI": 1.0})
+
+
+def _cropped(arrays: dict[str, Array]) -> dict[str, Array]:
+    """On a staggered grid some components have one more node than others, at the far end, which goes."""
+    shapes = [array.shape for array in arrays.values()]
+    if len({len(shape) for shape in shapes}) != 1 or np.ptp(shapes, axis=0).max() != 1:
+        return arrays
+    shape = tuple(np.min(shapes, axis=0).tolist())
+
+    def fill(array: Array, row: int, out: Values) -> None:
+        out[...] = array.read(np.arange(row, row + len(out)))[tuple(map(slice, out.shape))]
+
+    return {
+        name: array if array.shape == shape else replace(array, shape=shape, fill=partial(fill, array))
+        for name, array in arrays.items()
+    }

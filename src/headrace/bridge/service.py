@@ -1,0 +1,60 @@
+"""A bridge as a process: its place among its fellows, and the library that it needs."""
+
+import os
+import signal
+from pathlib import Path
+
+from headrace.bridge.chatter import Chatter
+from headrace.bridge.settings import Settings
+from headrace.bridge.share import Share
+from headrace.core.errors import HeadraceError
+from headrace.producer.producer import Producer
+from headrace.wire.logs import start_logging
+
+RANKS_VARIABLES = ("HEADRACE_RANKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
+RANK_MARK = "{rank}"
+OLDEST_ADIOS, NEXT_MAJOR = (2, 11), (3,)
+
+
+def run_bridge(
+    stream: str, file: Path, run: Path | None, rank: int | None, ranks: int | None, node: str | None
+) -> None:
+    """Returns once the writer has closed the stream."""
+    settings = Settings.load(file)
+    _check_adios()
+    from headrace.bridge.bridge import Bridge
+    from headrace.bridge.stream import Stream
+
+    # ADIOS2 waits with the interpreter held, so Python would never see Ctrl-C.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    with Chatter() as chatter, Producer(run, rank=rank, node=node) as out:
+        start_logging("bridge", str(out.rank))
+        share = Share(0, 1) if RANK_MARK in stream else Share(out.rank, ranks or _ranks_from_environment())
+        if share.rank >= share.ranks:
+            raise HeadraceError(
+                f"Say with --ranks how many bridges share the stream: this is rank {share.rank}."
+            )
+        with Stream(stream.replace(RANK_MARK, str(out.rank)), settings, chatter) as opened:
+            Bridge(out, settings, share).relay(opened)
+
+
+def _ranks_from_environment() -> int:
+    text = next((os.environ[name] for name in RANKS_VARIABLES if os.environ.get(name)), "1")
+    return int(text) if text.isdecimal() else 1
+
+
+def _check_adios() -> None:
+    fix = "run `pip install -U 'headrace[bridge]'`"
+    try:
+        import adios2
+    except ImportError as error:
+        raise HeadraceError(f"The bridge needs ADIOS2's Python package ({error}): {fix}.") from None
+    version = getattr(adios2, "__version__", "")
+    if (
+        not OLDEST_ADIOS
+        <= tuple(int(part) for part in version.split(".")[:2] if part.isdecimal())
+        < NEXT_MAJOR
+    ):
+        raise HeadraceError(
+            f"The bridge needs adios2 2.{OLDEST_ADIOS[1]} or a later 2.x, not {version!r}: {fix}."
+        )

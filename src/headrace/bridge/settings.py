@@ -1,0 +1,57 @@
+"""The file that tells a bridge what to take. docs/guides/adios2-and-openpmd.md explains each key."""
+
+import tomllib
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from headrace.core.errors import HeadraceError
+
+Positive = Annotated[int, Meta(ge=1)]
+Cells = Annotated[int, Meta(ge=0)]
+
+
+class Kind(Struct, forbid_unknown_fields=True, frozen=True):
+    take: tuple[str, ...] = ()  # variables, records or components; all of them if it is empty
+    species: str | None = None
+    rename: dict[str, str] = {}
+    optional: bool = False
+    moving: bool = False
+    # These mean what they do in Producer.declare.
+    tile: Annotated[tuple[Positive, ...], Meta(min_length=1)] | None = None
+    halo: Cells | tuple[Cells, ...] = 0
+    ghosts: Cells | tuple[Cells, ...] = 0
+    periodic: bool | tuple[bool, ...] = False
+    bunch: Positive | None = None
+    target_after: Positive | None = None
+
+    def __post_init__(self) -> None:
+        if self.tile and (self.bunch or self.species):
+            raise ValueError("A `tile` is for meshes, and `bunch` and `species` are for particles")
+        if self.moving and (self.bunch or self.species):
+            raise ValueError("Only meshes can be `moving`")
+        for key in ("halo", "ghosts", "periodic"):
+            value = getattr(self, key)
+            if value and not self.tile:
+                raise ValueError(f"`{key}` needs a `tile`")
+            if isinstance(value, tuple) and len(value) != len(self.tile or ()):
+                raise ValueError(f"`{key}` needs one value, or one for each axis of the `tile`")
+
+
+class Settings(Struct, forbid_unknown_fields=True, frozen=True):
+    kinds: Annotated[dict[str, Kind], Meta(min_length=1)]
+    step: str | None = None  # the variable that holds the simulation's step
+    wait_s: Annotated[float, Meta(gt=0)] = 600
+    silence_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None
+    sst: dict[str, str | int | bool] = {}  # the reader's own parameters
+
+    @staticmethod
+    def load(path: Path) -> "Settings":
+        try:
+            return msgspec.convert(tomllib.loads(path.read_text()), Settings)
+        except OSError as error:
+            raise HeadraceError(f"Cannot read {path} ({error.strerror}): name the bridge's file.") from None
+        except (ValueError, msgspec.ValidationError) as error:
+            raise HeadraceError(f"Correct {path}: {error}.") from None

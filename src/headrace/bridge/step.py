@@ -1,0 +1,115 @@
+"""One open step of an ADIOS2 stream: its variables as arrays, and its attributes as plain values."""
+
+import math
+from collections import defaultdict
+from functools import partial
+from typing import Any
+
+import numpy as np
+from adios2 import bindings as adios
+
+from headrace.bridge.arrays import Array, Attributes, Values
+from headrace.core.errors import HeadraceError
+
+DTYPES: dict[str, np.dtype[Any]] = {
+    "char": np.dtype("i1"),
+    "float": np.dtype("f4"),
+    "double": np.dtype("f8"),
+    "float complex": np.dtype("c8"),
+    "double complex": np.dtype("c16"),
+    **{f"{sign}int{bits}_t": np.dtype(f"{sign}int{bits}") for sign in ("", "u") for bits in (8, 16, 32, 64)},
+}
+
+
+class Step:
+    """Valid until the stream moves on."""
+
+    def __init__(self, io: Any, engine: Any) -> None:
+        self._io, self._engine = io, engine
+        self.number: int = engine.CurrentStep()
+        self.variables: dict[str, dict[str, str]] = io.AvailableVariables()
+        self._described: dict[str, dict[str, str]] = io.AvailableAttributes()
+        self.owners: defaultdict[str, list[str]] = defaultdict(list)  # `phi/unit` is `unit`, owned by `phi`
+        for name in self._described:
+            self.owners[name.rpartition("/")[0]].append(name)
+
+    def attribute(self, name: str) -> Any:
+        """A string, a list of them, a NumPy scalar or an array; None if there is none."""
+        if name not in self._described:
+            return None
+        found = self._io.InquireAttribute(name)
+        if found.Type() == "string":
+            values = found.DataString()
+        elif found.Type() in DTYPES and found.Type() != "char":
+            values = found.Data()
+        elif found.Type() == "long double":  # the bindings give these only as text, with six digits
+            values = np.array(self._described[name]["Value"].strip("{ }").split(","), np.float64)
+        else:
+            return None
+        return values[0] if found.SingleValue() else values
+
+    def attributes(self, owner: str) -> Attributes:
+        """Those that JSON can hold."""
+        plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
+        return {name: value for name, value in plain.items() if value is not None}
+
+    def is_array(self, name: str) -> bool:
+        return self._io.InquireVariable(name).ShapeID() != adios.ShapeID.GlobalValue
+
+    def integer(self, name: str) -> int | None:
+        """None unless the variable is one integer."""
+        variable = self._io.InquireVariable(name)
+        dtype = DTYPES.get(variable.Type())
+        if dtype is None or dtype.kind not in "iu" or (self.is_array(name) and variable.Shape() != [1]):
+            return None
+        value = np.zeros(1, dtype)
+        self._engine.Get(variable, value.ctypes.data, adios.Mode.Sync)
+        return int(value[0])
+
+    def array(self, name: str) -> Array:
+        variable = self._io.InquireVariable(name)
+        where = f"{name!r} in step {self.number} of the stream"
+        if (dtype := DTYPES.get(variable.Type())) is None:
+            raise HeadraceError(f"{where} has the type {variable.Type()!r}: take only NumPy's number types.")
+        if not self.is_array(name):
+            raise HeadraceError(f"{where} is a single value: take only arrays.")
+        counts = [
+            tuple(map(int, block["Count"].split(","))) for block in self._engine.BlocksInfo(name, self.number)
+        ]
+        if variable.ShapeID() == adios.ShapeID.LocalArray:
+            if len({count[1:] for count in counts}) != 1:
+                raise HeadraceError(f"The blocks of {where} differ after their first axis: write them alike.")
+            rows = tuple(count[0] for count in counts)
+            fill = partial(self._fill_from_blocks, variable, rows)
+            return Array((sum(rows), *counts[0][1:]), dtype, fill, self.attributes(name), rows)
+        shape = tuple(variable.Shape())
+        # ADIOS2 would leave whatever was in memory in the cells that nobody wrote.
+        if sum(map(math.prod, counts)) < math.prod(shape):
+            raise HeadraceError(f"The writers filled only part of {where}, of shape {shape}: write it all.")
+        return Array(shape, dtype, partial(self._fill, variable), self.attributes(name))
+
+    def _fill(self, variable: Any, row: int, out: Values) -> None:
+        variable.SetSelection(([row] + [0] * (out.ndim - 1), list(out.shape)))
+        self._engine.Get(variable, out.ctypes.data, adios.Mode.Sync)
+
+    def _fill_from_blocks(self, variable: Any, blocks: tuple[int, ...], row: int, out: Values) -> None:
+        start, spilled = -row, []
+        for number, rows in enumerate(blocks):
+            lo, hi = max(0, start), min(len(out), start + rows)
+            if lo < hi:
+                room = out[lo:hi]
+                if hi - lo < rows:
+                    room = np.empty((rows, *out.shape[1:]), out.dtype)
+                    spilled.append((out[lo:hi], room[lo - start : hi - start]))
+                variable.SetBlockSelection(number)
+                self._engine.Get(variable, room.ctypes.data, adios.Mode.Deferred)
+            start += rows
+        self._engine.PerformGets()
+        for target, source in spilled:
+            target[...] = source
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, np.ndarray | np.generic):
+        return value.tolist() if value.dtype.kind != "c" and np.isfinite(value).all() else None
+    return value or None  # SST's usual marshalling turns a list of strings into one empty string

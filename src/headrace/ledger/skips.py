@@ -1,0 +1,56 @@
+"""The steps of an outside stream that never came in through a bridge.
+
+SST numbers its steps from 0 and tells nobody which it left out. So a bridge records each step that it has
+put whole, and the end of the stream, and a reader concludes the rest. A bridge that is started again needs
+to know nothing of the one before.
+"""
+
+from collections.abc import Iterator
+from typing import Literal, NamedTuple
+
+from headrace.core.records import Relayed
+from headrace.ledger.fold import Fold
+
+
+class Skip(NamedTuple):
+    """`first` and `last` are the stream's own numbers; `after_step` and `before_step` are as in samples."""
+
+    rank: int
+    stream: int  # differs each time that a writer starts
+    first: int
+    last: int | None  # None if nobody saw the stream end, so that there may have been no such steps
+    reason: Literal["late", "discarded", "restart", "unread"]
+    after_step: int | None
+    before_step: int | None
+
+    @property
+    def steps(self) -> int:
+        """How many are known to have been skipped."""
+        return 0 if self.last is None else self.last - self.first + 1
+
+
+def skips(fold: Fold, gone: set[tuple[int, int]]) -> list[Skip]:
+    """`gone` has each (rank, incarnation) that will write no more."""
+    found: list[Skip] = []
+    for (rank, stream), by_number in sorted(fold.relayed.items()):
+        rows = [by_number[number] for number in sorted(by_number)]
+        found += _gaps(rows)
+        last = rows[-1]
+        if last.step is not None and (rank, last.incarnation) in gone:
+            found.append(Skip(rank, stream, last.number + 1, None, "unread", last.step, None))
+    return found
+
+
+def _gaps(rows: list[Relayed]) -> Iterator[Skip]:
+    for before, row in zip([None, *rows], rows, strict=False):
+        first = before.number + 1 if before else 0
+        if first < row.number:
+            yield Skip(
+                row.rank,
+                row.stream,
+                first,
+                row.number - 1,
+                "late" if not before else "discarded" if before.incarnation == row.incarnation else "restart",
+                before.step if before else None,
+                row.step,
+            )
