@@ -1,0 +1,121 @@
+"""The steps that the ledger calls skipped are exactly those that were written and never came in."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+import headrace
+from tests.bridge.truth import MESH, values
+from tests.system.rig import HEADRACE, PATIENCE_S, until
+
+KINDS = {
+    "adios": "step = 'cycle'\n[kinds.mesh]\ntake = ['n']\ntile = [22, 12]",
+    "variable_based": "[kinds.mesh]\ntake = ['rho']\nmoving = true",
+}
+NEVER_WAIT = {"RendezvousReaderCount": 0, "QueueLimit": 2, "QueueFullPolicy": "Discard"}
+
+
+def recorded_steps(rig):
+    try:
+        return {lot.step for lot in headrace.Ledger.open(rig.directory).lots()}
+    except headrace.HeadraceError:
+        return set()
+
+
+def write_until_one_comes_in(rig, writer):
+    already = len(writer.written)
+    until(lambda: writer.write() or recorded_steps(rig) & set(writer.written[already:]), "for a step")
+
+
+def overflow(run, writer):
+    os.kill(run.pid("rank-0"), signal.SIGSTOP)
+    writer.write(8)
+    os.kill(run.pid("rank-0"), signal.SIGCONT)
+
+
+@pytest.mark.parametrize("format", KINDS)
+def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(rig, format):
+    writer = rig.writer(format, **NEVER_WAIT)
+    writer.write(3)
+    run = rig.launch(rig.bridge(KINDS[format]), restart_ranks=True)
+    write_until_one_comes_in(rig, writer)
+    overflow(run, writer)
+    write_until_one_comes_in(rig, writer)
+
+    # Neither the bridge nor its feeder remembers how far the stream had come.
+    until(lambda: run.status()["samples"]["used"] == run.status()["samples"]["offered"])
+    pid = run.pid("rank-0")
+    os.kill(pid, signal.SIGKILL)
+    until(lambda: "died" in headrace.Ledger.open(rig.directory).endings().values())
+    os.kill(run.pid("feeder-0"), signal.SIGKILL)
+    writer.write(4)
+    write_until_one_comes_in(rig, writer)
+
+    def live_figure_agrees():
+        skips = headrace.Ledger.open(rig.directory).skipped_steps()
+        return run.status().get("skipped_steps") == sum(skip.steps for skip in skips) > 0
+
+    until(live_figure_agrees)
+    overflow(run, writer)  # the stream's last steps are thrown away
+    writer.close()
+
+    ledger, written = rig.finish(run), writer.written
+    skips, came_in = ledger.skipped_steps(), {lot.step for lot in ledger.lots()}
+    skipped = [written[number] for skip in skips for number in range(skip.first, skip.last + 1)]
+    assert skipped == [step for step in written if step not in came_in]
+    assert {skip.reason for skip in skips} == {"late", "discarded", "restart"}
+    assert (skips[0].first, skips[0].reason, skips[-1].last) == (0, "late", len(written) - 1)
+    for skip in skips[1:-1]:
+        assert (skip.after_step, skip.before_step) == (written[skip.first - 1], written[skip.last + 1])
+    assert sorted(ledger.endings().values()) == ["died", "finished"]
+
+    name = "n" if format == "adios" else "rho"
+    assert len(samples := rig.samples("mesh")) > 3
+    for sample in samples:
+        assert sample.fields[name].tobytes() == values(name, sample.step, MESH).tobytes()
+    assert headrace.status(rig.directory)["skipped_steps"] == len(skipped)
+    told = subprocess.run(
+        [*HEADRACE, "audit", rig.directory], capture_output=True, text=True, check=True
+    ).stdout
+    assert f"Bridges skipped {len(skipped)} step(s)" in told
+    assert f"rank 0, 0 to {skips[0].last} of its stream (late)" in told
+
+
+@pytest.mark.parametrize("format", KINDS)
+def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig, format):
+    run = rig.launch(training=False, settings={"simulation": {"ranks": 1}})
+    command = [*rig.bridge(KINDS[format]), "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start(command, stderr=subprocess.PIPE), rig.writer(format)
+    writer.write(3)
+    until(lambda: recorded_steps(rig) == set(writer.written))
+    writer.process.kill()
+    assert bridge.wait(PATIENCE_S) == 2
+    assert bridge.stderr.read().splitlines()[-1].endswith("went away without closing it: start both again.")
+    until(lambda: headrace.Ledger.open(rig.directory).endings())
+    ledger = headrace.Ledger.open(rig.directory)
+    assert list(ledger.endings().values()) == ["aborted"]
+    assert [skip[2:] for skip in ledger.skipped_steps()] == [(3, None, "unread", writer.written[-1], None)]
+
+    # The dead writer's contact file is still there when the next bridge looks.
+    bridge = rig.start(command)
+    until(lambda: run.status()["ranks"])
+    assert run.status()["phase"] == "running"
+    writer = rig.writer(format)
+    writer.write(2)
+    writer.close()
+    assert bridge.wait(PATIENCE_S) == 0
+    until(lambda: run.status()["phase"] == "draining")
+    after = headrace.Ledger.open(rig.directory)
+    assert (len(after.lots()), after.skipped_steps()) == (5, ledger.skipped_steps())
+
+
+def test_a_silent_writer_is_given_up_on(rig):
+    rig.launch(training=False)
+    command = [*rig.bridge("silence_s = 1\n" + KINDS["adios"]), "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start(command, stderr=subprocess.PIPE), rig.writer()
+    writer.write()
+    os.kill(writer.process.pid, signal.SIGSTOP)
+    assert bridge.wait(PATIENCE_S) == 2
+    assert "made no step for 1 s" in bridge.stderr.read()
