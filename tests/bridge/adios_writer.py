@@ -7,10 +7,12 @@ writers would.
 import json
 import sys
 
-import adios2
-import numpy as np
+sys.modules["torch"] = None  # adios2 would spend seconds on importing it
 
-from tests.bridge.truth import BLOCK_ROWS, MESH, values
+import adios2  # noqa: E402
+import numpy as np  # noqa: E402
+
+from tests.bridge.truth import BLOCK_ROWS, MESH, values  # noqa: E402
 
 QUARTERS = [(rows, columns) for rows in ((0, 9), (9, 22)) for columns in ((0, 7), (7, 12))]
 
@@ -40,12 +42,10 @@ with adios2.Stream(io, sys.argv[1], "w") as stream:
         write_local(stream, "xv", values("xv", step, (sum(BLOCK_ROWS), 6)), BLOCK_ROWS)
         write_local(stream, "kind", values("kind", step, sum(BLOCK_ROWS), "i1"), BLOCK_ROWS)
         write_local(stream, "patch", values("patch", step, (4 * 10, 6), "u2"), [10] * 4)
-        if mistake == "retyped":
-            io.remove_variable("n")
         if mistake != "missing":
-            shape = (*MESH, 2) if mistake == "reshaped" else MESH
-            n = values("n", step, shape, "i4" if mistake == "retyped" else "f8")
-            write_global(stream, "n", n, QUARTERS[:3] if mistake == "holed" else QUARTERS)
+            write_global(
+                stream, "n", values("n", step, MESH), QUARTERS[:3] if mistake == "holed" else QUARTERS
+            )
         if mistake.startswith("openPMD "):
             stream.write_attribute("/openPMD", mistake.split()[1])
             if "snapshot" in mistake:

@@ -29,7 +29,7 @@ def store_constant(component, value, shape, unit=1.0):
 
 options = {"iteration_encoding": sys.argv[3], "adios2": {"engine": {"parameters": json.loads(sys.argv[2])}}}
 series = io.Series(f"{sys.argv[1]}.sst", io.Access.create_linear, json.dumps(options))
-for number, _ in enumerate(sys.stdin):
+for number, line in enumerate(sys.stdin):
     step = 10 * number
     iteration = series.snapshots()[step]
     iteration.dt, iteration.time_unit_SI = 0.25, 1e-15
@@ -56,7 +56,7 @@ for number, _ in enumerate(sys.stdin):
     store(electrons["positionOffset"]["x"], values("cell", step, count, "i4"), unit=3e-7)
     store_constant(electrons["positionOffset"]["y"], np.int32(5), [count], unit=3e-7)
     store_constant(electrons["charge"], np.float64(-1), [count], unit=1.602176634e-19)
-    store(electrons["id"], values("id", step, count, "u8"))
+    store(electrons["id"], values("id", step, count, "i4" if "retyped" in line else "u8"))
     store(iteration.particles["ions"]["position"]["x"], values("ion", step, 9))
     store_constant(iteration.particles["ions"]["positionOffset"]["x"], np.int32(7), [9])
     iteration.close()

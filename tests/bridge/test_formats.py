@@ -98,7 +98,7 @@ def test_three_bridges_share_global_arrays_and_local_blocks(rig):
 
 
 def test_each_bridge_of_an_ensemble_reads_its_own_stream_whole(rig):
-    writers = [rig.writer(stream="s-0"), rig.writer(stream="s-1", MarshalMethod="BP")]
+    writers = [rig.writer(stream="s-0"), rig.writer(stream="s-1")]
     run = rig.launch(rig.bridge("[kinds.phi]\ntake = ['phi']\ntile = [22, 12]", "s-{rank}"), ranks=2)
     for steps, writer in enumerate(writers, 2):
         writer.write(steps)

@@ -12,7 +12,6 @@ N = GOOD + "[kinds.bad]\ntake = ['n']\ntile = [4, 4]"
 # The writer's format, its lines, the bridge's file, and what the bridge must say. The last line is the bad one.
 CASES = [
     ("adios", ["", "missing"], N, "Step 1 lacks 'n' and has 'cycle', 'flow/u'"),
-    ("adios", ["", "retyped"], N, "it was float64, and is now int32"),
     ("adios", ["", "holed"], N, "filled only part of 'n' in step 1"),
     ("adios", [""], GOOD + "[kinds.bad]\ntake = ['n', 'xv']", "not n (22, 12), xv (19, 6)"),
     ("adios", [""], GOOD + "[kinds.bad]\ntake = ['n']\ntile = [4, 40]", "as large as its tile (4, 40)"),
@@ -22,6 +21,12 @@ CASES = [
     ("adios", [""], "step = 'phi'\n" + GOOD, "one integer from 0 on, not 'phi'"),
     ("adios", ["openPMD 1.1.0"], GOOD, "openPMD-api 0.15 or later"),
     ("adios", ["openPMD 3.0.0 snapshot"], GOOD, "follows openPMD 3.0.0"),
+    (
+        "group_based",
+        ["", "retyped"],
+        "[kinds.good]\ntake = ['E']\n[kinds.bad]\nspecies = 'electrons'",
+        "Keep 'id' as it began: it was uint64, and is now int32",
+    ),
     ("variable_based", [""], "[kinds.bad]\nspecies = 'muons'", "and has 'electrons', 'ions'"),
     (
         "variable_based",

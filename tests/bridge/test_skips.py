@@ -113,9 +113,9 @@ def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig,
 
 def test_a_silent_writer_is_given_up_on(rig):
     rig.launch(training=False)
-    command = [*rig.bridge("silence_s = 1\n" + KINDS["adios"]), "--run", rig.directory, "--node", "feeder-0"]
-    bridge, writer = rig.start(command, stderr=subprocess.PIPE), rig.writer()
+    command = [*rig.bridge("silence_s = 2\n" + KINDS["adios"]), "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start(command), rig.writer()
     writer.write()
     os.kill(writer.process.pid, signal.SIGSTOP)
-    assert bridge.wait(PATIENCE_S) == 2
-    assert "made no step for 1 s" in bridge.stderr.read()
+    assert bridge.wait(PATIENCE_S) == -signal.SIGALRM
+    assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["died"]

@@ -4,6 +4,8 @@ import fcntl
 import os
 import struct
 import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -24,27 +26,29 @@ def stream_id(path: Path) -> int | None:
     return checksum(text) % MAX_RELAYED if text else None
 
 
-def claim_name(path: Path) -> BinaryIO | None:
-    """Returns in a second in which this process may open the stream. Keep the file open while reading.
+@contextmanager
+def claim_name(path: Path) -> Iterator[None]:
+    """Enters in a second in which this process may open the stream. Stay inside while reading it.
 
     SST names a process after its pid plus the time in seconds. A writer takes two readers of one name for
     the same, and that hangs or crashes them. So each reader locks the byte at its name in the contact file,
     which all of them can see, and waits for the next second if another has it.
     """
+    with ExitStack() as exits:
+        with suppress(OSError):  # another user's file, or a file system without locks: take the risk
+            file = exits.enter_context(path.open("r+b"))
+            while not _lock_name(file):
+                time.sleep(EARLIEST_S)
+        yield
+
+
+def _lock_name(file: BinaryIO) -> bool:
+    second, fraction = divmod(time.time(), 1)
+    if not EARLIEST_S <= fraction <= LATEST_S:
+        return False
+    lock = FILE_LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, os.getpid() + int(second), 1, 0)
     try:
-        file = path.open("r+b")
-    except OSError:
-        return None  # another user's, say: take the risk
-    while True:
-        second, fraction = divmod(time.time(), 1)
-        if EARLIEST_S <= fraction <= LATEST_S:
-            lock = FILE_LOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, os.getpid() + int(second), 1, 0)
-            try:
-                fcntl.fcntl(file, fcntl.F_OFD_SETLK, lock)
-            except (BlockingIOError, PermissionError):
-                pass
-            except OSError:
-                return file  # a file system without locks
-            else:
-                return file
-        time.sleep(EARLIEST_S)
+        fcntl.fcntl(file, fcntl.F_OFD_SETLK, lock)
+    except (BlockingIOError, PermissionError):
+        return False
+    return True

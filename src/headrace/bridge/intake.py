@@ -144,11 +144,11 @@ class Intake:
                 raise ValueError(f"Keep {name!r} as it began: it was {was}, and is now {now}.")
 
     def _steady_attributes(self, frame: Frame, arrays: dict[str, Array]) -> dict[str, Attributes]:
-        """A kind keeps the attributes of its first step, so those that give its values a meaning must stay."""
+        """A kind keeps its first step's attributes, so those that give its values a meaning must stay."""
         own = {name: dict(array.attributes) for name, array in arrays.items()}
         if self._kind.moving:
             for attributes in own.values():
-                attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset"))
+                attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
         if not self._attributes:
             self._attributes = own | {STREAM_KEY: _fitting(frame.attributes, own)}
         for name, attributes in own.items():
@@ -167,7 +167,7 @@ def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
 
 
 def _fitting(attributes: Attributes, own: dict[str, Attributes]) -> Attributes:
-    """A stream may carry its whole input file. The fields' own attributes come first, and then the shortest."""
+    """A stream may carry its whole input file. The fields' own come first, and then the shortest."""
     room, kept = declaration.MAX_ATTRIBUTES_BYTES - len(json.dumps(own | {STREAM_KEY: {}})), {}
     for size, name in sorted((len(json.dumps({name: value})), name) for name, value in attributes.items()):
         if (room := room - size) >= 0:

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 from pathlib import Path
 
 from headrace.bridge.chatter import Chatter
@@ -45,6 +46,8 @@ def _ranks_from_environment() -> int:
 
 def _check_adios() -> None:
     fix = "run `pip install -U 'headrace[bridge]'`"
+    # ADIOS2 would load these if they are installed, which takes seconds and is of no use to a bridge.
+    sys.modules.update(dict.fromkeys({"torch", "cupy"} - sys.modules.keys()))  # type: ignore[arg-type]
     try:
         import adios2
     except ImportError as error:

@@ -44,7 +44,7 @@ class Settings(Struct, forbid_unknown_fields=True, frozen=True):
     kinds: Annotated[dict[str, Kind], Meta(min_length=1)]
     step: str | None = None  # the variable that holds the simulation's step
     wait_s: Annotated[float, Meta(gt=0)] = 600
-    silence_s: Annotated[float, Meta(gt=0, le=1e9)] | None = None
+    silence_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # 0 waits for ever
     sst: dict[str, str | int | bool] = {}  # the reader's own parameters
 
     @staticmethod

@@ -54,7 +54,7 @@ class Step:
         return {name: value for name, value in plain.items() if value is not None}
 
     def is_array(self, name: str) -> bool:
-        return self._io.InquireVariable(name).ShapeID() != adios.ShapeID.GlobalValue
+        return bool(self._io.InquireVariable(name).ShapeID() != adios.ShapeID.GlobalValue)
 
     def integer(self, name: str) -> int | None:
         """None unless the variable is one integer."""

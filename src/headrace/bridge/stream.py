@@ -1,5 +1,7 @@
 """The reader's end of an SST stream: finding its writer, and telling its close from its death."""
 
+import re
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -18,10 +20,11 @@ POLL_S = 0.1
 REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
+COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
 class Stream:
-    """A process can open one, once: SST keeps its name and its connections for as long as it lives."""
+    """Open one to a process: it uses the process's alarm."""
 
     def __init__(self, name: str, settings: Settings, chatter: Chatter) -> None:
         self._name, self._settings, self._chatter = name.removesuffix(".sst"), settings, chatter
@@ -32,10 +35,10 @@ class Stream:
             self._library = adios.ADIOS()
             self._io = self._library.DeclareIO("headrace")
             self._io.SetEngine("SST")
-            self._io.SetParameters(
-                PARAMETERS | {key: str(value) for key, value in self._settings.sst.items()}
-            )
+            for key, value in (PARAMETERS | self._settings.sst).items():
+                self._io.SetParameter(key, str(value))
             self.id, self._engine = self._open(exits)
+            exits.callback(signal.setitimer, signal.ITIMER_REAL, 0)
             exits.callback(self._engine.Close)
             self._exits = exits.pop_all()
         return self
@@ -44,15 +47,10 @@ class Stream:
         self._exits.close()
 
     def steps(self) -> Iterator[Step]:
-        """Yields steps until the writer closes. Call `release` for each."""
-        silence_s = self._settings.silence_s or -1.0
-        while (status := self._engine.BeginStep(adios.StepMode.Read, silence_s)) == adios.StepStatus.OK:
+        """Until the writer closes. Call `release` for each."""
+        while (status := self._begin_step()) == adios.StepStatus.OK:
             yield Step(self._io, self._engine)
             self._chatter.trim()
-        if status == adios.StepStatus.NotReady:
-            raise HeadraceError(
-                f"The writer of {self._name} made no step for {silence_s:g} s: restart it, or raise `silence_s`."
-            )
         if status != adios.StepStatus.EndOfStream:
             raise self.broken()
         self.length = self._chatter.steps
@@ -64,26 +62,37 @@ class Stream:
     def broken(self) -> HeadraceError:
         return HeadraceError(f"The writer of {self._name} went away without closing it: start both again.")
 
+    def _begin_step(self) -> Any:
+        # SST's own timeout can wait for ever, and no Python runs meanwhile. So the alarm ends the process.
+        signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
+        try:
+            return self._engine.BeginStep()
+        except (RuntimeError, ValueError) as error:
+            raise HeadraceError(
+                f"ADIOS2 cannot read {self._name} ({_gist(error)}): write it with the default MarshalMethod."
+            ) from None
+
     def _open(self, exits: ExitStack) -> tuple[int, Any]:
         """A dead writer's contact file may still be there, so a refusal is no reason to stop waiting."""
         contact, wait_s = Path(f"{self._name}.sst"), self._settings.wait_s
-        give_up_at, claim = time.monotonic() + wait_s, None
+        give_up_at = time.monotonic() + wait_s
         while time.monotonic() < give_up_at:
             if stream_id(contact) is None:
                 time.sleep(POLL_S)
                 continue
-            if claim is None and (claim := claim_name(contact)):
-                exits.enter_context(claim)
-            if (found := stream_id(contact)) is None:
-                continue
-            try:
-                return found, self._io.Open(self._name, adios.Mode.Read)
-            except RuntimeError:
-                time.sleep(REDIAL_S)
-            except ValueError as error:
-                raise HeadraceError(
-                    f"Correct the bridge's `[sst]` table: {' '.join(str(error).split())}"
-                ) from None
-        raise HeadraceError(
-            f"No writer answered at {contact} in {wait_s:g} s: start one with the SST engine, or raise `wait_s`."
-        )
+            with ExitStack() as claim:
+                claim.enter_context(claim_name(contact))
+                try:
+                    if (found := stream_id(contact)) is not None:
+                        engine = self._io.Open(self._name, adios.Mode.Read)
+                        exits.push(claim.pop_all())
+                        return found, engine
+                except RuntimeError:
+                    time.sleep(REDIAL_S)
+                except ValueError as error:
+                    raise HeadraceError(f"Correct the bridge's `[sst]` table ({_gist(error)}).") from None
+        raise HeadraceError(f"No writer answered at {contact} in {wait_s:g} s: start it, or raise `wait_s`.")
+
+
+def _gist(error: Exception) -> str:
+    return " ".join(COLOURS.sub("", str(error)).partition("> : ")[2].split()) or type(error).__name__
