@@ -1,6 +1,6 @@
 import pytest
 
-pytest.register_assert_rewrite("tests.bridge.rig")
+pytest.register_assert_rewrite("tests.bridge.rig", "tests.system.rig")
 
 from tests.bridge.rig import Rig  # noqa: E402
 

@@ -85,7 +85,7 @@ class Rig(ExitStack):
         return found
 
     def expect(self, kind, expected):
-        """`expected` has the fields of each (step, *position). Returns the attributes, which all must share."""
+        """`expected` has the fields of each (step, *position). Returns the attributes that all share."""
         samples = self.samples(kind)
         assert sorted((sample.step, *sample.position) for sample in samples) == sorted(expected)
         for sample in samples:

@@ -8,8 +8,9 @@ from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 GOOD = "[kinds.good]\ntake = ['phi']\n"
 N = GOOD + "[kinds.bad]\ntake = ['n']\ntile = [4, 4]"
+E = "[kinds.good]\ntake = ['E']\n[kinds.bad]\n"
 
-# The writer's format, its lines, the bridge's file, and what the bridge must say. The last line is the bad one.
+# The writer's format; its lines, of which the last is bad; the bridge's file; and what the bridge must say.
 CASES = [
     ("adios", ["", "missing"], N, "Step 1 lacks 'n' and has 'cycle', 'flow/u'"),
     ("adios", ["", "holed"], N, "filled only part of 'n' in step 1"),
@@ -21,17 +22,12 @@ CASES = [
     ("adios", [""], "step = 'phi'\n" + GOOD, "one integer from 0 on, not 'phi'"),
     ("adios", ["openPMD 1.1.0"], GOOD, "openPMD-api 0.15 or later"),
     ("adios", ["openPMD 3.0.0 snapshot"], GOOD, "follows openPMD 3.0.0"),
-    (
-        "group_based",
-        ["", "retyped"],
-        "[kinds.good]\ntake = ['E']\n[kinds.bad]\nspecies = 'electrons'",
-        "Keep 'id' as it began: it was uint64, and is now int32",
-    ),
+    ("group_based", ["", "retyped"], E + "species = 'electrons'", "it was uint64, and is now int32"),
     ("variable_based", [""], "[kinds.bad]\nspecies = 'muons'", "and has 'electrons', 'ions'"),
     (
         "variable_based",
         ["", ""],
-        "[kinds.good]\ntake = ['E']\n[kinds.bad]\ntake = ['rho']",
+        E + "take = ['rho']",
         "`moving = true`",
     ),
 ]

@@ -46,11 +46,12 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
 
     # Neither the bridge nor its feeder remembers how far the stream had come.
     until(lambda: run.status()["samples"]["used"] == run.status()["samples"]["offered"])
-    pid = run.pid("rank-0")
-    os.kill(pid, signal.SIGKILL)
+    run.hold("rank-0")
+    os.kill(run.pid("rank-0"), signal.SIGKILL)
     until(lambda: "died" in headrace.Ledger.open(rig.directory).endings().values())
     os.kill(run.pid("feeder-0"), signal.SIGKILL)
     writer.write(4)
+    run.release("rank-0")
     write_until_one_comes_in(rig, writer)
 
     def live_figure_agrees():
@@ -72,7 +73,8 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
     assert sorted(ledger.endings().values()) == ["died", "finished"]
 
     name = "n" if format == "adios" else "rho"
-    assert len(samples := rig.samples("mesh")) > 3
+    samples = rig.samples("mesh")
+    assert len(samples) > 3
     for sample in samples:
         assert sample.fields[name].tobytes() == values(name, sample.step, MESH).tobytes()
     assert headrace.status(rig.directory)["skipped_steps"] == len(skipped)

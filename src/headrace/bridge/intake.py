@@ -22,6 +22,7 @@ from headrace.producer.whole import Whole
 log = logging.getLogger(__name__)
 
 STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
+MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
 RESERVED = ("self", "step", "kind", POSITION, STREAM_KEY)
 GIVES_MEANING = re.compile("unit|^grid|^position$", re.IGNORECASE)
 
@@ -150,7 +151,7 @@ class Intake:
             for attributes in own.values():
                 attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
         if not self._attributes:
-            self._attributes = own | {STREAM_KEY: _fitting(frame.attributes, own)}
+            self._attributes = own | {STREAM_KEY: _shortest(frame.attributes)}
         for name, attributes in own.items():
             for key, was in self._attributes[name].items():
                 if GIVES_MEANING.search(key) and (now := attributes.get(key)) != was:
@@ -166,9 +167,9 @@ def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
     return f"{dtype} with further axes {components}" if components else dtype
 
 
-def _fitting(attributes: Attributes, own: dict[str, Attributes]) -> Attributes:
-    """A stream may carry its whole input file. The fields' own come first, and then the shortest."""
-    room, kept = declaration.MAX_ATTRIBUTES_BYTES - len(json.dumps(own | {STREAM_KEY: {}})), {}
+def _shortest(attributes: Attributes) -> Attributes:
+    """As many as there is room for: a stream may carry its whole input file."""
+    room, kept = MOST_STREAM_BYTES, {}
     for size, name in sorted((len(json.dumps({name: value})), name) for name, value in attributes.items()):
         if (room := room - size) >= 0:
             kept[name] = attributes[name]
