@@ -6,7 +6,7 @@ from random import Random
 
 import numpy as np
 
-from headrace.core.columns import POSITION, Columns, parse_schema
+from headrace.core.columns import LENGTH, POSITION, Columns, parse_schema
 from headrace.core.config import Config, DropSettings
 from headrace.core.diary import Diary
 from headrace.core.records import Dropped, unpack_rows
@@ -80,11 +80,11 @@ class Bench:
         columns = Columns(parcel.lot.schema, len(span), np.concatenate(parcel.parts))
         for at, index in enumerate(Lottery(0, span.lot).indices(span.lo, span.hi).tolist()):
             assert index not in self.delivered(span.lot), "it was sent twice"
+            parts = columns.cut(at, at + 1)
+            rows = tuple(parts[0].view(LENGTH)) if fields[0].ragged else ()
             sample = {
-                field.name: np.frombuffer(part.tobytes(), field.dtype).reshape(
-                    (-1,) * field.ragged + field.shape
-                )
-                for field, part in zip(fields, columns.cut(at, at + 1)[-len(fields) :], strict=True)
+                field.name: np.ndarray(rows * field.ragged + field.shape, field.dtype, part)
+                for field, part in zip(fields, parts[-len(fields) :], strict=True)
             }
             position = tuple(sample.pop(POSITION).tolist()) if POSITION in sample else None
             self.delivered(span.lot)[index] = exact(position, sample)

@@ -18,7 +18,7 @@ DTYPES = ["u1", "<f2", "<f4", ">f8", "<c16", "S3", [("a", "<i4"), ("b", "u1")]]
 @st.composite
 def arrays(draw, sizes):
     """Random bits, with the axes in any order in memory, perhaps with gaps or backwards."""
-    shape = (*sizes, *draw(st.lists(st.integers(1, 3), max_size=2)))
+    shape = (*sizes, *draw(st.lists(st.sampled_from([1, 2, 3, 1, 2, 3, 0]), max_size=2)))
     dtype, order = np.dtype(draw(st.sampled_from(DTYPES))), draw(st.permutations(range(len(shape))))
     steps = [draw(st.sampled_from([1, 1, 1, 2, -1])) for _ in shape]
     room = [shape[axis] * abs(steps[axis]) for axis in order]

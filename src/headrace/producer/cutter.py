@@ -5,10 +5,9 @@ second copy of a step. The work is a few indexing calls for each field, however 
 """
 
 import math
-from itertools import islice
+from itertools import islice, pairwise
 
 import numpy as np
-from numpy.lib.stride_tricks import as_strided
 
 from headrace.core.columns import LENGTH, Bytes
 from headrace.core.tickets import Lottery
@@ -27,17 +26,17 @@ class Arrays:
         self.grid = recipe.cut.grid(self.sizes)
         if min(self.grid) < 1 or math.prod(self.grid) != samples or max(map(abs, self.origin)) > MAX_NUMBER:
             raise ValueError("its sizes or its origin make no sense")
-        self.fields: list[Array] = []
+        self.fields: list[tuple[Array, Bytes]] = []  # each array, and the data from its first byte on
         for field in recipe.fields:
             shape = (*self.sizes, *field.shape)
             at, *strides = islice(words, 1 + len(shape))
             last = at + sum((size - 1) * stride for size, stride in zip(shape, strides, strict=True))
             if not field.item_bytes:
-                self.fields.append(np.empty((*self.sizes, 0), np.uint8))
+                self.fields.append((np.empty((*self.sizes, 0), np.uint8), data))
             elif min(at, *strides) < 0 or last + field.dtype.itemsize > len(data):
                 raise ValueError("an array leaves its chunk")
             else:
-                self.fields.append(as_raw(np.ndarray(shape, field.dtype, data, at, strides)))
+                self.fields.append((as_raw(np.ndarray(shape, field.dtype, data, at, strides)), data[at:]))
 
 
 class Cutter:
@@ -58,14 +57,14 @@ class Cutter:
                 )
             ]
             cells = [_cells(cut, axis, own.sizes[axis], corner) for axis, corner in enumerate(corners)]
-            columns = [_tiles(array, cut, cells) for array in self._fields]
+            columns = [_tiles(array, data, cells) if array.size else array for array, data in self._fields]
         elif cut.bunch:
             corners = [indices * cut.bunch]
             lengths = np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)
             columns = [lengths] * len(self._fields)
-            columns += [_bunches(array, cut.bunch, indices) for array in self._fields]
+            columns += [_bunches(array, cut.bunch, indices) for array, _ in self._fields]
         else:
-            corners, columns = [indices], [array[indices] for array in self._fields]
+            corners, columns = [indices], [array[indices] for array, _ in self._fields]
         columns.append(np.stack(corners, axis=1) + own.origin)
         return [np.ascontiguousarray(column).reshape(-1).view(np.uint8) for column in columns]
 
@@ -82,30 +81,32 @@ def _cells(cut: Cut, axis: int, size: int, corners: Indices) -> Indices:
     return np.where(cells == inside, cells, ghosts + (cells - ghosts) % (size - 2 * ghosts))
 
 
-def _tiles(array: Array, cut: Cut, cells: list[Indices]) -> Array:
-    """Along the axis that is densest in memory cells move in runs, but for a halo that may wrap."""
-    axes, count = len(cells), len(cells[0])
-    out = np.empty((count, *cut.window, *array.shape[axes:]), array.dtype)
-    # Read in the memory's order, and let the assignment turn what is by then in the cache.
-    order = sorted(range(axes), key=lambda axis: -array.strides[axis] if cut.window[axis] > 1 else -math.inf)
-    source = array.transpose(*order, *range(axes, array.ndim))
-    target = out.transpose(0, *(1 + axis for axis in order), *range(1 + axes, out.ndim))
-    *outer, last = (
-        cells[axis].reshape(count, *(1,) * place, -1, *(1,) * (axes - 1 - place))
-        for place, axis in enumerate(order)
-    )
-    dense, before = order[-1], (slice(None),) * axes
-    rim = max(0, cut.halo[dense] - cut.ghosts[dense])
-    run = cut.window[dense] - 2 * rim
-    runs = as_strided(
-        source,
-        (*source.shape[: axes - 1], source.shape[axes - 1] - run + 1, run, *source.shape[axes:]),
-        (*source.strides[:axes], *source.strides[axes - 1 :]),
-    )
-    target[(*before, slice(rim, rim + run))] = runs[(*(index[..., 0] for index in outer), last[..., rim])]
-    for side in (slice(rim), slice(rim + run, None)) if rim else ():
-        target[(*before, side)] = source[(*outer, last[..., side])]
-    return out
+def _tiles(array: Array, data: Bytes, cells: list[Indices]) -> Array:
+    """Moves runs along the axis that is densest in memory, not cells. `data` starts where `array` does."""
+    count, mesh_axes, strides = len(cells[0]), len(cells), array.strides
+    cells = [*cells, *(np.arange(size)[None] for size in array.shape[mesh_axes:])]
+    order = sorted(range(array.ndim), key=lambda axis: -strides[axis] if array.shape[axis] > 1 else -math.inf)
+    outer, item = list(order), array.itemsize
+    while outer[-1] >= mesh_axes and strides[outer[-1]] == item:  # components that lie together move as one
+        item *= array.shape[outer.pop()]
+    dense = outer.pop()
+    along = np.broadcast_to(cells[dense] * strides[dense], (count, cells[dense].shape[1]))
+    rows = np.zeros((count, 1), np.int64)
+    for axis in outer:
+        rows = (rows[:, :, None] + cells[axis][:, None, :] * strides[axis]).reshape(count, -1)
+
+    out = np.empty((*rows.shape, along.shape[1] * item), np.uint8)
+    gaps = np.diff(along) != item  # where a halo wraps round, or repeats the edge
+    broken = gaps.any(axis=1)
+    for tiles in (np.flatnonzero(~broken), np.flatnonzero(broken)):
+        ends = [0, *(1 + np.flatnonzero(gaps[tiles].any(axis=0))).tolist(), along.shape[1]]
+        for lo, hi in pairwise(ends) if len(tiles) else ():
+            run = np.dtype((np.void, (hi - lo) * item))
+            at_every_byte = np.ndarray(len(data) - run.itemsize + 1, run, data, strides=(1,))
+            target = out[..., lo * item : hi * item].view(run)[..., 0]
+            target[tiles] = at_every_byte[rows[tiles] + along[tiles, lo, None]]
+    in_memory_order = out.view(array.dtype).reshape(count, *(cells[axis].shape[1] for axis in order))
+    return in_memory_order.transpose(0, *(1 + np.argsort(order)))
 
 
 def _bunches(array: Array, bunch: int, indices: Indices) -> Array:
