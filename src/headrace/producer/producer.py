@@ -98,11 +98,13 @@ class Producer:
     ) -> None:
         """Say how a kind's whole arrays become samples: before its first put, and again to move `origin`."""
         self._check_open()
+        began = time.monotonic()
         declared = declaration.declare(
             tile=tile, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
             target_after=target_after, attributes=attributes,
         )  # fmt: skip
         self._rank.declare(kind, declared)
+        self._rank.spend(time.monotonic() - began)
 
     def put(self, step: int, kind: str = "default", **fields: Any) -> Receipt:
         """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""

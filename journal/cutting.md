@@ -1,0 +1,70 @@
+# Cutting whole arrays in the feeder
+
+**Problem.** Simulations have meshes and particle arrays, not rows of samples. Cutting 1.46 GB into tiles in ticket order
+took 490 ms when measured before the design, and a plain copy 90-128 ms. So the cutting cannot be in `put`.
+
+All other figures here are from a shared 32-core virtual machine with a load of 15 to 125, in CPU time unless said.
+
+## Who does what
+
+The rank copies its arrays in their memory's order, behind a head of sizes and strides. That is all that a client in C has
+to repeat. The feeder cuts each block as it sends it, at most four between two turns of its event loop. It adds each sample's
+position as one more field, so stagers and the ledger know nothing of meshes.
+
+**A copy is all or nothing.** The first part of a mesh is a part of space, so keeping it would be the filter that
+[tickets](tickets.md) exist to prevent. Slabs from a random start would be fair, but their tiles are no range of tickets, which is all that
+the ledger records. Neither was built. The price is threefold:
+
+- Under overload the whole mesh is still copied, unless no ticket wins at all.
+- A mesh that never fits the deadline or the ring yields nothing. A cold ring loses whole steps: with 1.46 GB and no `reserve`, the
+  first three puts stopped at 401-402 ms, and the fourth was kept.
+- Sharing the deadline in proportion would give two large kinds too little each, for ever. So they take turns.
+
+**A step waits for its target in the ring.** A copy in the feeder would die with it, and need a bound of its own. Having the rank offer
+a pair only once it is complete is simpler still, but the last steps would then vanish without a record. The feeder counts the two
+uses of each copy, and its successor makes the same pairs from the unsettled entries.
+
+A ring too small for the wait first filled with waiting steps, and then had no room for their targets. Now a step that is
+nobody's target leaves room for one that is. A test with 16 slots found this.
+
+**The last tile is moved back**, not padded, where the tile does not divide the mesh. Every value is then real, and no loss needs a
+mask. Cells in the overlap are seen twice.
+
+## The inner loop
+
+GB/s of tiles out of a 256 MB `float32` mesh, with a halo of 2, in blocks of 1 MB. Medians of three.
+
+| NumPy indexes | 32^3 | 128^2 | 16^2 |
+|---|---|---|---|
+| Each cell | 0.41 | 0.72 | 0.37 |
+| Each row of a sliding window, and the halo's cells | 0.40 | 0.93 | 0.47 |
+| Each tile of a sliding window (wrong at edges) | 2.1 | 3.7 | 2.0 |
+| `core/_runs.c` on rows (wrong at edges) | 1.8 | 3.1 | 1.9 |
+| **Each row as one item of a void dtype** (wrong at edges) | 2.5 | 4.3 | 2.5 |
+
+The second was written first, on the guess that rows must beat cells. In 3D it gained nothing. Whole windows cannot wrap, and in a rank's piece of 128^3
+most tiles touch an edge. Void rows wrap for free along every axis but the densest, where they are split in up to three runs.
+Being right at the edges cost about half of the figure above.
+
+## `python -m benchmarks cutting`
+
+256 MB, two runs; each figure is a median of five steps. The plain copy is `np.copyto` into a resident array of the same order.
+
+| | Put over plain copy | Cutting, GB/s | Longest block, ms |
+|---|---|---|---|
+| 32^3 | 1.29, 1.10 | 1.2, 1.6 | 2.3 |
+| 32^3, halo 2 | 1.13, 1.03 | 1.2, 1.4 | 2.3 |
+| The same, Fortran order | 1.19, 1.06 | 1.0, 1.0 | 2.4 |
+| The same, a strided view | 1.22, 1.00 | 1.1, 1.4 | 2.3 |
+| 16^3 x 4 components, halo 2 | 1.18, 1.02 | 1.7, 1.9 | 1.3 |
+| 128^2, halo 2 | 1.25, 1.02 | 1.9, 2.3 | 2.3 |
+| 16^2, halo 2 | 1.19, 1.09 | 0.9, 1.0 | 3.7 |
+| Bunches of 1,024 x 8 | 1.32, 1.09 | 4.7, 5.3 | 0.7 |
+| The same, Fortran order | 1.21, 1.16 | 2.0, 2.3 | 1.7 |
+
+**A real feeder is slower than that.** A reserved put of 1.46 GB took 130-296 ms of wall time. (One took 433, as the script let go of an
+earlier ring in the same statement; it did not recur in four runs without that.) The feeder then spent 3.8-5.2 s to cut and send its 2.17 GB of 32^3
+tiles, about 0.5 GB/s, in 22 MB of its own memory. That is four times what the target node offers, but a fifth of one hop's speed with uncut
+samples. About a fifth of the time is page faults on each block's fresh memory: with `malloc` told to keep it, 2.7-3.6 s.
+
+Puts that are not cut, before and after, three runs each: 62-72 and 65-76 µs for 16 KB; 27.4-29.1 and 27.7-30.5 ms for 256 MB.
