@@ -5,6 +5,9 @@ import pytest
 
 from headrace.core.columns import POSITION, parse_attributes
 from tests.meshes import reference
+from tests.producer.rig import each_client
+
+pytestmark = each_client
 
 
 def as_delivered(samples, ragged=False):
