@@ -59,6 +59,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--workload", type=Path, default=WORKLOADS / "default.toml", metavar="FILE")
     parser.add_argument("--seconds", type=float, help="another length of window, for a quick look")
     parser.add_argument("--no-faults", action="store_true", help="leave out the workload's faults")
+    parser.add_argument("--watched", action="store_true", help="with the dashboard open meanwhile")
     parser.add_argument("--no-peer", action="store_true", help="leave out SST into DDP")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
     parser.add_argument("--keep", action="store_true", help="keep the run's directory even if all is well")
@@ -75,8 +76,13 @@ def main(argv: list[str]) -> dict[str, Any]:
     directory = Path(tempfile.mkdtemp(prefix="goodput-", dir=options.under))
     print(f"Running {options.workload.name} for {workload.seconds:g} s in {directory}", flush=True)
 
-    evidence = run_workload(workload, directory)
+    evidence = run_workload(workload, directory, options.watched)
     result = summarize(evidence) | {"workload": options.workload.name}
+    if options.watched:
+        result |= {
+            "looks": len(evidence.verdicts),
+            "verdict": evidence.verdicts[-1] if evidence.verdicts else None,
+        }
     for label, value in figures.diagnostics(evidence).items():
         print(f"{label:28}{value}")
     for failure in result["failures"]:

@@ -8,11 +8,13 @@ run drains and commits in its own time.
 import os
 import sys
 import time
+from contextlib import nullcontext
 from pathlib import Path
 
 import headrace
 from benchmarks.harness.evidence import Evidence, gather_claims, gather_ranks, gather_trainers
 from benchmarks.harness.faults import Saboteur
+from benchmarks.harness.onlooker import looking_on
 from benchmarks.harness.records import Desk, Ready
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
@@ -23,16 +25,17 @@ NOTICE_S = 1.0  # for every rank to hear when the window opens
 RANK, TRAINER = ["benchmarks.harness.rank"], ["benchmarks.harness.trainer"]
 
 
-def run_workload(workload: Workload, directory: Path) -> Evidence:
+def run_workload(workload: Workload, directory: Path, watched: bool = False) -> Evidence:
     desk = Desk(directory.resolve())
     desk.set_up(workload)
     error = ""
     with local_run(workload, desk, RANK, TRAINER) as run, Watcher(run.pids) as watcher:
         await_start(workload, desk, run)
-        opens_at = time.monotonic() + NOTICE_S
-        desk.announce(opens_at)
-        saboteur = Saboteur(workload, run)
-        saboteur.play(opens_at)
+        with looking_on(desk.run) if watched else nullcontext([]) as verdicts:
+            opens_at = time.monotonic() + NOTICE_S
+            desk.announce(opens_at)
+            saboteur = Saboteur(workload, run)
+            saboteur.play(opens_at)
         pss_bytes = watcher.pss_bytes()
         try:
             run.wait(END_PATIENCE_S)
@@ -50,6 +53,7 @@ def run_workload(workload: Workload, directory: Path) -> Evidence:
         pss_bytes=pss_bytes,
         starts={name: len(pids) for name, pids in watcher.lives.items()},
         claims=gather_claims(headrace.Ledger.open(desk.run), workload),
+        verdicts=verdicts,
     )
 
 

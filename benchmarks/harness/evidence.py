@@ -1,7 +1,7 @@
 """All that is known of a finished run: what the harness saw for itself and, apart, what the ledger claims."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -101,6 +101,7 @@ class Evidence:
     pss_bytes: int  # just after the window
     starts: dict[str, int]  # how many processes each name has had
     claims: Claims
+    verdicts: Sequence[str] = ()  # what the dashboard said, if it was open
 
     @property
     def closes_at(self) -> float:

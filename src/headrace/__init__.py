@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from headrace.ledger.ledger import Ledger
     from headrace.producer.producer import Producer
     from headrace.trainer.trainer import Trainer
+    from headrace.watch.overview import overview
 
 __all__ = [
     "HeadraceError",
@@ -24,6 +25,7 @@ __all__ = [
     "Ragged",
     "SampleId",
     "Trainer",
+    "overview",
     "status",
     "stop",
 ]
@@ -36,6 +38,7 @@ _HOMES = {
     "Ragged": "core.ragged",
     "SampleId": "core.tickets",
     "Trainer": "trainer.trainer",
+    "overview": "watch.overview",
     "status": "ledger.client",
     "stop": "ledger.client",
 }

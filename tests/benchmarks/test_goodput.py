@@ -22,12 +22,13 @@ SMALL = WORKLOADS / "small.toml"
 
 def test_the_command_ends_with_its_figures(tmp_path):
     command = [sys.executable, "-m", "benchmarks", "goodput", "--workload", SMALL, "--no-peer"]
-    command += ["--under", tmp_path]
+    command += ["--under", tmp_path, "--watched"]
     done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     result = json.loads(done.stdout.splitlines()[-1])
     assert result["failures"] == []
     assert result["promises_held"] is True
     assert result["faults"] == 1
+    assert result["looks"] > 0
     assert result["offered_mb_s"] == pytest.approx(3 * result["ideal_mb_s"], rel=0.05)
     assert 0 < result["goodput_share"] <= 1
     assert result["goodput_mb_s"] == pytest.approx(result["goodput_share"] * result["ideal_mb_s"], abs=0.02)

@@ -100,17 +100,17 @@ class Book:
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
         return Ledger([Segment(1, None, 0.0, self.entries)], config, lambda c: self.files[c.file], down=down)
 
-    def head(self):
+    def head(self, time=0.0):
         """Files the entries in segments, four to each."""
         last = None
         for number, at in enumerate(range(0, len(self.entries), 4), 1):
-            segment = Segment(number, last, 0.0, self.entries[at : at + 4])
+            segment = Segment(number, last, time, self.entries[at : at + 4])
             last = self.file("segment", number, msgspec.msgpack.encode(segment))
         return Head(len(self.entries), 1, 0, self.phase, Decision(self.version), 0, self.committed, last)
 
-    def store(self, directory):
+    def store(self, directory, time=0.0):
         (directory / "segment").mkdir(parents=True, exist_ok=True)
         (directory / "checkpoint").mkdir(exist_ok=True)
-        (directory / "head.json").write_bytes(msgspec.json.encode(self.head()))
+        (directory / "head.json").write_bytes(msgspec.json.encode(self.head(time)))
         for file, data in self.files.items():
             (directory / file.kind / file.name).write_bytes(data)

@@ -86,6 +86,9 @@ class Process:
     def dial(self, address: str, receiver: Receiver) -> Link:
         return self._network.dial(self, address, receiver)
 
+    def sockets(self) -> int:
+        return len(self.ends)
+
     def pause(self) -> None:
         self._pauses += 1
         self.awake = False

@@ -14,7 +14,8 @@ from rich.console import Console
 from rich.table import Table
 
 import headrace
-from headrace.cli import dashboard, report
+from headrace.cli import report
+from headrace.cli.follow import follow
 from headrace.cli.launch import THREAD_VARIABLES, LocalRun
 from headrace.cli.rundir import claim_directory
 from headrace.core.errors import HeadraceError
@@ -84,8 +85,8 @@ def _watch_and_meddle(run: LocalRun, samples: int, console: Console) -> None:
         send("stager-4", signal.SIGKILL)
 
     faults: list[tuple[float, Callable[[], None]]] = [(0.25, pause), (0.5, kill)]
-    for status in dashboard.follow(run, console):
-        if faults and status.get("live") and status["samples"]["offered"] >= faults[0][0] * samples:
+    for status in follow(run, console):
+        if faults and status["samples"]["offered"] >= faults[0][0] * samples:
             faults.pop(0)[1]()
 
 

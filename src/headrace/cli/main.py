@@ -1,8 +1,8 @@
 """The `headrace` command. Each verb imports what it needs when it runs, so that roles start fast."""
 
-import json
 import shlex
 import signal
+import socket
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -29,6 +29,7 @@ Node = Annotated[str | None, Option(help="This node's name. The default is HEADR
 Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
 ]
+Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
 ROLES = "One role each, for separate machines"
 
 
@@ -96,7 +97,8 @@ def run(
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
 ) -> None:
     """Run everything on this machine. In a directory that has a run already, resume it."""
-    from headrace.cli import dashboard
+    from headrace.cli.follow import follow
+    from headrace.watch.terminal import render
 
     try:
         local = headrace.LocalRun(
@@ -115,9 +117,9 @@ def run(
     _exit_on_sigterm()
     console = _console()
     with local:
-        for _ in dashboard.follow(local, console):
+        for _ in follow(local, console):
             pass
-    console.print(dashboard.table(local.status()))
+    console.print(render(headrace.overview(run_dir), console.width))
     for name, code in local.exit_codes().items():
         # Those that the launcher ended itself, after the run had closed, went by a signal.
         if name.startswith(("rank", "trainer")) and 0 < code <= 128:
@@ -139,15 +141,62 @@ def demo(
 
 
 @app.command()
-def status(run_dir: RunDir, as_json: Annotated[bool, Option("--json", help="For programs.")] = False) -> None:
+def status(
+    run_dir: RunDir,
+    watch: Watch = False,
+    as_json: Annotated[bool, Option("--json", help="For programs; with --watch, a line a second.")] = False,
+) -> None:
     """Show how a run is doing, or how it ended."""
-    found = headrace.status(run_dir)
-    if as_json:
-        print(json.dumps(found))
-    else:
-        from headrace.cli.dashboard import table
+    import msgspec
 
-        _console().print(table(found))
+    from headrace.cli import follow
+    from headrace.watch.overview import Watcher
+    from headrace.watch.terminal import render
+
+    watcher, console = Watcher(Run.open(run_dir)), _console()
+    if as_json:
+        for seen in watcher.follow() if watch else [watcher.look()]:
+            print(msgspec.json.encode(seen).decode(), flush=True)
+    elif watch:
+        follow.watch(watcher, console)
+    else:
+        console.print(render(watcher.look(), console.width))
+
+
+@app.command()
+def dashboard(
+    run_dir: RunDir,
+    port: Annotated[int, Option(min=0, max=65535, help="On 127.0.0.1; 0 picks a free one.")] = 7399,
+    token: Annotated[
+        str | None, Option(envvar="HEADRACE_TOKEN", help="By default it follows from the run's secret.")
+    ] = None,
+) -> None:
+    """Serve the same as a web page, and as Prometheus metrics."""
+    from headrace.watch.overview import Watcher
+    from headrace.watch.server import Dashboard
+
+    _exit_on_sigterm()
+    with Dashboard(Watcher(Run.open(run_dir)), port, token) as server:
+        port = server.server_port
+        print(f"Open {server.url}", flush=True)
+        print(f"From another machine, first: ssh -N -L {port}:127.0.0.1:{port} {socket.gethostname()}")
+        print("Prometheus can scrape /metrics, with the token as its bearer token.", flush=True)
+        server.serve_forever()
+
+
+@app.command()
+def tensorboard(
+    run_dir: RunDir,
+    logdir: Annotated[Path | None, Option(help="RUN_DIR/tensorboard by default.")] = None,
+    watch: Watch = False,
+) -> None:
+    """Write the losses and the run's other figures as scalars for TensorBoard."""
+    from headrace.watch.scalars import write_scalars
+
+    logdir = logdir or run_dir / "tensorboard"
+    _exit_on_sigterm()
+    write_scalars(Run.open(run_dir), logdir, watch)
+    print(f"Wrote the scalars: see them with `tensorboard --logdir {logdir}`.")
 
 
 @app.command()

@@ -6,6 +6,7 @@ from headrace.core.records import (
     Dropped,
     Evaluated,
     Page,
+    Put,
     RankClosed,
     RankOpened,
     Reason,
@@ -18,6 +19,7 @@ from headrace.core.tickets import Span
 
 MAX_BYTES = 8 << 20
 PAGE_OVERHEAD_BYTES = 512
+MAX_BLOCKED_MS = 1e12  # a damaged ring must not make a page that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated, Relayed)
 
@@ -30,6 +32,7 @@ class Diary:
         self.durable = 0  # every page up to this one is in the ledger
         self.signed_off = False
         self._rows: list[Row] = []
+        self._puts: dict[tuple[int, int], Put] = {}
         self._waiting: deque[Page] = deque()
         self._waiting_bytes = 0
         self._sent = 0
@@ -52,6 +55,12 @@ class Diary:
         self._rows.append(Dropped(span, reason))
         self.counts[f"dropped/{reason}"] += len(span)
         self.counts[f"dropped_bytes/{reason}"] += nbytes
+
+    def note_put(self, rank: int, step: int, offered: int, kept: int, blocked_ms: float) -> None:
+        """For the chronicle, which does not tell a step's kinds apart. Call it beside the lot's rows."""
+        _, _, more_offered, more_kept, worst_ms = self._puts.get((rank, step), (rank, step, 0, 0, 0.0))
+        worst_ms = min(max(worst_ms, blocked_ms), MAX_BLOCKED_MS)
+        self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
 
     def sign_off(self) -> None:
         if not self.signed_off:
@@ -107,8 +116,9 @@ class Diary:
             last=self.signed_off,
             scores=tuple(scores),
             relayed=tuple(relayed),
+            puts=tuple(self._puts.values()),
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES
-        self._rows, self.counts = [], Counter()
+        self._rows, self._puts, self.counts = [], {}, Counter()
         self.open_page += 1

@@ -71,6 +71,9 @@ class Host(Protocol):
 
     def dial(self, address: str, receiver: Receiver) -> Link: ...
 
+    def sockets(self) -> int:
+        """How many links are open, for people to read."""
+
 
 class Memory(Protocol):
     """Memory that a stager shares with its trainers."""

@@ -12,6 +12,7 @@ from headrace.core.bounds import Amount, Int31, Name, Natural, Process, Seconds
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.records import Bundle, Decision, FileRef, Head, Page, Phase
 from headrace.core.tickets import Span
+from headrace.core.vitals import Vitals
 
 
 class Message(Struct, array_like=True, tag=True):
@@ -99,6 +100,7 @@ class FeederReport(Struct, array_like=True):
     drained: bool  # it has seen that the run is no longer RUNNING, and has nothing left to send
     blocked_ms: float  # the longest that a step has ever blocked one of its ranks
     burst_bytes: Amount = 0.0  # what its ranks offer in a step, or expect to
+    sockets: Int31 = 0
 
 
 class FeederReports(Message):
@@ -208,6 +210,7 @@ class Pages(Message):
     writer: int
     durable: int
     pages: list[Page]
+    vitals: Vitals | None = None
 
 
 class GroupReport(Message):
@@ -397,6 +400,8 @@ class WantFile(Message):
 class Ask(Message):
     """The active keeper sends an Answer; the others, Unavailable."""
 
+    chronicle: bool = False
+
 
 class Stop(Message):
     """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
@@ -407,3 +412,4 @@ class Stop(Message):
 class Answer(Message):
     head: Head
     status: dict[str, Any]  # docs/api.md lists the keys
+    chronicle: bytes = b""  # if it was asked for, and the keeper has it yet

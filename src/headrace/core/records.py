@@ -12,7 +12,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core.bounds import Int31, Name, Natural, Tally
+from headrace.core.bounds import Amount, Int31, Name, Natural, Tally
 from headrace.core.tickets import MAX_COUNT, Lot, Span
 
 
@@ -161,6 +161,9 @@ Row = (
 )  # fmt: skip
 
 
+Put = tuple[Int31, int, Tally, Tally, Amount]  # rank, step, samples offered and kept, milliseconds blocked
+
+
 class Page(Record):
     writer: int
     number: int  # from 1
@@ -174,6 +177,7 @@ class Page(Record):
     last: bool  # ends with SignedOff
     scores: tuple[Evaluated, ...] = ()
     relayed: tuple[tuple[Int31, Tally, Tally, bool], ...] = ()  # rank, stream, number, whether it is a step
+    puts: tuple[Put, ...] = ()  # for the chronicle
 
 
 # Entries, written by the active keeper.
@@ -266,7 +270,13 @@ class PhaseChange(Record):
     time: float
 
 
-Entry = Page | Joined | Lost | Receipts | Version | Commit | PhaseChange
+class Remembered(Record):
+    """For watchers, and no evidence of anything: see chronicle.py."""
+
+    chronicle: bytes
+
+
+Entry = Page | Joined | Lost | Receipts | Version | Commit | PhaseChange | Remembered
 
 
 class Segment(Struct, array_like=True):
@@ -317,13 +327,21 @@ def unpack_spans(packed: bytes) -> list[Span]:
     return _unpack(packed, _spans)
 
 
+def inflate(packed: bytes) -> bytes:
+    """Raises ValueError if it makes no sense."""
+    unpacker = zlib.decompressobj()
+    try:
+        encoded = unpacker.decompress(packed, MAX_PAGE_BYTES)
+    except zlib.error as error:
+        raise ValueError(str(error)) from None
+    if not unpacker.eof:
+        raise ValueError("it is cut short, or far too long")
+    return encoded
+
+
 def _unpack(packed: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
     """Raises ValueError if it makes no sense."""
     try:
-        unpacker = zlib.decompressobj()
-        encoded = unpacker.decompress(packed, MAX_PAGE_BYTES)
-        if not unpacker.eof:
-            raise ValueError("it is cut short, or far too long")
-        return decoder.decode(encoded)
-    except (zlib.error, msgspec.MsgspecError, RecursionError) as error:
+        return decoder.decode(inflate(packed))
+    except (msgspec.MsgspecError, RecursionError) as error:
         raise ValueError(str(error)) from None

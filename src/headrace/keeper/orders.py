@@ -6,6 +6,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
+from headrace.core.vitals import Vitals
 from headrace.keeper.donors import Donors
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
@@ -19,7 +20,13 @@ MAX_BACKLOG_BYTES = 1 << 20
 
 class Orders(Receiver):
     def __init__(
-        self, host: Host, scribe: Scribe, roster: Roster, rounds: Rounds, clock: Callable[[], float]
+        self,
+        host: Host,
+        scribe: Scribe,
+        roster: Roster,
+        rounds: Rounds,
+        clock: Callable[[], float],
+        on_vitals: Callable[[int, Vitals], None],
     ) -> None:
         self._host, self._scribe, self._roster, self._rounds, self._clock = (
             host,
@@ -28,6 +35,7 @@ class Orders(Receiver):
             rounds,
             clock,
         )
+        self._on_vitals = on_vitals
         self.links: dict[int, Link] = {}  # to the heads
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the beat of the last order that each was sent
@@ -42,6 +50,8 @@ class Orders(Receiver):
             self._rounds.on_statuses([status for status in message.statuses if self._roster.hear(status)])
         elif isinstance(message, Pages) and self._roster.is_member(message.writer):
             self._scribe.file_pages(message.writer, message.durable, message.pages)
+            if message.vitals:
+                self._on_vitals(message.writer, message.vitals)
 
     def on_down(self, link: Link) -> None:
         self.links = {head: other for head, other in self.links.items() if other is not link}

@@ -84,6 +84,7 @@ class Scribe:
         self.published: Published | None = None
         self.swapped_at = host.now()
         self.stopped = False
+        self.news: list[Entry] = []  # entered, and not yet taken by the monitor
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
         self._unarchived = 0
@@ -106,6 +107,7 @@ class Scribe:
 
     def enter(self, entry: Entry) -> None:
         self._entries.append(entry)
+        self.news.append(entry)
         self.books.enter(entry)
 
     def file_pages(self, writer: int, durable: int, pages: list[Page]) -> None:

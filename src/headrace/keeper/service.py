@@ -8,7 +8,7 @@ from headrace.keeper.feeders import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.wire.host import RealHost
 from headrace.wire.logs import start_logging
-from headrace.wire.run import Run
+from headrace.wire.run import Run, node_name
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
@@ -18,7 +18,7 @@ def run_keeper(run: Run, index: int, resume: bool) -> None:
     keepers = run.config.run.keepers
     if not 0 <= index < len(keepers):
         raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
-    start_logging("keeper", f"keeper-{index}")
+    start_logging("keeper", f"{index}@{node_name()}")
     world, member = RealHost(run), Member(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.

@@ -12,6 +12,7 @@ from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.election import UNHEARD_SILENCE_S
 from headrace.keeper.ending import Ending
 from headrace.keeper.feeders import Feeders
+from headrace.keeper.monitor import Monitor
 from headrace.keeper.orders import Orders
 from headrace.keeper.pace import Pace
 from headrace.keeper.peers import Peers
@@ -46,6 +47,9 @@ class TermHost:
     def dial(self, address: str, receiver: Receiver) -> Link:
         return self._host.dial(address, receiver)
 
+    def sockets(self) -> int:
+        return self._host.sockets()
+
 
 class Term:
     def __init__(
@@ -65,8 +69,9 @@ class Term:
         self.scribe = scribe = Scribe(host, store, vault, peers, contents, self._on_published, self.end)
         self._roster = roster = Roster(scribe, config, clock)
         self._rounds = rounds = Rounds(host, scribe, roster, config, clock, self._announce)
-        self._orders = Orders(host, scribe, roster, rounds, clock)
         self._feeders = Feeders(host, scribe, rounds, config, clock)
+        self._monitor = Monitor(host, scribe, vault, roster, rounds, self._feeders, clock)
+        self._orders = Orders(host, scribe, roster, rounds, clock, self._monitor.hear)
         self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
         self._ending = Ending(host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock)
         self._pace = Pace(roster, rounds)
@@ -101,7 +106,7 @@ class Term:
             if isinstance(message, Stop):
                 self._ending.stop(message.patience_s)
             # A keeper that has been replaced without knowing it must not answer from the past.
-            self.scribe.confirm(lambda: self._answer(link))
+            self.scribe.confirm(lambda: self._answer(link, isinstance(message, Ask) and message.chronicle))
 
     def _on_knock(self, link: Link, knock: Knock) -> None:
         published, stager = self.scribe.published, knock.member.id
@@ -117,14 +122,14 @@ class Term:
         elif knock.term <= self.scribe.head.term and all(m.id != stager for m in published.layout.members()):
             link.send(Expelled(stager))
 
-    def _answer(self, link: Link) -> None:
+    def _answer(self, link: Link, chronicle: bool) -> None:
         published = self.scribe.published
         assert published is not None
         status: dict[str, Any] = describe(
             self.scribe, self._roster, self._rounds, self._orders, self._feeders
         )
         status |= {"etcd_leader": self._store.leader, "error": self._checkpoints.error or None}
-        link.send(Answer(published.head, status))
+        link.send(Answer(published.head, status, self._monitor.pack() if chronicle else b""))
 
     def _on_published(self) -> None:
         published = self.scribe.published
@@ -165,6 +170,7 @@ class Term:
         if now >= self._bulletin_at:
             self._bulletin_at = now + self._feeders.every_s
             self._feeders.tick()
+            self._monitor.tick()
             scribe.file_segment()
         if self._host.now() > max(scribe.swapped_at, self._confirm_at) + UNHEARD_SILENCE_S / 3:
             self._confirm_at = self._host.now()

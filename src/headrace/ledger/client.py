@@ -24,8 +24,11 @@ def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
     if replies.answer:
         return {**replies.answer.status, "live": True}
     source = Source(run, replies)
-    head = source.head or Head()
     ledger = Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
+    return status_from_ledger(ledger, source.head or Head()) | {"error": replies.error or None}
+
+
+def status_from_ledger(ledger: Ledger, head: Head) -> dict[str, Any]:
     losses = [version.loss for version in ledger.versions() if version.loss is not None]
     scores = [score for score in ledger.held_out_losses() if score.survives]
     return {
@@ -39,7 +42,6 @@ def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
         "samples": ledger.totals(),
         "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
         "max_block_ms": ledger.max_block_ms(),
-        "error": replies.error or None,
     }
 
 

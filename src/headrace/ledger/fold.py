@@ -87,6 +87,8 @@ class Fold:
         if isinstance(entry, records.Receipts):
             self._receipts |= entry.by_bundle
             return
+        if isinstance(entry, records.Remembered):
+            return
         self.timeline.append(entry)
         if isinstance(entry, Version):
             for bundle in entry.bundles:

@@ -125,6 +125,12 @@ class Ledger:
     def max_block_ms(self) -> float:
         return max((f.offered.blocked_ms for f in self._fold.lots.values() if f.offered), default=0.0)
 
+    def used_by_lot(self) -> dict[Lot, int]:
+        return {
+            lot: sum(count for fate, count in by_fate.items() if fate.state == "used")
+            for lot, by_fate in self._counts.items()
+        }
+
     def bias(self) -> list[Bias]:
         return bias(self._fold, self._counts, Holdout(self._config))
 

@@ -131,6 +131,7 @@ class Feeder:
             drained=stopped and self._sender.drained and not unread,
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
+            sockets=self._host.sockets(),
         )
 
 

@@ -143,6 +143,7 @@ class Source:
         self._pairs.skip(tally)
         self._diary.write(Unrecorded(self.reader.rank, *tally, so_far))
         self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
+        self._diary.note_put(self.reader.rank, tally.first_step, tally.samples, 0, 0.0)
 
     def _take_lot(self, place: Place, entry: LotEntry) -> None:
         reader, diary = self.reader, self._diary
@@ -165,6 +166,7 @@ class Source:
         diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
         if not counted:
             diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
+            diary.note_put(lot.rank, lot.step, lot.count, intact, entry.blocked_ms)
         dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for _, chunk in chunks))
         for lo, hi, reason in (
             (intact, entry.kept, Reason.CORRUPT),

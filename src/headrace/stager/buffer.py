@@ -108,6 +108,10 @@ class ReplayBuffer:
     def fill(self) -> float:
         return self._unseen.nbytes / self._unseen.capacity
 
+    @property
+    def reservoir_fill(self) -> float:
+        return self._reservoir.nbytes / self._reservoir.capacity
+
     def add(self, span: Span, columns: Columns, hop: int, born: float) -> None:
         lot = span.lot
         ticket = self._random.uniform(span.lo, span.hi) / lot.count

@@ -19,6 +19,7 @@ class Gate:
     def __init__(self, view: View, on_open: Callable[[], None]) -> None:
         self._view, self._on_open = view, on_open
         self.shut = False
+        self.oldest_s = 0.0  # of the blocks that have arrived since the gauge was read
         self._links: dict[Link, None] = {}
         self._shuttings = 0
         self._backed_up_until = 0.0
@@ -31,6 +32,7 @@ class Gate:
         self._links.pop(link, None)
 
     def note_arrival(self, age_s: float) -> None:
+        self.oldest_s = max(self.oldest_s, age_s)
         if age_s > MAX_AGE_S:
             self._backed_up_until = self._view.clock() + MAX_AGE_S
 

@@ -11,6 +11,7 @@ from headrace.core.messages import Hello, Message, Order, Status
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
 from headrace.stager.exams import Exams
+from headrace.stager.gauge import Gauge
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Reducer
 from headrace.stager.snapshots import Donor, Joiner
@@ -50,6 +51,7 @@ class Stager(Receiver):
         )
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)
+        self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate)
         self._statuses = 0
         self._status_due = self._ended = False
         self._page_at = 0.0
@@ -115,9 +117,10 @@ class Stager(Receiver):
             self._dealer.tick(idle=not self.trainers.active())
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / (view.config.staging.unseen_mb * MB)
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
+        self._gauge.glance([seat for seat in self.trainers.seats.values() if not seat.dismissed])
         if view.clock() >= self._page_at:
             self._page_at = view.clock() + PAGE_EVERY_S
-            self._uplink.send_pages()
+            self._uplink.send_pages(self._gauge.read())
 
     def _warm(self) -> None:
         """Buffers fill in a run's first steps, and page faults would then slow every round several times."""

@@ -9,6 +9,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Dismiss, Expelled, Knock, Message, NewLayout, Order, Pages, Status
+from headrace.core.vitals import Vitals
 from headrace.stager.head import MAX_BACKLOG_BYTES, Head
 from headrace.stager.view import View
 
@@ -66,13 +67,14 @@ class Uplink(Receiver):
         for head in heads:
             head.pass_up(status)
 
-    def send_pages(self) -> None:
+    def send_pages(self, vitals: Vitals | None) -> None:
         diary, way = self._view.diary, self._quickest
-        if way and (pages := diary.pages_to_send(self._view.clock())):
-            self._page_links.add(way)
+        if way and ((pages := diary.pages_to_send(self._view.clock())) or vitals):
+            if pages:
+                self._page_links.add(way)
             send = way.pass_up if isinstance(way, Head) else way.send
             if isinstance(way, Head) or way.backlog < MAX_BACKLOG_BYTES:
-                send(Pages(diary.writer, diary.durable, pages))
+                send(Pages(diary.writer, diary.durable, pages, vitals))
 
     def tick(self, has_trainers: bool) -> None:
         view, now = self._view, self._view.clock()

@@ -24,6 +24,7 @@ from headrace.trainer.follower import Follower, Outcome
 from headrace.trainer.replica import TorchReplica
 from headrace.trainer.scaling import Scaling
 from headrace.wire.blocking import Connection
+from headrace.wire.logs import offer_logging
 from headrace.wire.memory import ArenaView
 from headrace.wire.run import Run, node_name
 
@@ -64,9 +65,11 @@ class Trainer:
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
         placement = self._device.placement if fetch_to_device else Placement
+        name = (name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
+        offer_logging("trainer", f"{name}@{self._node}")
         self._follower = Follower(
             self.id,
-            (name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME],
+            name,
             replica,
             time.monotonic,
             lambda deal, memory: Batch(deal, memory, seed, placement()),

@@ -34,6 +34,9 @@ class RealHost:
         self._names.find(address, link.connect)
         return link
 
+    def sockets(self) -> int:
+        return len(self._network.links)
+
     def listen(self, address: str, receiver: Receiver, *, limit: int, share_fd: int | None = None) -> str:
         """Returns the address as bound, which differs if the port was 0.
 

@@ -23,6 +23,12 @@ def start_logging(role: str, name: str) -> None:
     logger.setLevel(logging.INFO)
 
 
+def offer_logging(role: str, name: str) -> None:
+    """For the user's own process: as `start_logging`, unless that has set up logging by itself."""
+    if not logging.getLogger("headrace").hasHandlers():
+        start_logging(role, name)
+
+
 class Complaints:
     """Logs each reason at once, and then at most every few seconds with a count of the repeats."""
 

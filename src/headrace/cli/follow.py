@@ -1,0 +1,56 @@
+"""Follows a run in the terminal: a view that updates in place or, in a log, a line now and then."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from rich.console import Console
+from rich.live import Live
+
+from headrace.cli.launch import LocalRun
+from headrace.watch import terminal
+from headrace.watch.overview import Overview, Watcher
+from headrace.wire.run import Run
+
+REFRESH_S = 0.5
+LINE_EVERY_S = 3.0
+
+
+def follow(run: LocalRun, console: Console) -> Iterator[Overview]:
+    """Shows and yields what a launched run is doing, until it has closed."""
+    watcher = Watcher(Run.open(run.directory))
+    with _display(console) as show:
+        while not run.closed:
+            # What is on disk may be the end of an earlier run, and the launcher restarts keepers by itself.
+            if seen := watcher.look_live():
+                if seen["error"]:
+                    break
+                show(seen)
+                yield seen
+            time.sleep(REFRESH_S)
+    run.wait()
+
+
+def watch(watcher: Watcher, console: Console) -> None:
+    """Until the run has closed."""
+    with _display(console) as show:
+        for seen in watcher.follow():
+            show(seen)
+    console.print(terminal.render(seen, console.width))
+
+
+@contextmanager
+def _display(console: Console) -> Iterator[Callable[[Overview], None]]:
+    if console.is_terminal:
+        with Live(console=console, auto_refresh=False, transient=True) as live:
+            yield lambda seen: live.update(terminal.render(seen, console.width), refresh=True)
+        return
+    began = due = time.monotonic()
+
+    def show(seen: Overview) -> None:
+        nonlocal due
+        if (now := time.monotonic()) >= due:
+            due = now + LINE_EVERY_S
+            console.print(f"{now - began:4.0f} s  {terminal.line(seen)}")
+
+    yield show

@@ -1,0 +1,184 @@
+"""A run's story in a bounded number of bytes, for whoever watches it.
+
+The series follow from the ledger's entries alone. Each has a fixed number of bins, which double in width
+when they run out. The *scene* is the keeper's latest look at the processes. Now and then the keeper files
+the whole chronicle as a `Remembered` entry, so the next keeper, or a reader of a run that is down, gets it
+back from the last of those and the few entries after it.
+"""
+
+import math
+import zlib
+from collections.abc import Sequence
+from typing import Literal
+
+import msgspec
+from msgspec import Struct, field
+
+from headrace.core.records import Entry, Page, Remembered, Version, inflate
+from headrace.core.vitals import Activity, TrainerVitals, Vitals
+
+BLOCK_BINS, CURVE_BINS, MAP_COLUMNS, MAP_ROWS = 1024, 512, 128, 32
+MOST_RESTORES = 32
+
+
+class Blocks(Struct, array_like=True):
+    """The longest that any rank was blocked, by step."""
+
+    width: int = 1
+    bins: dict[int, tuple[float, int, int]] = field(default_factory=dict)  # milliseconds, step, rank
+
+    def add(self, blocked_ms: float, step: int, rank: int) -> None:
+        self._keep_worst((blocked_ms, step, rank))
+        while len(self.bins) > BLOCK_BINS:
+            before, self.bins, self.width = self.bins, {}, 2 * self.width
+            for block in before.values():
+                self._keep_worst(block)
+
+    def _keep_worst(self, block: tuple[float, int, int]) -> None:
+        key = block[1] // self.width
+        self.bins[key] = max(block, self.bins.get(key, block))
+
+
+class Curve(Struct, array_like=True):
+    """A loss by version."""
+
+    width: int = 1
+    bins: dict[int, tuple[int, float, float]] = field(default_factory=dict)  # last version, sum, weight
+
+    def add(self, version: int, loss: float, weight: float = 1.0) -> None:
+        if math.isfinite(loss * weight) and weight > 0:
+            self._pool(version, loss * weight, weight)
+        while len(self.bins) > CURVE_BINS:
+            before, self.bins, self.width = self.bins, {}, 2 * self.width
+            for pooled in before.values():
+                self._pool(*pooled)
+
+    def points(self) -> list[tuple[int, float]]:
+        return sorted((version, total / weight) for version, total, weight in self.bins.values())
+
+    def _pool(self, version: int, total: float, weight: float) -> None:
+        last, earlier, weighed = self.bins.get(version // self.width, (version, 0.0, 0.0))
+        self.bins[version // self.width] = max(last, version), earlier + total, weighed + weight
+
+
+class Coverage(Struct, array_like=True):
+    """Samples offered and kept, by a stretch of steps (a column) and a band of ranks (a row)."""
+
+    steps: int = 1
+    ranks: int = 1
+    last_rank: int = 0
+    columns: dict[int, dict[int, tuple[float, float]]] = field(default_factory=dict)
+
+    def add(self, step: int, rank: int, offered: float, kept: float) -> None:
+        self.last_rank = max(self.last_rank, rank)
+        while rank // self.ranks >= MAP_ROWS:
+            self._coarsen(1, 2)
+        self._pool(step // self.steps, rank // self.ranks, offered, kept)
+        while len(self.columns) > MAP_COLUMNS:
+            self._coarsen(2, 1)
+
+    def _coarsen(self, steps: int, ranks: int) -> None:
+        before, self.columns = self.columns, {}
+        self.steps, self.ranks = self.steps * steps, self.ranks * ranks
+        for column, cells in before.items():
+            for row, cell in cells.items():
+                self._pool(column // steps, row // ranks, *cell)
+
+    def _pool(self, column: int, row: int, offered: float, kept: float) -> None:
+        cells = self.columns.setdefault(column, {})
+        before = cells.get(row, (0.0, 0.0))
+        cells[row] = before[0] + offered, before[1] + kept
+
+
+class Node(Struct, array_like=True):
+    """A stager, with its trainers."""
+
+    name: str
+    group: int
+    vitals: Vitals
+    quiet: bool = False
+
+
+class Gone(Struct, array_like=True):
+    trainer: TrainerVitals  # as it was last seen
+    node: str
+    group: int
+    time: float
+
+
+class Loss(Struct, array_like=True):
+    role: Literal["feeder", "stager"]
+    name: str
+    time: float
+
+
+class Stretch(Struct, array_like=True):
+    """What happened in some length of time."""
+
+    seconds: float = 0.0
+    counts: dict[str, int] = field(default_factory=dict)  # as Books.counts, with "versions"
+    spent_s: dict[Activity, float] = field(default_factory=dict)  # by all trainers together
+    transit_s: float = 0.0  # the usual time from a put to a stager
+    blocked: tuple[float, int, int] = (0.0, 0, 0)  # the worst: milliseconds, step, rank
+
+
+class Scene(Struct):
+    time: float = 0.0
+    nodes: dict[int, Node] = field(default_factory=dict)
+    gone: dict[int, Gone] = field(default_factory=dict)  # trainers that nobody has replaced
+    losses: list[Loss] = field(default_factory=list)  # the latest few
+    lately: Stretch = field(default_factory=Stretch)
+    overall: Stretch = field(default_factory=Stretch)  # its times are of when ranks were putting
+    step_s: float = 0.0
+    missing_ranks: int = 0  # opened, and neither running nor finished
+    unaccounted: int = 0
+    version_age_s: float = 0.0
+    commit_age_s: float = 0.0
+    congested: bool = False  # see Scribe
+    sockets: dict[str, tuple[int, int]] = field(default_factory=dict)  # a role's busiest: now, and ever
+
+
+class Chronicle(Struct):
+    blocks: Blocks = field(default_factory=Blocks)
+    coverage: Coverage = field(default_factory=Coverage)
+    training: Curve = field(default_factory=Curve)
+    held_out: Curve = field(default_factory=Curve)
+    restores: list[int] = field(default_factory=list)
+    scene: Scene = field(default_factory=Scene)
+
+    def enter(self, entry: Entry) -> None:
+        if isinstance(entry, Page):
+            for rank, step, offered, kept, blocked_ms in entry.puts:
+                self.blocks.add(blocked_ms, step, rank)
+                self.coverage.add(step, rank, offered, kept)
+            for score in entry.scores:
+                self.held_out.add(score.version, score.loss, score.samples)
+        elif isinstance(entry, Version) and entry.decision.restores is None:
+            self.training.add(entry.decision.version, entry.decision.loss)
+        elif isinstance(entry, Version) and entry.decision.version:
+            self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    def remember(self) -> Remembered:
+        return Remembered(zlib.compress(self.pack(), 1))
+
+    @staticmethod
+    def unpack(packed: bytes) -> "Chronicle":
+        return msgspec.msgpack.decode(packed, type=Chronicle)
+
+    @staticmethod
+    def recall(entries: Sequence[Entry]) -> "Chronicle":
+        """From the end of a ledger. It is only for looking at, so one that makes no sense starts afresh."""
+        chronicle, since = Chronicle(), 0
+        for position in reversed(range(len(entries))):
+            if isinstance(entry := entries[position], Remembered):
+                try:
+                    chronicle, since = Chronicle.unpack(inflate(entry.chronicle)), position
+                except (ValueError, msgspec.MsgspecError):
+                    continue
+                break
+        for entry in entries[since:]:
+            chronicle.enter(entry)
+        return chronicle

@@ -1,0 +1,32 @@
+"""What a stager says about itself for people to look at. Nothing is decided by it.
+
+Vitals ride with the diary's pages, about twice a second, and never with a round's messages.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from headrace.core.bounds import Amount, Int31, Name, Seconds
+
+TrainerState = Literal["training", "waiting", "catching_up", "slow", "silent"]
+Activity = Literal["computing", "exchanging", "starved"]
+
+
+class TrainerVitals(Struct, array_like=True, gc=False):
+    id: int
+    name: Name
+    state: TrainerState
+    version: int  # -1 while it holds none
+    silent_s: Seconds
+    compute_s: Seconds  # for a batch, lately
+    batch_share: Amount  # below 1 if its batches were cut so that it keeps up
+
+
+class Vitals(Struct, array_like=True):
+    trainers: list[TrainerVitals]
+    spent_s: dict[Activity, Seconds]  # by its trainers together, since its last vitals
+    unseen: Amount  # how full that buffer was, at its fullest since then
+    reservoir: Amount
+    transit_s: Amount  # the age of the oldest block that arrived since then
+    sockets: Int31

@@ -1,0 +1,126 @@
+"""Which stage limits the stream.
+
+Two things tell the stages apart: why samples are dropped, and where the trainers' time goes. Drops while
+trainers starve point upstream of them, and drops while they are busy point at what they are busy with.
+"""
+
+import math
+from statistics import median
+
+from headrace.core.config import MB
+from headrace.core.records import Reason
+from headrace.watch.situation import Finding, Situation, plural
+
+NOTICEABLE = 0.02  # of the samples offered
+HUNGRY = 0.25  # of the trainers' time
+MOSTLY = 0.65  # of the trainers' time
+STRAGGLER = 1.5  # times the median batch
+LEAST_EVIDENCE_S = 2.0
+
+# With these the run loses samples that its trainers have time for.
+WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler")
+
+
+def bottleneck(run: Situation) -> Finding | None:
+    """None while there is too little to go by."""
+    if at_source := _at_the_source(run):
+        return at_source
+    shares = run.time_shares
+    if not any(shares.values()) or run.scene.overall.seconds < LEAST_EVIDENCE_S:
+        return None
+    shed = run.dropped(Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
+    if shares["starved"] > HUNGRY:
+        return _why_starved(run, shed)
+    if shed > NOTICEABLE:
+        return _why_busy(run, 1 - shed, f"{shed:.0%} of samples shed")
+    taken = (run.count("used") + run.count("held_out")) / max(1, run.offered)
+    if not run.finished and taken < 0.6 and run.scene.lately.seconds > 2 * run.scene.step_s:
+        return _why_busy(run, taken, f"buffers filling, with {taken:.0%} of samples trained on")
+    return Finding("none", "", f"{_lost(shed)} and the trainers busy", "change nothing")
+
+
+def _at_the_source(run: Situation) -> Finding | None:
+    late, no_room = run.dropped(Reason.DEADLINE), run.dropped(Reason.RING_FULL)
+    if late > no_room:  # a pair goes with its target, for whatever reason that went
+        late += run.dropped(Reason.TARGET_DROPPED)
+    else:
+        no_room += run.dropped(Reason.TARGET_DROPPED)
+    simulation = run.config.simulation
+    if late > max(NOTICEABLE, no_room):
+        longer = "raise simulation.deadline_ms (to 450 at most), " if simulation.deadline_ms < 450 else ""
+        return Finding(
+            "copying",
+            "the ranks' copying",
+            f"{late:.0%} of samples dropped at the {simulation.deadline_ms:g} ms deadline",
+            f"{longer}call out.reserve() at start-up, or put less in a step",
+        )
+    if no_room <= NOTICEABLE:
+        return None
+    evidence = f"{no_room:.0%} of samples dropped from full rings"
+    if run.scene.lately.transit_s > max(0.5, run.scene.step_s):
+        return _network(run, evidence)
+    return Finding(
+        "ring",
+        "the size of the ranks' rings",
+        evidence,
+        f"raise simulation.ring_mb from {simulation.ring_mb:g} to hold two steps of a rank",
+    )
+
+
+def _network(run: Situation, evidence: str) -> Finding:
+    return Finding(
+        "network",
+        "the way from feeders to stagers",
+        f"{evidence}, and samples {run.scene.lately.transit_s:.1f} s on the way",
+        "give each feeder a core of its own, and check the network",
+    )
+
+
+def _why_starved(run: Situation, shed: float) -> Finding:
+    scene, config = run.scene, run.config
+    idle = f"trainers idle {run.time_shares['starved']:.0%} of the time"
+    if run.dropped(Reason.TOO_OLD) > max(NOTICEABLE, shed / 2):
+        evidence = f"{run.dropped(Reason.TOO_OLD):.0%} of samples dropped as too old, yet {idle}"
+        advice = f"raise drops.max_age_s from {config.drops.max_age_s:g}, or set it to 0"
+        return Finding("max_age", "the limit on a sample's age", evidence, advice)
+    if shed > NOTICEABLE:
+        steps = max(1.0, scene.lately.seconds / scene.step_s) if scene.step_s else 1.0
+        burst_mb = run.count("offered_bytes") / steps / max(1, len(scene.nodes)) / MB
+        enough_mb = math.ceil(max(3 * burst_mb, 2 * config.staging.unseen_mb))
+        evidence = f"{shed:.0%} of samples shed, yet {idle}"
+        advice = f"raise staging.unseen_mb from {config.staging.unseen_mb:g} to about {enough_mb:,}"
+        return Finding("buffers", "the size of the stagers' buffers", evidence, advice)
+    if scene.lately.transit_s > max(2.0, 2 * scene.step_s):
+        return _network(run, idle)
+    needed = max(1, math.ceil(len(run.trainers) * (1 - run.time_shares["starved"]) * 1.25))
+    fewer = f", or make do with {plural(needed, 'trainer')}" if needed < len(run.trainers) else ""
+    return Finding("simulation", "the simulation", f"{_lost(shed)} and {idle}", f"put more samples{fewer}")
+
+
+def _why_busy(run: Situation, taken: float, evidence: str) -> Finding:
+    shares, timed = run.time_shares, [cell for cell in run.trainers if cell["compute_ms"]]
+    waiting = f"{evidence}, and trainers waiting for rounds {shares['exchanging']:.0%} of the time"
+    # One that misses rounds holds nobody up. It is the slowest of those that are waited for that does.
+    if shares["exchanging"] > HUNGRY and (punctual := [cell for cell in timed if cell["state"] != "late"]):
+        slowest = max(punctual, key=lambda cell: cell["compute_ms"])
+        others = [cell["compute_ms"] for cell in punctual if cell is not slowest]
+        usual_ms = median(others or [slowest["compute_ms"]])
+        if slowest["compute_ms"] > STRAGGLER * usual_ms + 20:
+            pace = f"{slowest['compute_ms']:,.0f} ms a batch against the others' {usual_ms:,.0f}"
+            advice = f"look at node {slowest['node']}, or lower training.grace_ms"
+            return Finding("straggler", slowest["name"], f"{evidence}, and {pace}", advice)
+    if shares["exchanging"] > MOSTLY:
+        halve = ', or set training.wire_dtype = "bfloat16"' * (run.config.training.wire_dtype == "float32")
+        return Finding("exchange", "the exchange of gradients", waiting, f"use larger batches{halve}")
+    more = max(1, math.ceil(len(run.trainers) * (1 / max(taken, 1e-3) - 1)))
+    more = round(more, 2 - len(str(more)))  # it is an estimate
+    return Finding(
+        "training",
+        "training",
+        f"{evidence}, and trainers computing {shares['computing']:.0%} of the time",
+        f"add about {plural(more, 'trainer')} to use them all, or go on with a fair sample",
+    )
+
+
+def _lost(shed: float) -> str:
+    return f"only {shed:.1%} of samples shed" if shed >= 0.0005 else "nothing shed"

@@ -1,0 +1,78 @@
+"""The overview in Prometheus's format. No label names a node or a trainer, so their number stays small."""
+
+from collections.abc import Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from headrace.core.records import Reason
+from headrace.watch.overview import Overview
+
+LEVELS = ("ok", "waiting", "warning", "critical")
+
+
+def exposition(seen: Overview) -> bytes:
+    registry = CollectorRegistry()
+    registry.register(_Figures(seen))
+    return generate_latest(registry)
+
+
+class _Figures(Collector):
+    def __init__(self, seen: Overview) -> None:
+        self._seen = seen
+
+    def collect(self) -> Iterator[Metric]:
+        seen, verdict = self._seen, self._seen["verdict"]
+        yield _gauge("up", "Whether a keeper is in charge.", seen.get("live", False))
+        yield _gauge("stale", "Whether the figures are old, and the run unfinished.", seen.get("stale", True))
+        levels = {level: level == verdict["level"] for level in LEVELS}
+        yield _gauges("health", "1 for the verdict's level.", "level", levels)
+        yield _gauges("verdict", "1 for the verdict's code.", "code", {verdict["code"]: 1})
+        # Left out, old figures show as a gap. Repeated, they would pass for a run that stands still.
+        if not seen.get("stale", True):
+            yield from _figures(seen)
+
+
+def _figures(seen: Overview) -> Iterator[Metric]:
+    samples, points = seen["samples"], seen["blocks"]["points"]
+    yield _gauge("closed", "Whether the run has ended cleanly.", seen["phase"] == "closed")
+    yield _gauge(
+        "block_max_seconds", "The longest that a step has blocked a rank.", seen["max_block_ms"] / 1e3
+    )
+    if points:
+        yield _gauge("block_last_seconds", "The worst block of the latest step.", points[-1][1] / 1e3)
+    for key in ("offered", "staged"):
+        yield CounterMetricFamily(f"headrace_samples_{key}", f"Samples {key}.", samples[key])
+    skipped = seen.get("skipped_steps", 0)
+    yield CounterMetricFamily("headrace_steps_skipped", "Steps that a bridged stream discarded.", skipped)
+    # These are gauges: a restore takes used samples back, and a feeder that returns takes back lost ones.
+    states = {key: samples.get(key, 0) for key in ("used", "held_out", "in_flight", "open", "unaccounted")}
+    yield _gauges("samples", "Samples that are not dropped, by state.", "state", states)
+    dropped = {reason.value: 0 for reason in Reason} | samples["dropped"]
+    yield _gauges("samples_dropped", "Samples dropped, by reason.", "reason", dropped)
+    rates = {flow: seen["rates"][f"{flow}_bytes_s"] for flow in ("offered", "used")}
+    yield _gauges("flow_bytes_per_second", "Bytes of samples a second, lately.", "flow", rates)
+    if "keep_rate" in seen:
+        yield _gauge("keep_ratio", "The share of samples that ranks are asked to keep.", seen["keep_rate"])
+    yield _gauge("version", "The latest version.", seen["version"])
+    yield _gauge("committed_version", "The latest checkpoint's version.", seen["committed"])
+    losses = {"training": seen["loss"], "held_out": seen.get("held_out_loss")}
+    yield _gauges("loss", "The latest loss.", "set", {k: v for k, v in losses.items() if v is not None})
+    yield _gauges("trainers", "Trainers, by state.", "state", seen["trainer_states"])
+    yield _gauges("trainer_time_ratio", "Where trainers' time goes.", "activity", seen["time_shares"])
+    fills = {name: fill["mean"] for name, fill in seen["buffers"].items()}
+    yield _gauges("buffer_fill_ratio", "How full the stagers' buffers are, on average.", "buffer", fills)
+    sockets = {role: count["now"] for role, count in seen["sockets"].items()}
+    yield _gauges("sockets", "Links of each role's busiest process.", "role", sockets)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"headrace_{name}", meaning, value)
+
+
+def _gauges(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"headrace_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family

@@ -1,0 +1,131 @@
+"""The chronicle, cut into the plain lists and dictionaries that each view draws."""
+
+import re
+from collections import Counter, defaultdict
+from statistics import fmean
+from typing import Any
+
+from headrace.core.chronicle import Blocks, Chronicle, Coverage, Scene, Stretch
+from headrace.core.config import Config
+from headrace.core.vitals import TrainerVitals
+
+Cell = dict[str, Any]
+
+BLOCK_LIMIT_MS = 500
+MAP_SCALES = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5)
+STATES = ("training", "waiting", "late", "catching_up", "gone", "finished")
+
+
+def blocks(worst: Blocks) -> dict[str, Any]:
+    points = sorted((step, round(ms, 3), rank) for ms, step, rank in worst.bins.values())
+    return {"limit_ms": BLOCK_LIMIT_MS, "steps_each": worst.width, "points": [list(p) for p in points]}
+
+
+def curves(chronicle: Chronicle) -> dict[str, Any]:
+    return {
+        "versions_each": chronicle.training.width,
+        "training": [list(point) for point in chronicle.training.points()],
+        "held_out": [list(point) for point in chronicle.held_out.points()],
+        "restores": chronicle.restores,
+    }
+
+
+def grid(scene: Scene, finished: bool) -> list[list[Cell]]:
+    """A list of trainers for each group. One that has gone keeps its place."""
+    cells: dict[int, tuple[int, Cell]] = {}
+
+    def add(trainer: TrainerVitals, node: str, group: int, state: str, why: str) -> None:
+        cell = {"name": trainer.name, "node": node, "state": state, "why": why, "version": trainer.version}
+        cells[trainer.id] = group, cell | {"compute_ms": round(trainer.compute_s * 1e3, 1)}
+
+    for gone in scene.gone.values():
+        when = "before the end" if finished else f"{duration(scene.time - gone.time)} ago"
+        add(gone.trainer, gone.node, gone.group, "gone", f"left {when}, at version {gone.trainer.version:,}")
+    # A trainer whose stager was restarted is with both for a while, and the one that answers knows best.
+    for node in sorted(scene.nodes.values(), key=lambda node: not node.quiet):
+        for trainer in node.vitals.trainers:
+            state, why = ("late", "its stager is not answering") if node.quiet else _state(trainer)
+            if finished and state != "late":
+                state, why = "finished", ""
+            add(trainer, node.name, node.group, state, why)
+    groups: defaultdict[int, list[Cell]] = defaultdict(list)
+    for group, cell in cells.values():
+        groups[group].append(cell)
+    return [
+        sorted(groups[group], key=lambda cell: (_natural(cell["node"]), _natural(cell["name"])))
+        for group in sorted(groups)
+    ]
+
+
+def count_states(groups: list[list[Cell]]) -> dict[str, int]:
+    counts = Counter(cell["state"] for group in groups for cell in group)
+    return {state: counts[state] for state in STATES}
+
+
+def rates(stretch: Stretch) -> dict[str, float]:
+    names = {"offered_bytes_s": "offered_bytes", "used_bytes_s": "used_bytes", "versions_s": "versions"}
+    return {
+        name: max(0, stretch.counts.get(key, 0)) / stretch.seconds if stretch.seconds else 0.0
+        for name, key in names.items()
+    }
+
+
+def coverage(cover: Coverage, shows: str) -> dict[str, Any]:
+    columns = sorted(cover.columns)
+    rows = range(cover.last_rank // cover.ranks + 1 if columns else 0)
+
+    def share(column: int, row: int) -> float | None:
+        offered, kept = cover.columns[column].get(row, (0.0, 0.0))
+        return round(kept / offered, 4) if offered > 0 else None
+
+    shares = [[share(column, row) for column in columns] for row in rows]
+    known = sorted(each for row in shares for each in row if each is not None)
+    # Under heavy overload, a scale up to 100% would show every region alike.
+    most = 1.2 * known[len(known) * 3 // 4] if known else 1.0
+    return {
+        "shows": shows,
+        "full_scale": next((scale for scale in MAP_SCALES if scale >= most > 0), 1.0),
+        "steps": [column * cover.steps for column in columns],
+        "steps_each": cover.steps,
+        "ranks": [[row * cover.ranks, min(cover.last_rank, (row + 1) * cover.ranks - 1)] for row in rows],
+        "shares": shares,
+    }
+
+
+def buffers(scene: Scene, config: Config) -> dict[str, Any]:
+    def summary(mb: float, fills: list[tuple[float, str]]) -> dict[str, Any]:
+        fullest, node = max(fills, default=(0.0, ""))
+        return {"mb": mb, "mean": fmean([fill for fill, _ in fills] or [0.0]), "fullest": fullest, "on": node}
+
+    nodes, staging = scene.nodes.values(), config.staging
+    return {
+        "unseen": summary(staging.unseen_mb, [(node.vitals.unseen, node.name) for node in nodes]),
+        "reservoir": summary(staging.reservoir_mb, [(node.vitals.reservoir, node.name) for node in nodes]),
+    }
+
+
+def duration(seconds: float) -> str:
+    for unit, length_s in (("days", 86400), ("h", 3600), ("min", 60)):
+        if seconds >= 2 * length_s:
+            return f"{seconds / length_s:.0f} {unit}"
+    return f"{max(0.0, seconds):.0f} s"
+
+
+def _state(trainer: TrainerVitals) -> tuple[str, str]:
+    match trainer.state:
+        case "silent":
+            return "late", f"silent for {duration(trainer.silent_s)}"
+        case "slow":
+            cut = f" at {trainer.batch_share:.0%} of its size" if trainer.batch_share < 1 else ""
+            return "late", f"too slow: {trainer.compute_s * 1e3:,.0f} ms a batch{cut}"
+        case "catching_up":
+            why = "loading a snapshot" if trainer.version < 0 else f"at version {trainer.version:,}"
+            return "catching_up", why
+        case "waiting":
+            return "waiting", "has no samples"
+    return "training", ""
+
+
+def _natural(name: str) -> list[tuple[int, str]]:
+    """Sorts node-2 before node-10."""
+    return [(len(part) if part.isdecimal() else 0, part) for part in re.split(r"(\d+)", name)]

@@ -1,0 +1,84 @@
+"""A run's figures as TensorBoard's scalars. Losses go by version, and the simulation's figures by step."""
+
+import time
+from contextlib import closing
+from pathlib import Path
+from statistics import fmean
+
+from headrace.core.errors import HeadraceError
+from headrace.ledger.ledger import Ledger
+from headrace.watch.overview import Overview, Watcher
+from headrace.wire.run import Run
+
+SUFFIX = ".headrace"
+
+
+def write_scalars(run: Run, directory: Path, watch: bool) -> None:
+    watcher = Watcher(run)
+    first = watcher.look()
+    if not first["as_of"] and not watch:
+        raise HeadraceError(first["verdict"]["sentence"])
+    with closing(Scalars(directory)) as scalars:
+        if first["as_of"] and not first["live"]:
+            scalars.add_ledger(Ledger.open(run.directory))
+        for seen in watcher.follow() if watch else [first]:
+            scalars.add_overview(seen)
+
+
+class Scalars:
+    """Replaces what an earlier one wrote in the directory, so that no point appears twice."""
+
+    def __init__(self, directory: Path) -> None:
+        try:
+            from tensorboard.compat.proto import event_pb2, summary_pb2
+            from tensorboard.summary.writer.event_file_writer import EventFileWriter
+        except ImportError:
+            raise HeadraceError(
+                "This needs TensorBoard: run `pip install 'headrace[tensorboard]'`."
+            ) from None
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+            for earlier in directory.glob(f"events.out.tfevents.*{SUFFIX}"):
+                earlier.unlink()
+            self._writer = EventFileWriter(str(directory), max_queue_size=1024, filename_suffix=SUFFIX)
+        except OSError as error:
+            raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): pass --logdir.") from None
+        self._event, self._summary = event_pb2.Event, summary_pb2.Summary
+        self._written: dict[str, int] = {}  # each tag's last step
+
+    def add_ledger(self, ledger: Ledger) -> None:
+        """Every version's loss, where an overview has only means of many."""
+        for version in ledger.versions():
+            if version.loss is not None:
+                self._add("loss/training", version.version, version.loss, version.time)
+
+    def add_overview(self, seen: Overview) -> None:
+        """Whatever is new in it."""
+        for name in ("training", "held_out"):
+            for version, loss in seen["curves"][name]:
+                self._add(f"loss/{name}", version, loss)
+        # The newest step may not have been heard of from every rank yet.
+        settled = slice(None, -1 if seen["live"] else None)
+        for step, blocked_ms, _ in seen["blocks"]["points"][settled]:
+            self._add("simulation/worst_block_ms", step, blocked_ms)
+        cover = seen["map"]
+        for step, *shares in list(zip(cover["steps"], *cover["shares"], strict=True))[settled]:
+            if known := [share for share in shares if share is not None]:
+                self._add(f"simulation/{cover['shows']}_share", step, fmean(known))
+        samples = dict(seen["samples"])
+        figures = {f"dropped/{reason}": count for reason, count in samples.pop("dropped").items()}
+        figures |= {f"samples/{state}": count for state, count in samples.items()}
+        figures |= {f"trainers/{state}": count for state, count in seen["trainer_states"].items()}
+        figures |= {f"rates/{name}": rate for name, rate in seen["rates"].items()}
+        for tag, value in (figures | {"versions/committed": seen["committed"]}).items():
+            self._add(tag, seen["version"], value)
+        self._writer.flush()
+
+    def close(self) -> None:
+        self._writer.close()
+
+    def _add(self, tag: str, step: int, value: float, at: float | None = None) -> None:
+        if step > self._written.get(tag, -1):
+            self._written[tag] = step
+            summary = self._summary(value=[self._summary.Value(tag=tag, simple_value=value)])
+            self._writer.add_event(self._event(wall_time=at or time.time(), step=step, summary=summary))

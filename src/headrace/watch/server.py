@@ -1,0 +1,102 @@
+"""The dashboard's server: one page, the overview that it draws, and the metrics.
+
+It listens on loopback alone, and since a login node has many users, it answers nobody without the token.
+The keeper is asked at most once a second however many are watching, and not at all while nobody is.
+"""
+
+import contextlib
+import hmac
+import threading
+import time
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from importlib.resources import files
+from urllib.parse import parse_qs, quote
+
+import msgspec
+
+from headrace.core.errors import HeadraceError
+from headrace.watch.metrics import exposition
+from headrace.watch.overview import EVERY_S, Overview, Watcher
+
+HOST = "127.0.0.1"
+POLICY = (
+    "default-src 'none'; connect-src 'self'; img-src data:; "
+    "style-src 'unsafe-inline'; script-src 'unsafe-inline'"
+)
+METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+REFUSAL = b"Open the address that `headrace dashboard` printed: it has the token.\n"
+
+
+class Dashboard(ThreadingHTTPServer):
+    def __init__(self, watcher: Watcher, port: int, token: str | None = None) -> None:
+        """By default the token follows from the run's secret, so it outlasts a restart of the dashboard."""
+        self.token = token or watcher.run.key("dashboard").hex()[:32]
+        self.page = _assemble_page()
+        self._watcher, self._looking = watcher, threading.Lock()
+        self._seen: Overview = {}
+        self._seen_at = float("-inf")
+        try:
+            super().__init__((HOST, port), _Request)
+        except OSError as error:
+            raise HeadraceError(
+                f"Cannot listen on port {port} ({error.strerror}): pass another --port, or 0 for any."
+            ) from None
+
+    @property
+    def url(self) -> str:
+        return f"http://{HOST}:{self.server_port}/?token={quote(self.token, safe='')}"
+
+    def overview(self) -> Overview:
+        with self._looking:
+            if time.monotonic() - self._seen_at > 0.9 * EVERY_S:
+                self._seen, self._seen_at = self._watcher.glance(), time.monotonic()
+            return self._seen
+
+
+class _Request(BaseHTTPRequestHandler):
+    server: Dashboard
+    timeout = 10
+
+    def do_GET(self) -> None:
+        path, _, query = self.path.partition("?")
+        bearer = self.headers.get("Authorization", "").removeprefix("Bearer ")
+        token = parse_qs(query).get("token", [bearer])[0]
+        if not hmac.compare_digest(token.encode(errors="replace"), self.server.token.encode()):
+            self._reply(HTTPStatus.UNAUTHORIZED, "text/plain", REFUSAL)
+        elif path == "/":
+            self._reply(HTTPStatus.OK, "text/html; charset=utf-8", self.server.page)
+        elif path == "/overview.json":
+            self._reply(HTTPStatus.OK, "application/json", msgspec.json.encode(self.server.overview()))
+        elif path == "/metrics":
+            self._reply(HTTPStatus.OK, METRICS_TYPE, exposition(self.server.overview()))
+        else:
+            self._reply(HTTPStatus.NOT_FOUND, "text/plain", b"There is /, /overview.json and /metrics.\n")
+
+    def handle(self) -> None:
+        with contextlib.suppress(ConnectionError):  # a browser that gave up
+            super().handle()
+
+    def log_message(self, format: str, *args: object) -> None:
+        """Requests are not logged: their addresses hold the token."""
+
+    def _reply(self, status: HTTPStatus, kind: str, body: bytes) -> None:
+        self.send_response(status)
+        self.send_header("Content-Type", kind)
+        self.send_header("Content-Length", str(len(body)))
+        self.send_header("Content-Security-Policy", POLICY)
+        self.send_header("Cache-Control", "no-store")
+        self.send_header("Referrer-Policy", "no-referrer")
+        self.end_headers()
+        self.wfile.write(body)
+
+
+def _assemble_page() -> bytes:
+    """One document, so that the token is needed once and nothing else is fetched."""
+
+    def read(name: str) -> bytes:
+        return (files("headrace.watch") / "page" / name).read_bytes()
+
+    style = b"<style>" + read("page.css") + b"</style>"
+    script = b"<script>" + read("charts.js") + read("page.js") + b"</script>"
+    return read("index.html").replace(b"<!-- style -->", style).replace(b"<!-- script -->", script)

@@ -1,0 +1,70 @@
+"""The evidence that a verdict rests on, and the form of its findings."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, NamedTuple, get_args
+
+from headrace.core.chronicle import Scene
+from headrace.core.config import Config
+from headrace.core.records import Reason
+from headrace.core.vitals import Activity
+from headrace.watch.panels import Cell
+
+
+class Finding(NamedTuple):
+    code: str  # docs/troubleshooting.md has an entry for each
+    what: str
+    evidence: str
+    advice: str
+
+
+@dataclass
+class Situation:
+    """Shares are of the last few steps or seconds or, for a finished run, of all of it."""
+
+    status: dict[str, Any]
+    scene: Scene
+    grid: list[list[Cell]]
+    config: Config
+
+    @property
+    def finished(self) -> bool:
+        return bool(self.status["phase"] == "closed")
+
+    @cached_property
+    def trainers(self) -> list[Cell]:
+        return [cell for group in self.grid for cell in group if cell["state"] != "gone"]
+
+    def in_state(self, state: str) -> list[Cell]:
+        return [cell for group in self.grid for cell in group if cell["state"] == state]
+
+    def count(self, key: str) -> int:
+        return max(0, self.scene.lately.counts.get(key, 0))
+
+    @property
+    def offered(self) -> int:
+        """What came after a stop says nothing of the run's pace."""
+        return max(0, self.count("offered") - self.count(f"dropped/{Reason.RUN_ENDED}"))
+
+    def dropped(self, *reasons: Reason) -> float:
+        """As a share of what was offered."""
+        dropped = sum(self.count(f"dropped/{reason}") for reason in reasons)
+        return min(1.0, dropped / self.offered) if self.offered else float(dropped > 0)
+
+    @cached_property
+    def time_shares(self) -> dict[str, float]:
+        """Where the trainers' time goes. All are 0 while none has been measured."""
+        spent_s = self.scene.lately.spent_s
+        total_s = sum(spent_s.values())
+        return {what: spent_s.get(what, 0.0) / total_s if total_s > 0 else 0.0 for what in get_args(Activity)}
+
+
+def plural(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"
+
+
+def few(names: list[str]) -> str:
+    """Names for a sentence, however many there are."""
+    if len(names) > 3:
+        return f"{', '.join(names[:2])} and {len(names) - 2:,} more"
+    return " and ".join(filter(None, [", ".join(names[:-1]), names[-1]]))

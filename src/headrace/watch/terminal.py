@@ -1,0 +1,196 @@
+"""The overview in a terminal. Every state has a shape as well as a colour, so it reads in a log file too."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from statistics import fmean
+from typing import Any
+
+from rich.console import Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from headrace.watch.overview import Overview
+from headrace.watch.panels import duration
+
+LEVELS = {"ok": "green", "waiting": "blue", "warning": "yellow", "critical": "red"}
+MARKS = {
+    "training": ("●", "green"),
+    "waiting": ("○", "blue"),
+    "late": ("L", "bold black on yellow"),
+    "catching_up": ("C", "bold black on cyan"),
+    "gone": ("X", "bold white on red"),
+    "finished": ("●", "dim"),
+}
+BARS, SHADES = "▁▂▃▄▅▆▇█", "·░▒▓█"
+LABEL_WIDTH = 12
+MOST_NAMED, MAP_ROWS = 4, 6
+
+
+def render(seen: Overview, width: int) -> RenderableType:
+    if not seen.get("as_of"):
+        return verdict(seen)
+    room = max(20, width - LABEL_WIDTH)
+    table = Table.grid(padding=(0, 1))
+    table.add_column(style="bold", width=LABEL_WIDTH - 1, no_wrap=True)
+    table.add_column(overflow="fold")
+    for label, lines in {
+        "Simulation": _blocks(seen, room),
+        "Samples": _samples(seen),
+        "Training": _training(seen, room),
+        "Trainers": _trainers(seen, room),
+        seen["map"]["shows"].capitalize(): _map(seen["map"], room),
+        "Buffers": _buffers(seen),
+        "Sockets": _sockets(seen),
+    }.items():
+        table.add_row(label, Text("\n").join(lines), style="dim" if seen["stale"] else "")
+    return Group(verdict(seen), Text(""), table, _source(seen))
+
+
+def verdict(seen: Overview) -> Text:
+    found = seen["verdict"]
+    text = Text(found["sentence"])
+    text.stylize(f"bold {LEVELS[found['level']]}", 0, len(found["headline"]))
+    for incident in found["incidents"]:
+        text.append(f"\n  - {incident['sentence']}")
+    return text
+
+
+def line(seen: Overview) -> str:
+    """For a log."""
+    if not seen.get("as_of") or seen["stale"]:
+        return str(seen["verdict"]["sentence"])
+    samples = seen["samples"]
+    used = f"used {samples['used']:,} of {samples['offered']:,}"
+    return f"{_versions(seen)}; {used}. {seen['verdict']['headline']}."
+
+
+def _source(seen: Overview) -> Text:
+    if seen["stale"]:
+        return Text(f"STALE: as it was {duration(seen['age_s'])} ago", "bold red")
+    if seen["live"]:
+        return Text(f"{seen['phase']}, with keeper {seen['keeper']} in charge", "dim")
+    return Text(f"closed {duration(seen['age_s'])} ago; read from the ledger", "dim")
+
+
+def _blocks(seen: Overview, room: int) -> Iterator[Text]:
+    limit_ms, points = seen["blocks"]["limit_ms"], seen["blocks"]["points"]
+    worst = Text(f"blocked for at most {seen['max_block_ms']:,.1f} ms a step, of {limit_ms} allowed")
+    if not points:
+        yield worst
+        return
+    yield worst + f"; {points[-1][1]:,.1f} ms in step {points[-1][0]:,}"
+    bars = Text()
+    for ms in _squeeze([ms for _, ms, _ in points], room - 20, max):
+        bars.append(*(("!", "bold white on red") if ms > limit_ms else (_pick(BARS, ms / limit_ms), "green")))
+    yield bars + Text(f" by step; █ is {limit_ms}", "dim")
+
+
+def _samples(seen: Overview) -> Iterator[Text]:
+    samples = seen["samples"]
+
+    def part(name: str, count: int) -> str:
+        return f"{count:,} {name} ({count / max(1, samples['offered']):.0%})"
+
+    parts = [
+        f"{samples['offered']:,} offered",
+        f"{samples['staged']:,} staged",
+        part("used", samples["used"]),
+    ]
+    parts += [f"{samples[key]:,} {key.replace('_', ' ')}" for key in ("held_out", "open") if samples.get(key)]
+    text = Text(", ".join([*parts, f"{samples['in_flight']:,} in flight", ""]))
+    yield text.append(f"{samples['unaccounted']:,} unaccounted", "bold red" if samples["unaccounted"] else "")
+    by_size = sorted(samples["dropped"].items(), key=lambda item: -item[1])
+    yield Text("dropped: " + (", ".join(part(*item) for item in by_size if item[1]) or "none"))
+
+
+def _versions(seen: Overview) -> str:
+    if seen["version"] < 0:
+        return "no version yet"
+    losses = {"loss": seen["loss"], "held-out loss": seen.get("held_out_loss")}
+    known = "".join(f", {name} {loss:.4g}" for name, loss in losses.items() if loss is not None)
+    return f"version {seen['version']:,} (committed {seen['committed']:,}){known}"
+
+
+def _training(seen: Overview, room: int) -> Iterator[Text]:
+    rates = seen["rates"]
+    pace = f"; {rates['used_bytes_s'] / 1e6:,.1f} MB/s in {rates['versions_s']:.1f} versions/s"
+    yield Text(_versions(seen) + (pace if rates["versions_s"] else ""))
+    for name, key, colour in (("training", "training", "blue"), ("held-out", "held_out", "magenta")):
+        if len(points := seen["curves"][key]) > 1:
+            losses = _squeeze([loss for _, loss in points], room - 34, fmean)
+            levels = [math.log(loss) for loss in losses] if min(losses) > 0 else losses
+            low, span = min(levels), max(levels) - min(levels) or 1.0
+            bars = "".join(_pick(BARS, (level - low) / span) for level in levels)
+            yield Text.assemble((bars, colour), (f" {name}, {losses[0]:.3g} to {losses[-1]:.3g}", "dim"))
+
+
+def _trainers(seen: Overview, room: int) -> Iterator[Text]:
+    counts = [
+        Text.assemble(MARKS[state], f" {count:,} {state.replace('_', ' ')}")
+        for state, count in seen["trainer_states"].items()
+        if count
+    ]
+    yield Text("   ").join(counts) or Text("none")
+    row = Text()
+    for group in seen["grid"]:  # whole groups side by side, so that 512 take a few lines
+        if row and len(row) + len(group) > room:
+            yield row
+            row = Text()
+        row += Text.assemble(*(MARKS[cell["state"]] for cell in group), " ")
+    if row:
+        yield row
+    order = ("late", "gone", "catching_up")
+    amiss = [cell for state in order for group in seen["grid"] for cell in group if cell["state"] == state]
+    for cell in amiss[:MOST_NAMED]:
+        yield Text.assemble(MARKS[cell["state"]], f" {cell['name']} on {cell['node']}: {cell['why']}")
+    if len(amiss) > MOST_NAMED:
+        yield Text(f"and {len(amiss) - MOST_NAMED:,} more; --json lists all", "dim")
+    shares = seen["time_shares"]
+    if any(shares.values()):
+        words = "time: {computing:.0%} computing, {exchanging:.0%} in rounds, {starved:.0%} without samples"
+        yield Text(words.format(**shares), "dim")
+
+
+def _map(cover: dict[str, Any], room: int) -> Iterator[Text]:
+    if not cover["steps"]:
+        yield Text("nothing offered yet")
+        return
+
+    def mean(shares: Sequence[float | None]) -> float | None:
+        known = [share for share in shares if share is not None]
+        return fmean(known) if known else None
+
+    steps = f"steps {cover['steps'][0]:,} to {cover['steps'][-1] + cover['steps_each'] - 1:,}"
+    edges = [cover["full_scale"] * edge for edge in (0, 0.25, 0.5, 0.9)]
+    key = " ".join(f"{shade} >{100 * edge:.3g}%" for shade, edge in zip(SHADES[1:], edges, strict=True))
+    yield Text(f"{steps}, by rank: · none {key}", "dim")
+    for rows in _squeeze(range(len(cover["ranks"])), MAP_ROWS, list):
+        first, last = cover["ranks"][rows[0]][0], cover["ranks"][rows[-1]][1]
+        columns = [mean(column) for column in zip(*(cover["shares"][row] for row in rows), strict=True)]
+        shades = "".join(
+            " " if share is None else SHADES[sum(share > edge for edge in edges)]
+            for share in _squeeze(columns, room - 18, mean)
+        )
+        ranks = f"{first}" if first == last else f"{first}-{last}"
+        yield Text.assemble((shades, "cyan"), f" {mean(columns) or 0:4.0%} ", (ranks, "dim"))
+
+
+def _buffers(seen: Overview) -> Iterator[Text]:
+    for name, fill in seen["buffers"].items():
+        fullest = f"; fullest {fill['fullest']:.0%}, on {fill['on']}" if fill["on"] else ""
+        yield Text(f"{name} {fill['mean']:.0%} of {fill['mb']:g} MB{fullest}")
+
+
+def _sockets(seen: Overview) -> Iterator[Text]:
+    counts = [f"{role} {count['now']} (peak {count['peak']})" for role, count in seen["sockets"].items()]
+    yield Text("busiest " + ", ".join(counts) if counts else "not known")
+
+
+def _squeeze(values: Sequence[Any], room: int, pool: Callable[[Any], Any]) -> list[Any]:
+    """At most `room` values, each pooled from as many neighbours as it takes."""
+    count = min(len(values), max(1, room))
+    return [pool(values[len(values) * n // count : len(values) * (n + 1) // count]) for n in range(count)]
+
+
+def _pick(marks: str, share: float) -> str:
+    return marks[min(len(marks) - 1, int(share * len(marks)))]

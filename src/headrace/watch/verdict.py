@@ -1,0 +1,208 @@
+"""One sentence on how a run is doing.
+
+A *failure* is the whole sentence. Otherwise the sentence names the bottleneck, and opens with the
+*incidents*, if there are any: in a large run something is always amiss, and that must not hide the rest.
+"""
+
+from collections.abc import Iterator
+from statistics import median
+from typing import Any, Literal
+
+from headrace.core.records import Reason
+from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
+from headrace.watch.panels import BLOCK_LIMIT_MS, duration
+from headrace.watch.situation import Finding, Situation, few, plural
+from headrace.wire.run import Run
+
+Level = Literal["ok", "waiting", "warning", "critical"]
+Verdict = dict[str, Any]
+
+RECENT_S = 60.0  # for so long, a loss is news
+STALLED_S = 5.0
+
+
+def judge(run: Situation) -> Verdict:
+    incidents, limit = list(_incidents(run)), bottleneck(run)
+    if failure := next(_failures(run), None):
+        return _verdict("critical", failure, incidents, limit)
+    if wait := _waiting(run):
+        return _verdict("waiting", wait, incidents, limit)
+    wasteful = limit is not None and limit.code in WASTEFUL
+    health = "Finished" if run.finished else "Degraded" if incidents else "Healthy"
+    if wasteful and health == "Healthy":
+        health = "Wasting samples"
+    if incidents:
+        health += f" ({few([incident.what for incident in incidents])})"
+    if limit is None and run.finished:
+        found = Finding("short", health, "too short a run to name a bottleneck", "`headrace audit` has more")
+    elif limit is None:
+        found = Finding("measuring", health, "too early to name a bottleneck", "look again in a few steps")
+    elif not limit.what:
+        found = limit._replace(what=f"{health}, with no bottleneck")
+    else:
+        found = limit._replace(
+            what=f"{health}; the bottleneck {'was' if run.finished else 'is'} {limit.what}"
+        )
+    return _verdict("warning" if wasteful or incidents else "ok", found, incidents, limit)
+
+
+def out_of_touch(seen: dict[str, Any], age_s: float, run: Run) -> Verdict:
+    """For a run that has not closed, and has no keeper in charge."""
+    keepers = ", ".join(run.config.run.keepers)
+    old = f"these figures are {duration(age_s)} old"
+    if seen["error"]:
+        return _verdict("critical", _error(seen["error"]))
+    if not seen["as_of"]:
+        evidence = f"no keeper is in charge at {keepers}, and {run.directory} holds no records"
+        advice = "start the run or, if it has ended, look on a keeper's machine"
+        return _verdict("waiting", Finding("not_started", "Not started", evidence, advice))
+    if seen["phase"] == "closing":
+        advice = "look on a keeper's machine, and restart the keepers if it has not"
+        return _verdict("waiting", Finding("no_keeper", "Probably closed", old, advice))
+    evidence = f"the run is unfinished, no keeper is in charge at {keepers}, and {old}"
+    advice = "start the keepers again"
+    if seen["committed"] >= 0:
+        advice += f", and training resumes from version {seen['committed']:,} or later"
+    return _verdict("critical", Finding("no_keeper", "Out of touch", evidence, advice))
+
+
+def unreadable(problem: str) -> Verdict:
+    """For a view that stays open on damaged records."""
+    evidence, _, advice = problem.rstrip(".").rpartition(": ")
+    return _verdict("critical", Finding("unreadable", "Unreadable", evidence, advice))
+
+
+def _verdict(
+    level: Level, found: Finding, incidents: list[Finding] | None = None, limit: Finding | None = None
+) -> Verdict:
+    return {
+        "level": level,
+        "code": found.code,
+        "bottleneck": limit.code if limit else None,
+        "headline": found.what,
+        "sentence": _sentence(found),
+        "incidents": [{"code": each.code, "sentence": _sentence(each)} for each in incidents or []],
+    }
+
+
+def _sentence(found: Finding) -> str:
+    return f"{found.what}: {'; '.join(filter(None, [found.evidence, found.advice]))}."
+
+
+def _error(error: str) -> Finding:
+    return Finding("error", "Stopped", "", error.rstrip("."))
+
+
+def _failures(run: Situation) -> Iterator[Finding]:
+    status, scene = run.status, run.scene
+    if status.get("error"):
+        yield _error(status["error"])
+    if missing := status["samples"].get("unaccounted"):
+        evidence = f"{plural(missing, 'sample')} neither used nor reported dropped"
+        yield Finding("unaccounted", "Samples are unaccounted for", evidence, "run `headrace audit`")
+    if scene.lately.blocked[0] > BLOCK_LIMIT_MS:
+        blocked_ms, step, rank = scene.lately.blocked
+        yield Finding(
+            "blocked",
+            "The simulation was blocked too long",
+            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}",
+            "see that it has a core and memory to itself, or lower simulation.deadline_ms",
+        )
+    if not run.count("used") and (refused := _refused(run)):
+        yield refused._replace(what="Not learning")
+    if run.finished and status["samples"]["offered"] and not status["samples"]["used"]:
+        yield Finding("no_trainers", "Nothing was trained on", "no sample is in a version", "see the logs")
+    if status["phase"] in ("running", "draining") and status["samples"]["offered"]:
+        yield from _stoppages(run)
+
+
+def _stoppages(run: Situation) -> Iterator[Finding]:
+    scene = run.scene
+    if not run.trainers and not run.status.get("trainers"):
+        what = "trainer" if run.status.get("groups") else "stager"
+        advice = "start the training program" + " and a stager beside it" * (what == "stager")
+        yield Finding("no_trainers", "Not training", f"no {what} is running", advice)
+    still = f"no new version for {duration(scene.version_age_s)}"
+    if scene.congested:
+        advice = "check that two keepers are up and have room on their disks"
+        yield Finding("disks", "Stalled", f"{still}, as the ledger cannot be written", advice)
+    patience_s = max(STALLED_S, 5e-3 * median([cell["compute_ms"] for cell in run.trainers] or [0]))
+    fed = run.time_shares["starved"] < 0.1 and scene.overall.seconds > patience_s
+    if scene.version_age_s > patience_s and not run.in_state("waiting"):
+        if late := run.in_state("late"):
+            evidence = f"{still}, with {few([cell['name'] for cell in late])} late"
+            yield Finding("stalled", "Stalled", evidence, "see what holds them up, or restart them")
+        elif fed and run.trainers:
+            advice = "look in the keeper's log for slices that do not arrive, and in the trainers' logs"
+            yield Finding("stalled", "Stalled", f"{still}, though there are samples", advice)
+
+
+def _refused(run: Situation) -> Finding | None:
+    if run.dropped(Reason.NON_FINITE) > NOTICEABLE / 10:
+        evidence = f"{plural(run.count('dropped/non_finite'), 'sample')} in gradients that were not finite"
+        advice = "lower the learning rate, or look for NaN in what the ranks put"
+        return Finding("non_finite", "gradients refused", evidence, advice)
+    if run.dropped(Reason.SKIPPED) > NOTICEABLE:
+        evidence = f"{plural(run.count('dropped/skipped'), 'sample')} in batches that had no step"
+        return Finding("skipped", "batches skipped", evidence, "call trainer.step once for each batch")
+    if run.dropped(Reason.NO_TARGET) > 0.5:  # the last few steps never have one
+        evidence = f"{plural(run.count('dropped/no_target'), 'sample')} whose later step was never put"
+        advice = "make target_after a multiple of the interval between puts"
+        return Finding("no_target", "pairs incomplete", evidence, advice)
+    return None
+
+
+def _waiting(run: Situation) -> Finding | None:
+    status = run.status
+    if run.finished:
+        return None
+    if status["phase"] != "running":
+        evidence = f"{plural(status['samples']['in_flight'], 'sample')} still in flight"
+        return Finding("finishing", "Finishing", evidence, "wait for the last checkpoint")
+    if not status["samples"]["offered"]:
+        there = ", ".join(plural(status.get(f"{what}s", 0), what) for what in ("trainer", "feeder", "rank"))
+        advice = "the first put starts the stream" if status.get("ranks") else "start the simulation"
+        return Finding("starting", "Waiting for samples", there, advice)
+    if not status.get("ranks"):
+        advice = "start the simulation again, or end the run with `headrace stop`"
+        return Finding("no_ranks", "Waiting for samples", "no rank is running", advice)
+    return None
+
+
+def _incidents(run: Situation) -> Iterator[Finding]:
+    scene, status = run.scene, run.status
+    since = 0.0 if run.finished else scene.time - RECENT_S
+    if not run.finished and (late := run.in_state("late")):
+        evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
+        advice = "rounds do not wait, so look at the node only if it lasts"
+        yield Finding("late", f"{plural(len(late), 'trainer')} late", evidence, advice)
+    if gone := [each.trainer.name for each in scene.gone.values() if each.time > since]:
+        advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
+        yield Finding("gone", f"{plural(len(gone), 'trainer')} gone", few(gone), advice)
+    for role in ("stager", "feeder"):
+        if lost := [loss for loss in scene.losses if loss.role == role and loss.time > since]:
+            when = "" if run.finished else f", {duration(scene.time - lost[-1].time)} ago"
+            evidence = few([loss.name for loss in reversed(lost)]) + when
+            advice = "the ledger lists the samples that went with it as lost"
+            yield Finding("lost", f"{plural(len(lost), role)} lost", evidence, advice)
+    if run.count(f"dropped/{Reason.ROLLED_BACK}"):
+        evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
+        yield Finding(
+            "rolled_back", "rolled back", evidence, "lower training.checkpoint_every_s to lose less"
+        )
+    if refused := _refused(run):
+        yield refused
+    if skipped := status.get("skipped_steps"):
+        evidence = "the stream's writer discarded them before they could be read"
+        advice = "raise its QueueLimit, or give the bridge more processes"
+        yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
+    if run.finished:
+        return
+    if scene.missing_ranks and status.get("ranks"):
+        evidence = "they died or were cut off, so their regions are not being trained on"
+        yield Finding("ranks", f"{plural(scene.missing_ranks, 'rank')} missing", evidence, "see their logs")
+    if scene.commit_age_s > 3 * run.config.training.checkpoint_every_s + STALLED_S:
+        evidence = f"the last was {duration(scene.commit_age_s)} ago"
+        yield Finding("checkpoint", "checkpoint overdue", evidence, "check the keepers' disks")
+    if status["loss"] is not None and not abs(status["loss"]) < float("inf"):
+        yield Finding("non_finite", "loss not finite", "", "look at the loss that trainer.step is given")

@@ -1,0 +1,63 @@
+"""The page in headless Chromium. Screenshots are left in the test's directory."""
+
+import os
+import signal
+
+import headrace
+from tests.watch.rig import dashboard, finish, launch
+
+SETTINGS = {"staging": {"unseen_mb": 0.25}, "training": {"held_out_share": 0.2, "evaluate_every": 5}}
+
+
+def cell(name, state):
+    return f'#trainers .cell.{state}[data-name="{name}"]'
+
+
+def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_its_server(tmp_path, page):
+    with (
+        launch(tmp_path, SETTINGS, trainers=3, ranks=2, compute_s=0.03) as run,
+        dashboard(run.directory) as (server, url),
+    ):
+        page.goto(url)
+        for shown in ("#verdict.ok", "#stages .limit", "#freshness.live", "#blocks rect", "#map rect"):
+            page.wait_for_selector(shown)
+        page.wait_for_function("document.querySelectorAll('#loss circle').length === 2")
+        assert page.eval_on_selector_all("main > section", "all => all.map(each => each.id)") == [
+            *("blocks", "ledger", "loss", "trainers", "map", "plumbing")
+        ]
+        assert "500 ms limit" in page.text_content("#blocks")
+
+        os.kill(run.pid("trainer-1"), signal.SIGSTOP)
+        run.hold("stager-2")
+        os.kill(run.pid("stager-2"), signal.SIGKILL)
+        page.wait_for_selector(cell("trainer-1", "late"))
+        page.wait_for_selector(cell("trainer-2", "gone"))
+        page.wait_for_selector("#verdict.warning")
+        page.wait_for_selector("#ledger >> text=dropped: lost")
+        page.screenshot(path=tmp_path / "degraded.png")
+        said = page.text_content("#verdict")
+        assert "Degraded" in said and "trainer-1 (silent" in said and "1 stager lost: stager-2" in said
+
+        os.kill(run.pid("trainer-1"), signal.SIGCONT)
+        run.release("stager-2")
+        page.wait_for_selector(cell("trainer-1", "training"))
+        page.wait_for_selector(cell("trainer-2", "training"))
+        assert page.locator("#trainers .grid .cell").count() == 3
+
+        os.kill(run.pid("keeper-0"), signal.SIGSTOP)
+        page.wait_for_selector("body.stale:not(.cut-off) #verdict.critical >> text=Out of touch")
+        assert page.text_content("#freshness").startswith("Stale") and page.locator("#map rect").count()
+        os.kill(run.pid("keeper-0"), signal.SIGCONT)
+        page.wait_for_selector("#freshness.live")
+
+        finish(run)
+        page.wait_for_selector("#freshness >> text=Finished")
+        page.screenshot(path=tmp_path / "finished.png")
+        totals = headrace.Ledger.open(run.directory).totals()
+        for row, count in (("used", totals["used"]), ("dropped: lost", totals["dropped"]["lost"])):
+            assert f"{count:,}" in page.locator("#ledger tr", has_text=row).first.text_content()
+
+        server.send_signal(signal.SIGSTOP)
+        page.wait_for_selector("body.stale >> text=No answer from the dashboard")
+        server.send_signal(signal.SIGCONT)
+        page.wait_for_selector("#freshness >> text=Finished")

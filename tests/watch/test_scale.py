@@ -1,0 +1,130 @@
+"""The target's size: 32,768 ranks and 512 trainers, for hours. The chronicle is fed by hand."""
+
+import threading
+from random import Random
+
+import pytest
+from rich.console import Console
+
+from headrace.core.chronicle import Chronicle, Gone, Node, Stretch
+from headrace.core.records import Decision, Evaluated, Page, Version
+from headrace.core.vitals import TrainerVitals, Vitals
+from headrace.watch.overview import Watcher, compose
+from headrace.watch.server import Dashboard
+from headrace.watch.terminal import render
+from headrace.wire.run import Run
+from tests.watch.rig import command
+
+RANKS, STEPS, VERSIONS, TRAINERS, GROUP = 32768, 2000, 100_000, 512, 16
+WORST = (1234, 431.0, 20_000)  # step, milliseconds, rank
+AMISS = {37: "silent", 200: "slow", 301: "catching_up", 302: "catching_up"}
+GONE = range(400, 416)
+HOSTILE_NAME = "<img src=x onerror=alert(1)>"
+
+
+@pytest.fixture(scope="module")
+def chronicle():
+    chronicle, random = Chronicle(), Random(0)
+
+    def page(puts=(), scores=()):
+        chronicle.enter(Page(1, 1, b"", {}, [], [], False, scores=scores, puts=puts))
+
+    for step in range(STEPS):
+        ranks = range(step % 1024, RANKS, 1024)
+        outage = [rank for rank in ranks if 8192 <= rank < 12288 and 800 <= step < 1100]
+        page(
+            [
+                (r, step, 100, 0 if r in outage else random.randint(28, 38), random.gauss(110, 9))
+                for r in ranks
+            ]
+        )
+    page([(WORST[2], WORST[0], 100, 33, WORST[1])])
+    for version in range(1, VERSIONS + 1):
+        loss = 0.01 + 1 / (1 + version / 300)
+        chronicle.enter(Version(Decision(version, loss=loss * random.uniform(0.5, 1.5)), [], 0.0))
+        if not version % 20:
+            page(scores=[Evaluated(version, 64, loss + 0.004)])
+
+    scene = chronicle.scene
+    for n in range(TRAINERS):
+        name = HOSTILE_NAME if n == 302 else f"trainer-{n}"
+        trainer = TrainerVitals(
+            n, name, AMISS.get(n, "training"), VERSIONS, 3.0, 0.2, 0.5 if n == 200 else 1.0
+        )
+        if n in GONE:
+            scene.gone[n] = Gone(trainer, f"gpu{n:04}", n // GROUP, -12.0)
+        else:
+            scene.nodes[n] = Node(
+                f"gpu{n:04}", n // GROUP, Vitals([trainer], {}, random.uniform(0.5, 0.8), 1, 0, 70)
+            )
+    counts = {
+        "offered": 300,
+        "used": 100,
+        "dropped/keep_rate": 200,
+        "used_bytes": 6 * 10**12,
+        "versions": 280,
+    }
+    scene.lately = scene.overall = Stretch(60.0, counts, {"computing": 8.0, "exchanging": 2.0})
+    scene.sockets = {"keeper": (84, 91), "stager": (70, 78), "feeder": (35, 38)}
+    return chronicle
+
+
+@pytest.fixture
+def watcher(tmp_path, chronicle):
+    samples = {"offered": 9 * 10**10, "staged": 3 * 10**10, "used": 29 * 10**9, "held_out": 9 * 10**8}
+    samples |= {"in_flight": 10**8, "unaccounted": 0, "dropped": {"keep_rate": 6 * 10**10}}
+    status = {"live": True, "phase": "running", "keeper": 0, "ranks": RANKS, "samples": samples}
+    status |= {"version": VERSIONS, "committed": VERSIONS - 90, "loss": 0.013, "held_out_loss": 0.017}
+
+    class Frozen(Watcher):
+        def look(self):
+            return compose(self.run, status | {"max_block_ms": WORST[1]}, chronicle, 1.0)
+
+    command("init", tmp_path)
+    return Frozen(Run.open(tmp_path))
+
+
+def test_the_chronicle_stays_small_and_keeps_the_worst_block_and_the_outage(chronicle, watcher):
+    assert len(chronicle.pack()) < 256 << 10
+    assert Chronicle.recall([chronicle.remember()]) == chronicle
+    seen = watcher.look()
+    assert list(WORST) in seen["blocks"]["points"]
+    cover = seen["map"]
+    dark = {
+        (first, step)
+        for (first, _), row in zip(cover["ranks"], cover["shares"], strict=True)
+        for step, share in zip(cover["steps"], row, strict=True)
+        if share == 0
+    }
+    assert dark == {(first, step) for first in range(8192, 12288, 1024) for step in range(800, 1088, 16)}
+
+
+def test_512_trainers_fit_a_terminal(watcher):
+    console = Console(width=80, record=True, markup=False)
+    console.print(render(watcher.look(), 80))
+    text = console.export_text()
+    rows = [line[12:].rstrip() for line in text.splitlines() if line.strip() and set(line) <= set("●LCX ")]
+    marks = "".join(rows).replace(" ", "")
+    assert len(marks) == TRAINERS and len(rows) == 8 and len(text.splitlines()) < 50
+    assert {n for n, mark in enumerate(marks) if mark != "●"} == {*AMISS, *GONE}
+    assert "trainer-37 on gpu0037: silent for 3 s" in text
+
+
+@pytest.mark.parametrize(("width", "scheme"), [(1440, "light"), (1100, "dark"), (420, "light")])
+def test_512_trainers_fit_the_page(tmp_path, watcher, page, width, scheme):
+    with Dashboard(watcher, 0) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        page.set_viewport_size({"width": width, "height": 900})
+        page.emulate_media(color_scheme=scheme)
+        page.goto(server.url)
+        page.wait_for_selector("#trainers .grid .cell")
+        page.screenshot(path=tmp_path / "page.png", full_page=True)
+        sizes = page.eval_on_selector_all("#trainers .grid .cell", "all => all.map(each => each.clientWidth)")
+        states = [
+            page.locator(f"#trainers .grid .{state}").count() for state in ("late", "catching_up", "gone")
+        ]
+        assert (len(sizes), states) == (TRAINERS, [2, 2, len(GONE)]) and min(sizes) >= 10
+        assert page.evaluate("document.documentElement.scrollWidth") <= width
+        page.hover("#trainers .grid .catching_up >> nth=1")
+        assert HOSTILE_NAME in page.text_content("#tip") and not page.locator("img").count()
+        server.shutdown()

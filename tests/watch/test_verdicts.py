@@ -1,0 +1,79 @@
+"""Runs made to have each bottleneck: the verdict must name it, and the setting that would help."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from tests.watch.rig import launch, see
+
+SMALL_BUFFERS = {"staging": {"unseen_mb": 0.5}}
+BURSTS = {"samples": 2048, "step_s": 1.0, "batch": 128, "compute_s": 0.0}
+
+RUNS = {
+    "simulation": ({"samples": 16, "step_s": 0.5, "compute_s": 0.0}, "ok", "put more samples"),
+    "training": ({"settings": SMALL_BUFFERS}, "ok", "add about"),
+    "exchange": (
+        {"settings": SMALL_BUFFERS, "trainers": 2, "parameters": 6_000_000, "compute_s": 0.0, "batch": 8},
+        "ok",
+        "bfloat16",
+    ),
+    "straggler": (
+        {"settings": SMALL_BUFFERS | {"training": {"grace_ms": 2000}}, "trainers": 2, "slowness": 4},
+        "warning",
+        "is trainer-1",
+    ),
+    "buffers": ({"settings": {"staging": {"unseen_mb": 0.25}}, **BURSTS}, "warning", "staging.unseen_mb"),
+    "max_age": (
+        {"settings": {"drops": {"max_age_s": 0.3}}, "step_s": 1.5, "batch": 8, "compute_s": 0.02},
+        "warning",
+        "drops.max_age_s",
+    ),
+    "ring": ({"settings": {"simulation": {"ring_mb": 1}}, **BURSTS}, "warning", "simulation.ring_mb"),
+    "copying": (
+        {"settings": {"simulation": {"deadline_ms": 1}}, "samples": 2048, "floats": 8192, "compute_s": 0.0},
+        "warning",
+        "simulation.deadline_ms",
+    ),
+}
+
+
+@pytest.mark.parametrize("bottleneck", RUNS)
+def test_the_verdict_settles_on_the_bottleneck(tmp_path, bottleneck):
+    pace, level, advice = RUNS[bottleneck]
+    with launch(tmp_path, **pace) as run:
+        seen = see(
+            run, lambda seen: (seen["verdict"]["code"], seen["verdict"]["level"]) == (bottleneck, level), 6
+        )
+    assert seen["verdict"]["bottleneck"] == bottleneck
+    assert advice in seen["verdict"]["sentence"]
+
+
+def test_full_rings_are_blamed_on_a_feeder_that_gets_no_time_and_not_on_their_size(tmp_path):
+    with launch(tmp_path, {"simulation": {"ring_mb": 1}}, step_s=0.1, batch=256, compute_s=0.0) as run:
+
+        def starve_the_feeder():
+            os.kill(run.pid("feeder-0"), signal.SIGSTOP)
+            time.sleep(1.5)
+            os.kill(run.pid("feeder-0"), signal.SIGCONT)
+            time.sleep(0.3)
+
+        see(run, lambda seen: seen["version"] > 0)
+        seen = see(run, lambda seen: seen["verdict"]["code"] == "network", 2, starve_the_feeder)
+    assert "full rings" in seen["verdict"]["sentence"]
+
+
+def test_a_run_that_cannot_learn_or_has_nobody_to_train_is_critical(tmp_path):
+    with launch(tmp_path, scale="nan") as run:
+        seen = see(run, lambda seen: seen["verdict"]["code"] == "non_finite")
+        assert (seen["verdict"]["level"], seen["verdict"]["headline"]) == ("critical", "Not learning")
+    with launch(tmp_path / "second", compute_s=0.02) as run:
+        see(run, lambda seen: seen["version"] > 3)
+        run.hold("trainer-0")
+        os.kill(run.pid("trainer-0"), signal.SIGSTOP)
+        seen = see(run, lambda seen: seen["verdict"]["code"] == "stalled")
+        assert "trainer-0 late" in seen["verdict"]["sentence"]
+        os.kill(run.pid("trainer-0"), signal.SIGKILL)
+        seen = see(run, lambda seen: seen["verdict"]["code"] == "no_trainers")
+        assert (seen["verdict"]["level"], seen["trainer_states"]["gone"]) == ("critical", 1)
