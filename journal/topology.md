@@ -61,6 +61,10 @@ The last was compared on 128 trainers pinned to 8 of the Xeon's cores, with the 
 | **1 to 6** | 3.2 | 305 | 1.61 |
 | 1 to 6, under `SCHED_BATCH` (not adopted) | 3.3 | 302 | 1.66 |
 
+Asking the kernel for short turns (`sched_setattr`, 0.2 ms), so that stagers and keepers would overtake trainers, made it worse:
+2.9 and 2.3 versions a second against 3.1 and 3.15, in the same setting with a swinging load beside it. A stager that is
+interrupted more often answers each message alone, with colder caches; that is our reading, not a measurement.
+
 **Wrong guesses.** Change 2 was expected to halve a stager's CPU. With 128 stagers on all cores it went from 3.52 cores to 3.50
 (the second under a profiler), because at that size 25 beats a second outweigh the rounds; that is what led to change 6. And change 6 saves a fifth of the CPU
 but hardly any time, presumably since most beats had fallen while the trainers slept. What is left is about 2 ms a node at each end
