@@ -25,12 +25,12 @@ class DeviceGradients(Gradients):
         out[self._flags_at : self.elements] = [0 if grad is None else samples for grad in grads]
         self._flat.zero_()
         if given := [(v, g) for v, g in zip(self._views, grads, strict=True) if g is not None]:
-            torch._foreach_copy_([view for view, _ in given], [as_real(g.to_dense()) for _, g in given])
+            sources = [as_real(grad.to_dense()).to(self._dtype) for _, grad in given]
+            torch._foreach_copy_([view for view, _ in given], sources)
         self._flat.mul_(samples)
         if self.pairs:
             self._wire.copy_(self._flat)
-        norm = torch.linalg.vector_norm(self._flat)  # infinite if the sum of the squares is
-        squares = float(norm.square())
+        squares = float(torch.linalg.vector_norm(self._flat).square())
         self._pinning.download(self._wire, out[: self._flags_at])
         return squares
 
