@@ -10,6 +10,7 @@ from torch import nn
 from torch.utils._pytree import tree_map_only
 
 import headrace
+from headrace.trainer.device import Device
 from tests.system.model import digest
 from tests.system.notes import Notes
 from tests.system.samples import STREAMS
@@ -38,7 +39,15 @@ settings = (
     {"init_scale": 2.0**24, "growth_interval": 2} if name == "hot" else {"init_scale": 2.0 ** len(name)}
 )
 scaler = torch.amp.GradScaler(device, enabled=dtype == torch.float16, **settings)
-ballast = torch.ones(4096, 4096, device=device) if device == "cuda" else torch.ones(1, 1)
+
+
+def keep_device_busy():
+    """As a real model does when the step begins. A CPU pretends, so as to fetch ahead in the same way."""
+    if device == "cuda":
+        torch.ones(4096, 4096, device=device).matrix_power(2)
+    else:
+        done_at = time.monotonic() + 0.003
+        Device.busy = lambda _: time.monotonic() < done_at
 
 
 def on_version(version, how):
@@ -68,7 +77,7 @@ try:
         notes.write("offer", id=trainer.id, number=number, mark=mark, size=len(batch))
         scale = scaler.get_scale()
         time.sleep(options.compute_s)
-        ballast @ ballast  # a GPU is still at work when the step begins, as with a real model
+        keep_device_busy()
         outcome = trainer.step(loss)
         notes.write(
             "step",
