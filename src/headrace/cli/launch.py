@@ -24,7 +24,7 @@ from headrace.core.errors import HeadraceError
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 
-THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS")
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 
 
