@@ -71,5 +71,6 @@ score = {
 }
 options.weights.with_name("score.json").write_text(json.dumps(score))
 draw(picture := options.weights.with_name("prediction.png"), *examiner.charges[-1])
-print(f"With the held-out laser, the model misses {score['charge']:.1%} of the charge's variance ({picture}),")
+print(f"With the held-out laser, the model misses {score['charge']:.1%} of the charge's variance,")
 print(f"and {score['kick']:.2%} of the kicks'. The electric force alone misses {score['electric_kick']:.1%}.")
+print(f"See {picture}.")

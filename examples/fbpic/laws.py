@@ -17,7 +17,9 @@ class Laws(nn.Module):
         self.gauss = nn.Sequential(
             nn.Conv2d(3, 16, 3), nn.GELU(), nn.Conv2d(16, 16, 3), nn.GELU(), nn.Conv2d(16, 1, 1)
         )
-        self.lorentz = nn.Sequential(nn.Linear(9, 64), nn.GELU(), nn.Linear(64, 64), nn.GELU(), nn.Linear(64, 3))
+        self.lorentz = nn.Sequential(
+            nn.Linear(9, 64), nn.GELU(), nn.Linear(64, 64), nn.GELU(), nn.Linear(64, 3)
+        )
 
     def charge(self, tiles, scales):
         """The charge density, less the resting plasma's, from the electric field around each cell."""

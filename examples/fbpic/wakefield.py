@@ -47,7 +47,8 @@ class Wakefield:
     def electrons(self):
         """Views of fbpic's momenta, the fields at each electron, and which electron it is."""
         arrays = {name: getattr(self._electrons, name) for name in SCALES["electrons"]}
-        return {name: array[::THINNING] for name, array in (arrays | {"id": self._electrons.tracker.id}).items()}
+        arrays["id"] = self._electrons.tracker.id
+        return {name: array[::THINNING] for name, array in arrays.items()}
 
     @property
     def _margin(self):

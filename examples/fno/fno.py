@@ -8,10 +8,10 @@ BATCH = 4
 
 def build():
     return FNO(
-        n_modes=(32, 32),
+        n_modes=(40, 40),
         in_channels=3,
         out_channels=2,
-        hidden_channels=12,
+        hidden_channels=8,
         n_layers=2,
         positional_embedding=None,  # the physics is the same everywhere in the box
     )

@@ -1,5 +1,6 @@
 """Writes a checkpoint's weights in a form that loads without Headrace."""
 
+import json
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
     try:
         with draft.open("wb") as file:
             if path.suffix == ".safetensors":
-                file.write(safetensors.torch.save(_separate_tensors(weights)))
+                file.write(_as_safetensors(weights))
             else:
                 torch.save(dict(weights), file)
         draft.replace(path)
@@ -26,6 +27,14 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
     finally:
         draft.unlink(missing_ok=True)
+
+
+def _as_safetensors(weights: dict[str, Any]) -> bytes:
+    """A `_metadata` entry, such as neuraloperator's, only describes the model, so it goes in the header."""
+    tensors, header = dict(weights), None
+    if isinstance(tensors.get("_metadata"), dict):
+        header = {"_metadata": json.dumps(tensors.pop("_metadata"), skipkeys=True, default=repr)}
+    return safetensors.torch.save(_separate_tensors(tensors), header)
 
 
 def _separate_tensors(weights: dict[str, Any]) -> dict[str, torch.Tensor]:

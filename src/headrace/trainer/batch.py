@@ -67,12 +67,16 @@ class Samples:
 
     def __getitem__(self, name: str) -> Any:
         if name not in self._fields:
-            raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {list(self._fields)}.")
+            raise KeyError(f"The kind {self.kind!r} has no field {name!r}: use one of {self.names}.")
         self._place.wait()
         return self._fields[name]
 
     def __repr__(self) -> str:
-        return f"Samples({self._count} of {self.kind!r}: {', '.join(self._fields)})"
+        return f"Samples({self._count} of {self.kind!r}: {', '.join(self.names)})"
+
+    @property
+    def names(self) -> list[str]:
+        return [name for name in self._fields if name != POSITION]
 
     @cached_property
     def rank(self) -> NDArray[np.int64]:
