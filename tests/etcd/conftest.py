@@ -19,7 +19,7 @@ from headrace.wire.run import Run
 PATIENCE_S = 60
 
 
-def make_run(directory, members):
+def make_run(directory, members, secret=None):
     """On a loopback address of its own, so that no other test takes a port while a member is down."""
     ip = "127." + ".".join(str(random.SystemRandom().randrange(2, 250)) for _ in range(3))
     with ExitStack() as stack:
@@ -32,7 +32,7 @@ def make_run(directory, members):
             except OSError:
                 continue
     keepers = tuple(f"{ip}:{first + 3 * i}" for i in range(members))
-    return Run(directory, Config(run=RunSettings(keepers=keepers)), os.urandom(16).hex().encode())
+    return Run(directory, Config(run=RunSettings(keepers=keepers)), secret or os.urandom(16).hex().encode())
 
 
 class Loop:
@@ -60,8 +60,8 @@ class Loop:
 
 
 class Cluster(Loop):
-    def __init__(self, directory, size):
-        self.run, self.size, self.members = make_run(directory, size), size, {}
+    def __init__(self, directory, size, secret=None):
+        self.run, self.size, self.members = make_run(directory, size, secret), size, {}
         super().__init__(self.run)
         self.gateway = Gateway(self.run, 0, self.host)
         self.context = write_credentials(self.run, 0).client_context()
@@ -124,7 +124,7 @@ def loop(tmp_path):
 @pytest.fixture
 def new_cluster(tmp_path):
     made = []
-    yield lambda size: made.append(Cluster(tmp_path, size)) or made[-1]
+    yield lambda size, secret=None: made.append(Cluster(tmp_path, size, secret)) or made[-1]
     for cluster in made:
         cluster.kill(*cluster.members)
         cluster.host.close()

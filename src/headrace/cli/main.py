@@ -260,6 +260,23 @@ def keeper(
 
 
 @app.command(rich_help_panel=ROLES)
+def move(
+    run_dir: RunDir,
+    keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="As many as the run has.")],
+) -> None:
+    """Give a stopped run's keepers other addresses. All of their directories must be in RUN_DIR."""
+    from headrace.cli.move import has_begun, move_keepers
+
+    if not has_begun(run := Run.open(run_dir)):
+        raise HeadraceError(
+            f"{run_dir} holds no keeper's records: copy the keeper-N directories into it or, "
+            "if the run has not begun, edit run.toml."
+        )
+    move_keepers(run, [address.strip() for address in keepers.split(",")])
+    print("Moved. Each keeper needs its directory as it is now, and every machine the new run.toml.")
+
+
+@app.command(rich_help_panel=ROLES)
 def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
     from headrace.producer.service import run_feeder

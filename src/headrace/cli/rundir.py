@@ -1,9 +1,8 @@
 """Makes a run directory: the secret, and a run.toml that explains itself."""
 
-import fcntl
 import json
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from collections.abc import Mapping
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +10,7 @@ import msgspec
 
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
+from headrace.wire.locks import locked
 from headrace.wire.run import create_secret
 
 Settings = Mapping[str, Mapping[str, Any]]
@@ -41,22 +41,9 @@ NOTES = {
 }
 
 
-@contextmanager
-def claim_directory(directory: Path) -> Iterator[None]:
+def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
     """Makes the directory if need be, and keeps other launchers out of it during the block."""
-    try:
-        directory.mkdir(parents=True, exist_ok=True)
-        lock = (directory / "launcher.lock").open("w")
-    except OSError as error:
-        raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
-    with lock:
-        try:
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise HeadraceError(f"{directory} is in use: stop that run, or choose another path.") from None
-        except OSError:
-            pass  # some parallel file systems have no locks
-        yield
+    return locked(directory / "launcher.lock", "stop that run, or choose another path", patience_s)
 
 
 def create_run(directory: Path, settings: Settings) -> None:

@@ -86,7 +86,7 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._lanes[file.kind].add(lambda: _matches(file, data) and _replace(path, data.data), written)
+        self._lanes[file.kind].add(lambda: _matches(file, data) and replace_durably(path, data.data), written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         path = self._path(file)
@@ -141,7 +141,7 @@ class FileDisk:
             for done in waiting:
                 done(succeeded)
 
-        self._host.in_thread(lambda: _replace(self._directory / HEAD_FILE, content), written)
+        self._host.in_thread(lambda: replace_durably(self._directory / HEAD_FILE, content), written)
 
     def _path(self, file: FileRef) -> Path:
         return self._directory / file.kind / file.name
@@ -189,7 +189,7 @@ def _discard_if_damaged(path: Path, file: FileRef) -> bool:
     return True
 
 
-def _replace(path: Path, content: memoryview) -> bool:
+def replace_durably(path: Path, content: memoryview) -> bool:
     temporary = path.with_name(path.name + TEMPORARY)
     try:
         with temporary.open("wb") as file:

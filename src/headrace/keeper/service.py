@@ -7,6 +7,7 @@ from headrace.keeper.etcd.member import Member
 from headrace.keeper.feeders import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.wire.host import RealHost
+from headrace.wire.locks import locked
 from headrace.wire.logs import start_logging
 from headrace.wire.run import Run, node_name
 
@@ -19,12 +20,18 @@ def run_keeper(run: Run, index: int, resume: bool) -> None:
     if not 0 <= index < len(keepers):
         raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
     start_logging("keeper", f"{index}@{node_name()}")
+    # On a shared file system, this keeper's earlier self may still be running on another machine.
+    with locked(run.keeper_lock(index), "stop the keeper that has it"):
+        _serve(run, index, resume)
+
+
+def _serve(run: Run, index: int, resume: bool) -> None:
     world, member = RealHost(run), Member(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
     store = Gateway(run, index, world)
     keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
-    world.listen(keepers[index], keeper, limit=MAX_LINKS)
+    world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     member.start()
     try:
         world.run()

@@ -48,6 +48,10 @@ class Run:
     def keeper_directory(self, index: int) -> Path:
         return self.directory / f"keeper-{index}"
 
+    def keeper_lock(self, index: int) -> Path:
+        """Held by whoever writes in that directory."""
+        return self.keeper_directory(index) / "lock"
+
 
 def node_name(node: str | None = None) -> str:
     return node or os.environ.get("HEADRACE_NODE") or socket.gethostname()

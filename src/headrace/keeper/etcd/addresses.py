@@ -27,6 +27,10 @@ class Address(NamedTuple):
             return False
         return True
 
+    @property
+    def is_loopback(self) -> bool:
+        return ipaddress.ip_address(self.host).is_loopback if self.is_numeric else self.host == "localhost"
+
     def resolve(self) -> Resolved | None:
         """Prefers IPv4. It may block, unless the address is numeric."""
         try:

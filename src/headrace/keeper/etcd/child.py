@@ -6,9 +6,11 @@ import shutil
 import signal
 import subprocess
 import sys
+from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
-from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
+from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
 from headrace.keeper.etcd.tls import write_credentials
 from headrace.wire.run import Run
 
@@ -52,13 +54,24 @@ def data_directory(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "etcd"
 
 
+class Guise(NamedTuple):
+    """For a member that runs away from the addresses that it is known by: see move.py."""
+
+    aliases: Sequence[Address]
+    proxy: str
+
+
 class Child:
     """The kernel kills it when the *thread* that made it ends, so that thread must outlive it."""
 
-    def __init__(self, binary: Path, run: Run, index: int, joining: list[str] | None) -> None:
+    def __init__(
+        self, binary: Path, run: Run, index: int, joining: list[str] | None, guise: Guise | None = None
+    ) -> None:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
-        flags = [f"--{name}={value}" for name, value in _settings(run, index, joining).items()]
+        settings = _settings(run, index, joining, guise.aliases if guise else ())
+        flags = [f"--{name}={value}" for name, value in settings.items()]
+        env = {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         with self.log_path.open("ab") as log:  # not a pipe, which would block etcd while its keeper is paused
             self._log_start = log.tell()
             self.process = subprocess.Popen(
@@ -66,7 +79,7 @@ class Child:
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                env={k: v for k, v in os.environ.items() if not _would_mislead(k.upper())},
+                env=env | ({"HTTPS_PROXY": guise.proxy} if guise else {}),
             )
 
     def trim_log(self) -> None:
@@ -96,10 +109,13 @@ def _would_mislead(variable: str) -> bool:
     return variable.startswith(("ETCD_", "HEADRACE_")) or variable.endswith("_PROXY")
 
 
-def _settings(run: Run, index: int, joining: list[str] | None) -> dict[str, object]:
+def _settings(
+    run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]
+) -> dict[str, object]:
     peers, client = peer_addresses(run), client_addresses(run)[index]
     cluster = [f"keeper-{i}={peer.url}" for i, peer in enumerate(peers) if not joining or peer.url in joining]
-    credentials = write_credentials(run, index)
+    credentials = write_credentials(run, index, aliases)
+    direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
     tls = {
         "trusted-ca-file": credentials.authority,
         "cert-file": credentials.certificate,
@@ -113,7 +129,7 @@ def _settings(run: Run, index: int, joining: list[str] | None) -> dict[str, obje
         "data-dir": data_directory(run, index),
         "listen-client-urls": client.to_bind().url,
         "advertise-client-urls": client.url,
-        "listen-peer-urls": peers[index].to_bind().url,
+        "listen-peer-urls": ",".join(dict.fromkeys(own.to_bind().url for own in (peers[index], *direct))),
         "initial-advertise-peer-urls": peers[index].url,
         "initial-cluster": ",".join(cluster),
         "initial-cluster-state": "existing" if joining else "new",

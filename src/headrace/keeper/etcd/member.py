@@ -13,15 +13,14 @@ import shutil
 import threading
 import time
 
-from headrace.keeper.disk import HEAD_FILE
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
 from headrace.keeper.etcd.child import Child, data_directory
 from headrace.keeper.etcd.doorman import Doorman
 from headrace.keeper.etcd.membership import NoAnswer, Peer, Seat
-from headrace.keeper.etcd.roll_call import RollCall, Standing, starters
+from headrace.keeper.etcd.roll_call import RollCall, Standing, learner_mark, standing_on_disk, starters
 from headrace.keeper.etcd.tls import write_credentials
-from headrace.keeper.etcd.wal import Log, read_log
+from headrace.keeper.etcd.wal import Log
 from headrace.wire.run import Run
 
 logger = logging.getLogger(__name__)
@@ -36,7 +35,6 @@ HOPELESS = (
     "Most keepers have lost etcd's data, so this run cannot go on: "
     "put their keeper directories back, or start a new run."
 )
-FOUNDING_TERM = 1  # of the entries that each founder writes by itself, before any election
 
 
 class Member:
@@ -44,7 +42,7 @@ class Member:
         """HeadraceError if there is no safe etcd."""
         self._binary, self._run, self._index = find_etcd(), run, index
         self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
-        self._learner_mark = self._data.with_name("etcd.learner")
+        self._learner_mark = learner_mark(run, index)
         self._ports = client_addresses(run)[index].port, peer_addresses(run)[index].port
         self.error = ""  # why etcd cannot start until somebody steps in
         self._context = write_credentials(run, index).client_context()
@@ -88,13 +86,9 @@ class Member:
             self._stopping.wait(pause_s)
 
     def _look_at_disk(self) -> None:
-        self._log = read_log(self._data)
-        if self._log:
-            self._has_history |= self._log.term > FOUNDING_TERM
-        else:
-            remains = [*self._data.glob("member/wal/*.wal"), *self._data.glob("member/snap/*.snap")]
-            self._has_history |= bool(remains) and not self._running
-        self._has_history |= (self._data.parent / HEAD_FILE).exists()
+        found = standing_on_disk(self._run, self._index, self._running)
+        self._log = found.log
+        self._has_history |= found.has_history
 
     def _standing(self) -> Standing:
         if self._running and not (self._log and self._has_history):

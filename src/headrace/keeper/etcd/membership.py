@@ -58,6 +58,9 @@ class Peer:
     def add_learner(self, peer_url: str) -> None:
         self._call("cluster/member/add", peerURLs=[peer_url], isLearner=True)
 
+    def readdress(self, seat: Seat, peer_url: str) -> None:
+        self._call("cluster/member/update", ID=str(seat.id), peerURLs=[peer_url])
+
     def promote(self, seat: Seat) -> None:
         """etcd refuses until the learner has caught up."""
         self._call("cluster/member/promote", ID=str(seat.id))

@@ -15,15 +15,19 @@ import socket
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import msgspec
 
+from headrace.keeper.disk import HEAD_FILE
 from headrace.keeper.etcd.addresses import peer_addresses
-from headrace.keeper.etcd.wal import Log
+from headrace.keeper.etcd.child import data_directory
+from headrace.keeper.etcd.wal import Log, read_log
 from headrace.wire.logs import Complaints
 from headrace.wire.run import Run
 
 ANSWER_WITHIN_S = 0.2
+FOUNDING_TERM = 1  # of the entries that each founder writes by itself, before any election
 NONCE_BYTES, SIGNATURE_BYTES = 16, 32
 
 
@@ -32,6 +36,21 @@ class Standing(msgspec.Struct, frozen=True):
     log: Log | None  # as of its start, if it is running
     has_history: bool  # it knows that the cluster once had a leader
     learner: bool = False  # it is being replaced, and has no vote yet
+
+
+def learner_mark(run: Run, index: int) -> Path:
+    return run.keeper_directory(index) / "etcd.learner"
+
+
+def standing_on_disk(run: Run, index: int, running: bool = False) -> Standing:
+    data = data_directory(run, index)
+    if log := read_log(data):
+        has_history = log.term > FOUNDING_TERM
+    else:
+        remains = [*data.glob("member/wal/*.wal"), *data.glob("member/snap/*.snap")]
+        has_history = bool(remains) and not running
+    has_history |= (run.keeper_directory(index) / HEAD_FILE).exists()
+    return Standing(running, log, has_history, learner_mark(run, index).exists())
 
 
 def starters(present: dict[int, Standing], members: int, *, bare: bool = True) -> set[int]:

@@ -7,6 +7,7 @@ no randomness), so nothing is handed out. They are valid at any date, so a wrong
 import ipaddress
 import ssl
 import tempfile
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from headrace.keeper.etcd.addresses import peer_addresses
+from headrace.keeper.etcd.addresses import Address, peer_addresses
 from headrace.wire.run import Run
 
 
@@ -33,14 +34,14 @@ class Credentials(NamedTuple):
         return context
 
 
-def write_credentials(run: Run, index: int) -> Credentials:
+def write_credentials(run: Run, index: int, aliases: Sequence[Address] = ()) -> Credentials:
     """Files that are right already are left alone, so this works on a full disk."""
     directory = run.keeper_directory(index) / "tls"
     for private in (directory.parent, directory):
         private.mkdir(parents=True, exist_ok=True)
         private.chmod(0o700)
     paths = Credentials(directory / "authority.pem", directory / "certificate.pem", directory / "key.pem")
-    for path, content in zip(paths, _derive(run), strict=True):
+    for path, content in zip(paths, _derive(run, aliases), strict=True):
         if not path.exists() or path.read_bytes() != content:
             with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:  # its mode is 0600
                 file.write(content)
@@ -48,7 +49,7 @@ def write_credentials(run: Run, index: int) -> Credentials:
     return paths
 
 
-def _derive(run: Run) -> tuple[bytes, bytes, bytes]:
+def _derive(run: Run, aliases: Sequence[Address]) -> tuple[bytes, bytes, bytes]:
     signer = Ed25519PrivateKey.from_private_bytes(run.key("etcd/authority"))
     key = Ed25519PrivateKey.from_private_bytes(run.key("etcd/member"))
     signs_certificates = x509.KeyUsage(False, False, False, False, False, True, False, False, False)
@@ -61,7 +62,7 @@ def _derive(run: Run) -> tuple[bytes, bytes, bytes]:
         x509.IPAddress(ipaddress.ip_address(address.host))
         if address.is_numeric
         else x509.DNSName(address.host)
-        for address in peer_addresses(run)
+        for address in (*peer_addresses(run), *aliases)
     ]
     uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     member = (

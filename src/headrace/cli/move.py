@@ -1,0 +1,85 @@
+"""Gives a stopped run's keepers new addresses, from a machine that sees all of their directories.
+
+The addresses are first added to a list of all that the keepers ever had, then put into etcd, and last into
+run.toml. However far an earlier move got, the list says whose each address in etcd is.
+"""
+
+import json
+from collections.abc import Sequence
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+import tomlkit
+
+from headrace.cli.ports import free_keepers
+from headrace.core.config import RunSettings, parse_config
+from headrace.core.errors import HeadraceError
+from headrace.keeper.disk import replace_durably
+from headrace.keeper.etcd.addresses import peer_addresses
+from headrace.keeper.etcd.move import move_members
+from headrace.keeper.etcd.roll_call import standing_on_disk
+from headrace.wire.locks import locked
+from headrace.wire.run import Run
+
+FORMER_FILE = "former-keepers.json"
+
+
+def has_begun(run: Run) -> bool:
+    return any(standing_on_disk(run, index).has_history for index in range(len(run.config.run.keepers)))
+
+
+def former_keepers(run: Run) -> dict[str, int]:
+    """Each address that a keeper has had, the present ones too, with that keeper's index."""
+    path = run.directory / FORMER_FILE
+    try:
+        former = msgspec.json.decode(path.read_bytes(), type=dict[str, int]) if path.exists() else {}
+    except (OSError, msgspec.MsgspecError) as error:
+        raise HeadraceError(f"Cannot read {path} ({error}): put it back, or delete it.") from None
+    return former | {address: index for index, address in enumerate(run.config.run.keepers)}
+
+
+def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> None:
+    """Waits up to `patience_s` for keepers that are still running to exit."""
+    document = tomlkit.parse((run.directory / "run.toml").read_text())
+    document.setdefault("run", {})["keepers"] = list(keepers)
+    text = tomlkit.dumps(document).encode()
+    moved = replace(run, config=parse_config(text, "the keepers"))
+    count = len(run.config.run.keepers)
+    _check_in_sight(run)
+    with ExitStack() as exits:
+        for index in range(max(count, len(keepers))):
+            exits.enter_context(locked(run.keeper_lock(index), "stop its keeper first", patience_s))
+        begun = has_begun(run)
+        if begun and len(keepers) != count:
+            raise HeadraceError(f"This run began with {count} keeper(s): give as many.")
+        former = former_keepers(run) if begun else {}
+        for index, address in enumerate(keepers):
+            if former.setdefault(address, index) != index:
+                raise HeadraceError(f"{address} was keeper {former[address]}'s address: choose another port.")
+        _write(run.directory / FORMER_FILE, json.dumps(former).encode())
+        known = {peer_addresses(_at(run, [address]))[0]: index for address, index in former.items()}
+        here = _at(run, exits.enter_context(free_keepers(len(keepers))))
+        move_members(here, known, peer_addresses(moved))
+        _write(run.directory / "run.toml", text)
+
+
+def _check_in_sight(run: Run) -> None:
+    """Keepers with empty directories would begin the run anew. Every move leaves them made, by its locks."""
+    count = len(run.config.run.keepers)
+    missing = [index for index in range(count) if not run.keeper_directory(index).is_dir()]
+    if (run.directory / FORMER_FILE).exists() and len(missing) > count // 2:
+        raise HeadraceError(
+            f"The directories of keepers {missing} are not in {run.directory}: put them back, "
+            "or start a new run."
+        )
+
+
+def _at(run: Run, keepers: Sequence[str]) -> Run:
+    return replace(run, config=msgspec.structs.replace(run.config, run=RunSettings(tuple(keepers))))
+
+
+def _write(path: Path, content: bytes) -> None:
+    if not replace_durably(path, memoryview(content)):
+        raise HeadraceError(f"Cannot write {path}: check its file system, and try again.")

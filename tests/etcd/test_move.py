@@ -1,0 +1,101 @@
+"""Keepers that come back at other addresses, with everything that they had committed."""
+
+import shutil
+
+import pytest
+
+from headrace.cli.move import move_keepers
+from headrace.cli.rundir import render
+from headrace.core.errors import HeadraceError
+from headrace.keeper.etcd.membership import Peer
+from headrace.wire.locks import locked
+from headrace.wire.run import Run
+
+# Nothing answers to these names, so only the detour lets members that remember them meet.
+FAR_AWAY = ["a.invalid:7400", "b.invalid:7400", "c.invalid:7400"]
+
+
+def stopped(cluster):
+    """Kills every member at once, and returns the run as its directory has it."""
+    cluster.kill(*cluster.members)
+    directory = cluster.run.directory
+    (directory / "run.toml").write_text(render({"run": {"keepers": cluster.run.config.run.keepers}}))
+    (directory / "secret").write_bytes(cluster.run.secret)
+    (directory / "secret").chmod(0o600)
+    return Run.open(directory)
+
+
+def restarted(run, new_cluster):
+    """A cluster of the same members, on new addresses that work."""
+    after = new_cluster(len(run.config.run.keepers), run.secret)
+    move_keepers(Run.open(run.directory), after.run.config.run.keepers)
+    assert Run.open(run.directory) == after.run
+    after.start(*range(after.size))
+    return after
+
+
+def test_the_last_swap_before_a_crash_survives_two_moves(trio, new_cluster):
+    members = trio.voters()
+    trio.put(b"last")
+    run = stopped(trio)
+    move_keepers(run, FAR_AWAY)
+    after = restarted(run, new_cluster)
+    assert after.head() == b"last"
+    assert after.voters() == members
+    assert "# Keys the lottery" in (run.directory / "run.toml").read_text()
+    after.kill(after.leader())
+    after.put(b"still a quorum")
+
+
+def test_a_move_keeps_what_only_one_surviving_disk_has(trio, new_cluster):
+    trio.kill(2)
+    trio.put(b"not on the third")
+    run = stopped(trio)
+    shutil.rmtree(run.keeper_directory(0))
+    move_keepers(run, FAR_AWAY)
+    after = restarted(run, new_cluster)
+    assert after.head() == b"not on the third"
+    assert len(after.voters()) == 3
+
+
+def test_a_move_that_was_cut_short_can_be_made_again(trio, new_cluster, monkeypatch):
+    run, readdress = stopped(trio), Peer.readdress
+
+    def only_once(*arguments):
+        readdress(*arguments)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(Peer, "readdress", only_once)
+        move_keepers(run, FAR_AWAY)
+    after = restarted(run, new_cluster)
+    assert after.head() == b"first"
+    assert len(after.voters()) == 3
+
+
+def test_a_lone_keeper_moves(new_cluster):
+    alone = new_cluster(1)
+    alone.start(0)
+    alone.put(b"mine")
+    after = restarted(stopped(alone), new_cluster)
+    assert after.head() == b"mine"
+    assert len(after.voters()) == 1
+
+
+def test_moves_that_could_lose_the_run_are_refused(trio):
+    run = stopped(trio)
+    with locked(run.keeper_lock(1), ""), pytest.raises(HeadraceError, match="stop its keeper"):
+        move_keepers(run, FAR_AWAY)
+    with pytest.raises(HeadraceError, match="began with 3"):
+        move_keepers(run, FAR_AWAY[:1])
+    with pytest.raises(HeadraceError, match="choose another port"):
+        move_keepers(run, run.config.run.keepers[::-1])
+    for index in (0, 1):
+        shutil.rmtree(run.keeper_directory(index) / "etcd")
+    with pytest.raises(HeadraceError, match="lost etcd's data"):
+        move_keepers(run, FAR_AWAY)
+    for index in range(3):
+        shutil.rmtree(run.keeper_directory(index))
+    with pytest.raises(HeadraceError, match="put them back"):
+        move_keepers(run, FAR_AWAY)
+    assert Run.open(run.directory) == run
