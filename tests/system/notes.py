@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -12,7 +13,7 @@ class Notes:
         self.directory.mkdir(exist_ok=True)
 
     def write(self, what, **fields):
-        with (self.directory / f"{what}.{os.getpid()}.jsonl").open("a") as file:
+        with (self.directory / f"{what}.{socket.gethostname()}.{os.getpid()}.jsonl").open("a") as file:
             file.write(json.dumps(fields) + "\n")
 
     def read(self, what):

@@ -15,8 +15,9 @@ from rich.table import Table
 
 import headrace
 from headrace.cli import report
+from headrace.cli.children import THREAD_VARIABLES
 from headrace.cli.follow import follow
-from headrace.cli.launch import THREAD_VARIABLES, LocalRun
+from headrace.cli.launch import LocalRun
 from headrace.cli.rundir import claim_directory
 from headrace.core.errors import HeadraceError
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP

@@ -6,9 +6,6 @@ an earlier run in the directory, and it needs no route to the keepers, which may
 
 import contextlib
 import os
-import shlex
-import shutil
-import sys
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -17,6 +14,7 @@ from typing import Any, Self
 
 import headrace
 from headrace.cli.aftermath import see_out
+from headrace.cli.children import Children, command_of
 from headrace.cli.ports import free_keepers
 from headrace.cli.rundir import Settings, claim_directory, create_run
 from headrace.cli.supervisor import Child, Supervisor
@@ -24,7 +22,6 @@ from headrace.core.errors import HeadraceError
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 
-THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 
 
@@ -50,7 +47,7 @@ class LocalRun:
         if min(ranks, feeders, trainers, stagers) < 0 or keepers not in (1, 3, 5):
             raise ValueError("Give 1, 3 or 5 keepers, and no negative number of anything.")
         self.directory = Path(run_dir).absolute()
-        self._simulation, self._training = _command(simulation), _command(training)
+        self._simulation, self._training = command_of(simulation), command_of(training)
         self._ranks = ranks if self._simulation else 0
         self._trainers = trainers if self._training else 0
         if (self._ranks and not feeders) or (self._trainers and not stagers):
@@ -64,13 +61,17 @@ class LocalRun:
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as exits:
             self._prepare(exits)
+            everybody = self._ranks + self._trainers + self._feeders + self._stagers + 2 * self._keepers
+            threads = len(os.sched_getaffinity(0)) // everybody
+            self._make = Children(self.directory, threads, self._env, self._wrap)
+            to_reopen = last_close(Run.open(self.directory))
             self._supervisor = Supervisor()
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
             self._supervisor.add(
-                *(self._keeper(index) for index in range(self._keepers)),
-                *(self._node("stager", index) for index in range(self._stagers)),
-                *(self._node("feeder", index) for index in range(self._feeders)),
+                *(self._make.keeper(index, to_reopen) for index in range(self._keepers)),
+                *(self._make.role("stager", f"stager-{i}", f"stager-{i}") for i in range(self._stagers)),
+                *(self._make.role("feeder", f"feeder-{i}", f"feeder-{i}") for i in range(self._feeders)),
                 *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
                 *(self._rank(rank) for rank in range(self._ranks)),
             )
@@ -156,44 +157,17 @@ class LocalRun:
             )
         self._keepers = len(config.run.keepers)
 
-    def _keeper(self, index: int) -> Child:
-        name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
-        child = self._make(name, [*argv, "--resume"], node=name, is_role=True)
-        plain, run = list(self._wrap(name, argv)), Run.open(self.directory)
-        to_reopen = last_close(run)
-        # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.
-        child.later_argv = lambda: child.argv if to_reopen and last_close(run) == to_reopen else plain
-        return child
-
-    def _node(self, role: str, index: int) -> Child:
-        name = f"{role}-{index}"
-        return self._make(name, self._verb(role, "--node", name), node=name, is_role=True)
-
     def _trainer(self, index: int, stager: int, name: str | None = None) -> Child:
-        child = self._make(f"trainer-{index}", self._training, node=f"stager-{stager}")
+        child = self._make.trainer(f"trainer-{index}", self._training, f"stager-{stager}")
         child.env["HEADRACE_NAME"] = name or child.name
         return child
 
     def _rank(self, rank: int) -> Child:
         node = f"feeder-{rank * self._feeders // self._ranks}"
-        child = self._make(f"rank-{rank}", self._simulation, node=node)
+        child = self._make.process(f"rank-{rank}", self._simulation, node=node)
         child.env |= {"HEADRACE_RANK": str(rank), "HEADRACE_RANKS": str(self._ranks)}
         child.restart = self._restart_ranks
         return child
-
-    def _verb(self, verb: str, *options: str) -> list[str]:
-        return [sys.executable, "-m", "headrace", verb, str(self.directory), *options]
-
-    def _make(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
-        # Left alone, every process would start a thread for every core, and idle ones spin.
-        everybody = self._ranks + self._trainers + self._feeders + self._stagers + 2 * self._keepers
-        threads = 1 if is_role else len(os.sched_getaffinity(0)) // everybody
-        env = dict.fromkeys(THREAD_VARIABLES, str(max(1, threads))) | {"PYTHONUNBUFFERED": "1"} | os.environ
-        for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME"):
-            env.pop(inherited, None)
-        env |= self._env | {"HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
-        log = self.directory / "logs" / f"{name}.log"
-        return Child(name, list(self._wrap(name, list(argv))), env, log, is_role)
 
     def _child(self, name: str) -> Child:
         if name not in self._supervisor.children:
@@ -222,10 +196,3 @@ class LocalRun:
                 stuck_since = None
         if self._keeper_finished():
             self._supervisor.stop_restarting()
-
-
-def _command(command: Sequence[str] | None) -> list[str]:
-    argv = shlex.split(command) if isinstance(command, str) else [os.fspath(word) for word in command or ()]
-    if argv and not shutil.which(argv[0]):
-        raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
-    return argv

@@ -11,6 +11,7 @@ import typer
 from typer import Argument, Option
 
 import headrace
+from headrace.cli.slurm.verbs import slurm, slurm_node
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run
 
@@ -46,14 +47,17 @@ def init(
     run_dir: RunDir,
     keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="1, 3 or 5 addresses.")] = "127.0.0.1:7400",
 ) -> None:
-    """Write run.toml, with every setting explained, and the run's secret."""
+    """Write run.toml, with every setting explained, the run's secret, and a batch script for Slurm."""
     from headrace.cli.rundir import claim_directory, create_run
+    from headrace.cli.slurm.script import write_script
 
     with claim_directory(run_dir):
         if (run_dir / "run.toml").exists():
             raise HeadraceError(f"{run_dir / 'run.toml'} exists already: edit it, or choose another path.")
         create_run(run_dir, {"run": {"keepers": [address.strip() for address in keepers.split(",")]}})
+        write_script(run_dir)
     print(f"Wrote run.toml and secret in {run_dir}. Every machine of the run needs both.")
+    print(f"With Slurm, edit {run_dir / 'job.sbatch'} and submit it with sbatch.")
 
 
 @app.command()
@@ -125,6 +129,10 @@ def run(
         if name.startswith(("rank", "trainer")) and 0 < code <= 128:
             console.print(f"{name} exited with {code}:\n{local.log_tail(name)}", style="red")
             raise typer.Exit(1)
+
+
+app.command()(slurm)
+app.command(hidden=True)(slurm_node)
 
 
 @app.command()

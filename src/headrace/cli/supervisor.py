@@ -48,6 +48,9 @@ class Child:
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
 
+    def complaint(self) -> str:
+        return f"{self.name} keeps exiting with {self.code}: fix what {self.log} says.\n{self.tail()}"
+
 
 class Supervisor:
     def __init__(self) -> None:
@@ -153,9 +156,7 @@ class Supervisor:
         child.done = child.code == 0
         if not child.done and child.strikes >= STRIKES:
             child.done = True
-            self.failure = self.failure or (
-                f"{child.name} keeps exiting with {child.code}: fix what {child.log} says.\n{child.tail()}"
-            )
+            self.failure = self.failure or child.complaint()
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]

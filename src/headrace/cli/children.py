@@ -1,0 +1,62 @@
+"""The command, environment and log of each process that a launcher starts."""
+
+import os
+import shlex
+import shutil
+import sys
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from headrace.cli.supervisor import Child
+from headrace.core.errors import HeadraceError
+from headrace.core.records import FileRef
+from headrace.ledger.vigil import last_close
+from headrace.wire.run import Run
+
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
+
+
+@dataclass
+class Children:
+    directory: Path
+    threads: int  # for the user's code. Left alone, it would start one for every core, and idle ones spin.
+    env: Mapping[str, str] = field(default_factory=dict)
+    wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv
+
+    def keeper(self, index: int, to_reopen: FileRef | None) -> Child:
+        """`to_reopen` is the close that the run had come to before this launch, if any."""
+        name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
+        child = self.process(name, [*argv, "--resume"], node=name, is_role=True)
+        plain, run = list(self.wrap(name, argv)), Run.open(self.directory)
+        # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.
+        child.later_argv = lambda: child.argv if to_reopen and last_close(run) == to_reopen else plain
+        return child
+
+    def role(self, role: str, name: str, node: str) -> Child:
+        """A feeder or a stager."""
+        return self.process(name, self._verb(role, "--node", node), node, is_role=True)
+
+    def trainer(self, name: str, argv: list[str], node: str) -> Child:
+        child = self.process(name, argv, node)
+        child.env["HEADRACE_NAME"] = name
+        return child
+
+    def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
+        threads = 1 if is_role else max(1, self.threads)
+        env = dict.fromkeys(THREAD_VARIABLES, str(threads)) | {"PYTHONUNBUFFERED": "1"} | os.environ
+        for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME"):
+            env.pop(inherited, None)
+        env |= {**self.env, "HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
+        log = self.directory / "logs" / f"{name}.log"
+        return Child(name, list(self.wrap(name, list(argv))), env, log, is_role)
+
+    def _verb(self, verb: str, *options: str) -> list[str]:
+        return [sys.executable, "-m", "headrace", verb, str(self.directory), *options]
+
+
+def command_of(command: Sequence[str] | None) -> list[str]:
+    argv = shlex.split(command) if isinstance(command, str) else [os.fspath(word) for word in command or ()]
+    if argv and not shutil.which(argv[0]):
+        raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
+    return argv

@@ -1,0 +1,91 @@
+"""All that is asked of Slurm, through its commands."""
+
+import os
+import subprocess
+from collections.abc import Sequence
+from contextlib import suppress
+
+from headrace.core.errors import HeadraceError
+
+ANSWER_S = 120.0
+# The batch script's own counts, which srun would otherwise apply to each step.
+TASK_VARIABLES = ("NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE", "NTASKS_PER_GPU", "DISTRIBUTION")
+
+
+class Allocation:
+    def __init__(self) -> None:
+        if "SLURM_JOB_NODELIST" not in os.environ:
+            raise HeadraceError("This is not a Slurm job: submit the run's job.sbatch with `sbatch`.")
+        self.id = os.environ["SLURM_JOB_ID"]
+        self.requeues = int(os.environ.get("SLURM_RESTART_COUNT", 0))
+        self.env = {k: v for k, v in os.environ.items() if k.removeprefix("SLURM_") not in TASK_VARIABLES}
+        self.nodes = self._expand(os.environ["SLURM_JOB_NODELIST"])
+
+    def living_nodes(self) -> list[str]:
+        """Slurm takes a node out of the job once it has given up on it. If Slurm is silent, none has gone."""
+        with suppress(HeadraceError):
+            self.nodes = self._expand(self._field("%N")) or self.nodes
+        return self.nodes
+
+    def seconds_left(self) -> float:
+        try:
+            return parse_duration(self._field("%L"))
+        except (HeadraceError, ValueError):
+            return float("inf")
+
+    def address(self, node: str) -> str:
+        return self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o").split()[
+            0
+        ]
+
+    def srun(self, name: str, nodes: Sequence[str], tasks_per_node: int, *options: str) -> list[str]:
+        """The start of a step's command. Steps share their nodes."""
+        return [
+            "srun",
+            f"--job-name={name}",
+            "--overlap",
+            "--export=ALL",
+            f"--nodelist={self._ask('scontrol', 'show', 'hostlist', ','.join(nodes))}",
+            f"--nodes={len(nodes)}",
+            f"--ntasks={len(nodes) * tasks_per_node}",
+            f"--ntasks-per-node={tasks_per_node}",
+            *options,
+        ]
+
+    def check_all_can_read(self, path: os.PathLike[str]) -> None:
+        try:
+            self._ask(*self.srun("check", self.nodes, 1, "--mpi=none"), "test", "-r", os.fspath(path))
+        except HeadraceError as error:
+            raise HeadraceError(
+                f"Not every node can read {path}: put the run on a file system that they share.\n{error}"
+            ) from None
+
+    def requeue(self) -> None:
+        """Slurm answers by ending this job's processes."""
+        self._ask("scontrol", "requeue", self.id)
+
+    def cancel(self) -> None:
+        self._ask("scancel", self.id)
+
+    def _field(self, code: str) -> str:
+        # In a job array, the first job's id names all of them.
+        lines = self._ask("squeue", "--noheader", f"--jobs={self.id}", f"--format=%A {code}").splitlines()
+        return next((line.partition(" ")[2] for line in lines if line.startswith(f"{self.id} ")), "")
+
+    def _ask(self, *argv: str) -> str:
+        try:
+            done = subprocess.run(argv, env=self.env, capture_output=True, text=True, timeout=ANSWER_S)
+        except (OSError, subprocess.TimeoutExpired) as error:
+            raise HeadraceError(f"`{argv[0]}` did not answer ({error}): check Slurm.") from None
+        if done.returncode:
+            raise HeadraceError(f"`{argv[0]}` failed: {done.stderr.strip()}")
+        return done.stdout.strip()
+
+    def _expand(self, hostlist: str) -> list[str]:
+        return self._ask("scontrol", "show", "hostnames", hostlist).split() if hostlist else []
+
+
+def parse_duration(text: str) -> int:
+    """In seconds, from squeue's [days-][hours:]minutes:seconds."""
+    days, _, clock = text.rpartition("-")
+    return 86400 * int(days or 0) + sum(int(part) * 60**i for i, part in enumerate(clock.split(":")[::-1]))

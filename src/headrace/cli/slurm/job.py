@@ -1,0 +1,249 @@
+"""The batch script's process: it places the roles, restarts the simulation, and decides how the job ends.
+
+Every start is the same, be it the first, a requeue or a new sbatch: move the keepers to this job's nodes and
+resume. Nothing depends on how the job before ended, so a clean end only saves the work since the last commit.
+"""
+
+import logging
+import signal
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from headrace.cli.move import former_keepers, has_begun, move_keepers
+from headrace.cli.ports import free_keepers
+from headrace.cli.rundir import claim_directory
+from headrace.cli.slurm.allocation import Allocation
+from headrace.cli.slurm.node import Brief
+from headrace.cli.slurm.placement import place
+from headrace.cli.slurm.steps import Nodes, Simulation
+from headrace.cli.supervisor import Supervisor
+from headrace.core.errors import HeadraceError
+from headrace.core.messages import Ask, Stop
+from headrace.ledger.client import GIVE_UP_S
+from headrace.ledger.keepers import ask
+from headrace.ledger.source import heads_on_disk
+from headrace.wire.run import Run
+
+log = logging.getLogger(__name__)
+
+TICK_S = 0.5
+ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
+LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
+ROLES_START_S = 120.0
+LONGEST_ENDING_S = 600.0
+HANDOVER_S = 3.0  # for feeders to report the ranks' ends
+
+
+@dataclass(frozen=True)
+class Options:
+    """verbs.py describes them."""
+
+    simulation: list[str]  # after the options for its srun
+    training: list[str]
+    ranks_per_node: int
+    trainer_nodes: int
+    trainers_per_node: int
+    spare_nodes: int
+    address: str
+    warning: signal.Signals | None
+    drain_s: float
+    restarts: int
+    requeues: int
+
+
+class Interrupted(Exception):
+    """This allocation can take the run no further, but another could."""
+
+
+def live_status(run: Run) -> dict[str, Any]:
+    """Empty unless a keeper is in charge. Unlike `headrace.status`, it never reads the ledger."""
+    answer = ask(run, Ask(), 1.0).answer
+    return answer.status if answer else {}
+
+
+def run_job(directory: Path, options: Options) -> None:
+    allocation, warnings = Allocation(), list[int]()
+    signal.signal(signal.SIGUSR1, lambda number, frame: warnings.append(number))
+    with ExitStack() as exits:
+        run = Run.open(directory)
+        exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
+        supervisor = Supervisor()
+        exits.callback(supervisor.close)
+        job = Job(Run.open(directory), options, allocation, supervisor, warnings)
+        try:
+            job.see_through()
+        except Interrupted as why:
+            log.warning("%s", why)
+            job.wind_up()
+            if allocation.requeues >= options.requeues:
+                raise HeadraceError(
+                    f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
+                ) from None
+            log.info("Requeueing")
+            allocation.requeue()
+        except HeadraceError:
+            job.wind_up()
+            raise
+
+
+class Job:
+    def __init__(
+        self, run: Run, options: Options, allocation: Allocation, supervisor: Supervisor, warnings: list[int]
+    ) -> None:
+        """Starts everything but the simulation. `warnings` grows when the time limit is near."""
+        self._options, self._allocation, self._supervisor = options, allocation, supervisor
+        self._warnings = warnings
+        keepers = len(run.config.run.keepers) if has_begun(run) else 3 if len(allocation.nodes) >= 3 else 1
+        self._placement = placement = place(
+            allocation.nodes, keepers, options.trainer_nodes, options.spare_nodes
+        )
+        if 0 < run.config.simulation.ranks < (ranks := placement.simulating * options.ranks_per_node):
+            raise HeadraceError(f"Set simulation.ranks to {ranks} in run.toml, or start fewer ranks.")
+        allocation.check_all_can_read(run.directory / "run.toml")
+        move_keepers(run, self._new_addresses(run), LOCKS_S)
+        self._run = run = Run.open(run.directory)
+        log.info(
+            "After %d requeue(s), the keepers are at %s",
+            allocation.requeues,
+            ", ".join(run.config.run.keepers),
+        )
+        (run.directory / "logs").mkdir(exist_ok=True)
+        may_requeue = allocation.requeues < options.requeues
+        brief = Brief.of(run, placement, options.training, options.trainers_per_node, "", may_requeue)
+        self._nodes = Nodes(supervisor, allocation, run, brief)
+        self._simulation: Simulation | None = None
+        self._status: dict[str, Any] = {}
+        self._ask_slurm_at = 0.0
+
+    def see_through(self) -> None:
+        """Returns once the run has closed, after the simulation's end or `headrace stop`."""
+        self._await_roles()
+        finished = self._simulate()
+        stop_at = time.monotonic() + HANDOVER_S
+        while not self._closed:
+            if self._warnings:  # all that is left is draining, which is not worth another job
+                return self.wind_up()
+            if finished and self._status and time.monotonic() > stop_at:
+                self._stop(patience_s=30)
+                stop_at = time.monotonic() + HANDOVER_S
+            self._watch()
+        self._report()
+        if self._simulation:
+            self._simulation.end()
+        while self._nodes.code is None and not self._warnings:  # trainers may go on to evaluate
+            time.sleep(TICK_S)
+
+    def wind_up(self) -> None:
+        """Commits and closes, if the keepers still can, in the time that the job has left."""
+        began, span_s = time.monotonic(), min(self._allocation.seconds_left(), LONGEST_ENDING_S)
+        if simulation := self._simulation:
+            if self._options.warning:
+                simulation.signal(self._options.warning)
+                simulation.wait(0.4 * span_s)
+            simulation.end(min(0.1 * span_s, 10))
+        heard_at = time.monotonic()
+        drain_until = min(heard_at + self._options.drain_s, began + 0.6 * span_s)
+        while not self._closed and (now := time.monotonic()) < min(
+            began + 0.9 * span_s, heard_at + GIVE_UP_S
+        ):
+            if (status := live_status(self._run)) and not status.get("error"):
+                heard_at = now
+                # A patience of 0 gives up what is still unseen, and commits at once.
+                self._stop(patience_s=10 if now < drain_until else 0)
+            time.sleep(TICK_S)
+        self._report()
+        if self._closed:
+            self._nodes.wait(min(began + 0.9 * span_s - time.monotonic(), 10))
+
+    @property
+    def _closed(self) -> bool:
+        return self._nodes.brief.has_closed(self._run)
+
+    def _new_addresses(self, run: Run) -> list[str]:
+        """With ports that the run has never used, so that no address was ever another keeper's."""
+        pattern, used = self._options.address, {a.rpartition(":")[2] for a in former_keepers(run)}
+        hosts = [
+            pattern.replace("{node}", node) if pattern else self._allocation.address(node)
+            for node in self._placement.keepers
+        ]
+        while True:
+            with free_keepers(len(hosts)) as free:
+                ports = [address.rpartition(":")[2] for address in free]
+            if used.isdisjoint(ports):
+                return [f"{host}:{port}" for host, port in zip(hosts, ports, strict=True)]
+
+    def _await_roles(self) -> None:
+        """Nothing breaks if the simulation is first, but its early steps would be dropped."""
+        give_up_at = time.monotonic() + ROLES_START_S
+        while time.monotonic() < give_up_at and not self._warnings and not self._closed:
+            self._watch()
+            if self._status.get("trainers") and self._status["feeders"] >= self._placement.simulating:
+                return
+        if not self._status and not self._warnings and not self._closed:
+            raise HeadraceError(f"No keeper has taken charge: see {self._run.directory}/logs/keeper-0.log.")
+
+    def _simulate(self) -> bool:
+        """Until it has finished (True), or the run has been stopped from outside."""
+        failures, due = 0, True
+        while not self._closed:
+            if (ended := self._simulation) and ended.code is not None and not due:
+                self._check_nodes()
+                # srun can exit with 0 when a node has failed under it.
+                if set(ended.nodes) <= set(self._allocation.nodes):
+                    if ended.code == 0:
+                        log.info("The simulation has finished")
+                        return True
+                    if (failures := failures + 1) > self._options.restarts:
+                        raise HeadraceError(ended.child.complaint())
+                    log.warning("The simulation exited with %d", ended.code)
+                due = True
+            if self._warnings:
+                raise Interrupted("The time limit is near.")
+            if due and self._status.get("phase") == "running":
+                nodes, options = self._placement.simulation(self._allocation.nodes), self._options
+                step = self._supervisor, self._allocation, self._run
+                self._simulation = Simulation(*step, nodes, options.ranks_per_node, options.simulation)
+                due = False
+            self._watch()
+        return False
+
+    def _watch(self) -> None:
+        """Lets a moment pass, and raises if the job cannot go on."""
+        time.sleep(TICK_S)
+        self._status = status = live_status(self._run)
+        nodes, placement = self._nodes, self._placement
+        nodes.look()
+        if status.get("error"):
+            raise HeadraceError(status["error"])
+        if nodes.count_failed("trainer") == len(placement.trainers) * self._options.trainers_per_node:
+            raise HeadraceError("Every trainer keeps failing: fix what their logs say.")
+        if 2 * nodes.count_failed("keeper") > len(placement.keepers):
+            raise HeadraceError("Most keepers keep failing: fix what their logs say.")
+        if nodes.code is not None and not self._closed:
+            raise Interrupted(f"Headrace's step has ended early.\n{nodes.child.tail()}")
+        feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
+        amiss = not status.get("trainers") or status["feeders"] < feeders
+        if amiss and time.monotonic() > self._ask_slurm_at:
+            self._check_nodes()
+
+    def _check_nodes(self) -> None:
+        before, self._ask_slurm_at = self._allocation.nodes, time.monotonic() + ASK_SLURM_EVERY_S
+        living = set(self._allocation.living_nodes())
+        if failed := [node for node in before if node not in living]:
+            log.warning("Slurm has given up on %s", ", ".join(failed))
+        if self._simulation and not living.issuperset(self._simulation.nodes):
+            self._simulation.end()
+        if shortage := self._placement.shortage(living):
+            raise Interrupted(shortage)
+
+    def _stop(self, patience_s: float) -> None:
+        ask(self._run, Stop(patience_s), 1.0)
+
+    def _report(self) -> None:
+        heads = heads_on_disk(self._run)
+        version = max((head.commit.file.number for head in heads if head.commit), default=None)
+        saved = "no checkpoint" if version is None else f"version {version} committed"
+        log.info("The run %s, with %s", "has closed" if self._closed else "could not be closed", saved)

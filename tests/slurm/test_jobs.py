@@ -1,0 +1,194 @@
+"""The script that `headrace init` writes, submitted to a real Slurm."""
+
+import contextlib
+import ctypes.util
+import json
+import shlex
+import sys
+
+import psutil
+import pytest
+
+import headrace
+from headrace.cli.ports import free_keepers
+from tests.system.rig import HEADRACE, Rig, until
+
+needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="needs Open MPI")
+
+
+class User(Rig):
+    """Works on the login node."""
+
+    def __init__(self, site, directory, nodes):
+        super().__init__(directory)
+        self.site = site
+        site.start(nodes)
+        site.run(*HEADRACE, "init", self.directory)
+        self.edit("run.toml", "# unseen_mb = 256.0", "unseen_mb = 1")  # soon drained
+
+    def edit(self, name, old, new):
+        text = (self.directory / name).read_text()
+        assert old in text
+        (self.directory / name).write_text(text.replace(old, new))
+
+    def submit(self, nodes, *options):
+        return self.site.run(
+            "sbatch", "--parsable", f"--nodes={nodes}", self.directory / "job.sbatch", *options
+        )
+
+    def own_programs(self):
+        rank = [sys.executable, "-m", "tests.slurm.mpi_rank", str(self.notes.directory)]
+        return (
+            *("--simulation", shlex.join(rank), "--srun", "--mpi=pmix", "--ranks-per-node", "2"),
+            *("--training", shlex.join(self.command("training", "--compute-s=0.02"))),
+        )
+
+    def job(self, number):
+        words = self.site.run("scontrol", "show", "job", number).split()
+        return dict(word.partition("=")[::2] for word in words)
+
+    def await_end(self, number):
+        """Returns its state and its output."""
+        until(lambda: self.job(number)["JobState"] in ("COMPLETED", "FAILED"), f"for job {number} to end")
+        return self.job(number)["JobState"], (self.site.directory / f"slurm-{number}.out").read_text()
+
+    def status(self):
+        return json.loads(self.site.run(*HEADRACE, "status", self.directory, "--json"))
+
+    def await_start(self, restarts):
+        """Returns the notes of the simulation's ranks, once they have put a few steps."""
+        until(lambda: sum(put.restarts == restarts for put in self.notes.read("put")) > 25, "for the ranks")
+        return sorted((s for s in self.notes.read("start") if s.restarts == restarts), key=lambda s: s.rank)
+
+    def kill(self, node, verb):
+        for process in self.site.processes(node):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if process.cmdline()[1:4] == ["-m", "headrace", verb]:
+                    return process.kill()
+        pytest.fail(f"{node} runs no {verb}")
+
+    def fail(self, node):
+        """Slurm would come to this by itself, after SlurmdTimeout."""
+        self.site.power_off(node)
+        self.site.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
+
+    def bring_home(self, keepers):
+        """Returns the ledger, which cannot be opened here while run.toml names the site's hosts."""
+        with free_keepers(keepers) as addresses:
+            self.site.run(*HEADRACE, "move", self.directory, "--keepers", ",".join(addresses))
+            return headrace.Ledger.open(self.directory)
+
+
+def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("job.sbatch", "turbulence.simulate", "turbulence.simulate --steps=10")
+    state, said = user.await_end(user.submit(1))
+    assert state == "COMPLETED", said
+    first = user.bring_home(keepers=1)
+    assert first.closed and first.audit() == [] and first.totals()["used"] > 0
+
+    broken = "sh -c 'echo broken at start $HEADRACE_RESTARTS; exit 3'"
+    state, said = user.await_end(user.submit(1, "--simulation", broken, "--restarts=1"))
+    assert state == "FAILED"
+    assert "simulation keeps exiting with 3" in said and "broken at start 2" in said
+    second = user.bring_home(keepers=1)
+    assert second.closed and second.audit() == [] and second.committed >= first.committed
+
+
+def test_trainers_share_out_the_gpus_and_fail_the_job_if_all_keep_failing(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("job.sbatch", "\npython=", "\nexport CUDA_VISIBLE_DEVICES=4,7\npython=")
+    broken = "sh -c 'echo $HEADRACE_NAME had GPU $CUDA_VISIBLE_DEVICES; exit 3'"
+    state, said = user.await_end(user.submit(1, "--training", broken, "--trainers-per-node=2"))
+    assert state == "FAILED"
+    assert "trainer-node1-0 had GPU 4\n" in said and "trainer-node1-1 had GPU 7\n" in said
+    assert "Every trainer keeps failing" in said
+
+
+def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limit(site, tmp_path):
+    user = User(site, tmp_path, nodes=3)
+    job = user.submit(2, "--requeues=1", "--drain-s=0", "--address={node}.fast")
+    output, reached = site.directory / f"slurm-{job}.out", 0
+    for restarts, node in enumerate(("node2", "node3")):
+        started = f"HEADRACE_RESTARTS={restarts}"
+        until(lambda started=started: output.exists() and started in output.read_text(), started)
+        until(lambda before=reached: user.status()["version"] > before, "for training")
+        reached = user.status()["version"]
+        user.fail(node)
+    state, said = user.await_end(job)
+    assert state == "FAILED"
+    assert said.count("no spare is left") == said.count("keepers are at node1.fast:") == 2
+    assert "requeued 1 time(s)" in said
+    ledger = user.bring_home(keepers=1)
+    assert ledger.closed and ledger.audit() == [] and ledger.committed >= reached
+
+
+@needs_mpi
+def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(site, tmp_path):
+    user = User(site, tmp_path, nodes=6)
+    job = user.submit(3, *user.own_programs(), "--warn=USR2", "--drain-s=0")
+    ranks = user.await_start(restarts=0)
+    assert [(s.rank, s.ranks, s.host) for s in ranks] == [(r, 4, f"node{2 + r // 2}") for r in range(4)]
+    user.see_training("trainer-node1-0")
+
+    extra = user.submit(1, *user.own_programs(), "--join")
+    user.see_training("trainer-node1-0", f"trainer-node4.{extra}-0")
+    for victim in ("stager", "keeper"):
+        user.kill("node1", victim)
+        user.see_training("trainer-node1-0")
+
+    site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
+    site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
+    assert user.await_end(extra)[0] == "COMPLETED"
+    reached = max(move.version for move in user.notes.read("version"))
+
+    resumed = user.await_start(restarts=1)
+    (warned,) = (save for save in user.notes.read("save") if save.warned)
+    assert {(s.host, s.step) for s in resumed} == {("node5", warned.step), ("node6", warned.step)}
+    user.see_training("trainer-node4-0")
+    user.notes.flag("finish")
+    state, said = user.await_end(job)
+    assert state == "COMPLETED"
+    assert f"has closed, with version {reached} committed" in said
+
+    loaded = next(move for move in user.notes.read("version") if move.name == "trainer-node4-0")
+    assert loaded.version == reached
+    ledger = user.check(user.bring_home(keepers=3))
+    assert all(version.survives for version in ledger.versions())
+
+
+@needs_mpi
+def test_a_job_outlives_a_failed_node_and_is_requeued_when_its_first_node_fails(site, tmp_path):
+    user = User(site, tmp_path, nodes=8)
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    job = user.submit(4, *user.own_programs(), "--trainer-nodes=2", "--spare-nodes=1")
+    assert {s.host for s in user.await_start(restarts=0)} == {"node3"}
+    user.see_training("trainer-node1-0", "trainer-node2-0")
+    user.kill("node1", "slurm-node")  # and with it everything of Headrace's on that node
+    user.see_training("trainer-node1-0")
+
+    user.fail("node3")  # the simulation, and a keeper
+    assert {s.host for s in user.await_start(restarts=1)} == {"node4"}
+    user.see_training("trainer-node1-0", "trainer-node2-0")
+    assert user.job(job)["Restarts"] == "0"
+
+    extra = user.submit(1, *user.own_programs(), "--join")
+    joiner = f"trainer-node5.{extra}-0"
+    user.see_training(joiner)
+    committed = until(lambda: max(0, user.status()["committed"]))
+    site.run("scontrol", "update", "NodeName=node2", "State=DRAIN", "Reason=test")
+    user.fail("node1")  # the batch script, and a second keeper
+    resumed = user.await_start(restarts=2)
+    assert {s.host for s in resumed} == {"node7"}
+    user.see_training("trainer-node4-0", "trainer-node6-0", joiner)
+    user.fail("node6")  # a trainer and a keeper: the job must still end by itself
+    user.see_training("trainer-node4-0")
+    user.notes.flag("finish")
+    state, said = user.await_end(job)
+    assert state == "COMPLETED", said
+    assert user.await_end(extra)[0] == "COMPLETED"
+
+    ledger = user.bring_home(keepers=3)
+    user.check_whatever_happened(ledger)
+    assert max(v.restores for v in ledger.versions() if v.restores is not None) >= committed
+    assert max(lot.step for lot in ledger.lots()) > resumed[0].step > 0

@@ -1,0 +1,23 @@
+import pytest
+
+from headrace.cli.slurm.allocation import parse_duration
+from headrace.cli.slurm.placement import place
+from headrace.core.errors import HeadraceError
+
+
+def test_a_job_goes_on_until_it_lacks_keepers_trainers_or_room_for_the_simulation():
+    placement = place("abcdefg", keepers=3, trainer_nodes=4, spare_nodes=1)
+    assert placement.simulation("abcdefg") == ["e", "f"]
+    assert (placement.shortage("bcfg"), placement.simulation("bcfg")) == ("", ["f", "g"])
+    assert "keepers" in placement.shortage("adefg")
+    assert "spare" in placement.shortage("abcde")
+    assert "trainer" in place("abcd", keepers=3, trainer_nodes=1, spare_nodes=1).shortage("bcd")
+
+
+def test_a_job_with_no_node_left_for_the_simulation_is_refused():
+    with pytest.raises(HeadraceError, match="lower --trainer-nodes"):
+        place("abc", keepers=3, trainer_nodes=2, spare_nodes=1)
+
+
+def test_the_time_left_is_read_in_each_of_its_forms():
+    assert [parse_duration(text) for text in ("4:05", "1:00:00", "2-00:00:01")] == [245, 3600, 172801]
