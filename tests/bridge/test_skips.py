@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -111,6 +112,27 @@ def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig,
     until(lambda: run.status()["phase"] == "draining")
     after = headrace.Ledger.open(rig.directory)
     assert (len(after.lots()), after.skipped_steps()) == (5, ledger.skipped_steps())
+
+
+@pytest.mark.parametrize("kinds", ["take = ['n']", "take = ['xv']"], ids=["global", "local"])
+def test_a_step_whose_writer_dies_while_it_is_read_stays_out(rig, kinds):
+    rig.launch(training=False)
+    command = [*rig.bridge(f"[kinds.k]\n{kinds}"), "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start(command), rig.writer()
+    writer.write()
+    until(lambda: recorded_steps(rig))
+    bridge.send_signal(signal.SIGSTOP)
+    writer.write()
+    writer.process.send_signal(signal.SIGSTOP)
+    bridge.send_signal(signal.SIGCONT)
+    time.sleep(1)  # it has heard of the step, and waits for its bytes
+    writer.process.kill()
+    assert bridge.wait(PATIENCE_S) == 2
+    assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["aborted"]
+    assert recorded_steps(rig) == {0}
+    assert [skip[2:5] for skip in headrace.Ledger.open(rig.directory).skipped_steps()] == [
+        (1, None, "unread")
+    ]
 
 
 def test_a_silent_writer_is_given_up_on(rig):

@@ -6,6 +6,7 @@ output goes to files in memory, and Python's own goes where it did. A pipe would
 without end while it holds the interpreter. If the line is not seen, the ledger says that the end is unknown.
 """
 
+import faulthandler
 import os
 import re
 import sys
@@ -28,6 +29,7 @@ class Chatter:
         sys.stderr.flush()
         self._python, self._real = sys.stderr, os.dup(2)
         sys.stderr = os.fdopen(self._real, "w", buffering=1, closefd=False)
+        faulthandler.enable(self._real)  # or a crash inside ADIOS2 would leave no trace
         self._begin_file()
         return self
 
@@ -37,6 +39,7 @@ class Chatter:
         os.dup2(self._real, 2)
         while self._files:
             self._end_file()
+        faulthandler.disable()
         os.close(self._real)
 
     def trim(self) -> None:

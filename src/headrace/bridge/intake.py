@@ -154,7 +154,7 @@ class Intake:
             self._attributes = own | {STREAM_KEY: _shortest(frame.attributes)}
         for name, attributes in own.items():
             for key, was in self._attributes[name].items():
-                if GIVES_MEANING.search(key) and (now := attributes.get(key)) != was:
+                if GIVES_MEANING.search(key) and (now := attributes.get(key, was)) != was:
                     fix = "Set `moving = true` for" if key == "gridGlobalOffset" else "Keep steady"
                     raise ValueError(f"{fix} the {key} of {name!r}: it was {was}, and is now {now}.")
         return self._attributes

@@ -14,7 +14,7 @@ from headrace.wire.logs import start_logging
 
 RANKS_VARIABLES = ("HEADRACE_RANKS", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
 RANK_MARK = "{rank}"
-OLDEST_ADIOS, NEXT_MAJOR = (2, 11), (3,)
+OLDEST_ADIOS, NEXT_MAJOR = (2, 12), (3,)
 
 
 def run_bridge(
