@@ -5,6 +5,9 @@ from hypothesis import strategies as st
 
 from headrace.bridge.contact import claim_name
 from headrace.bridge.share import Share
+from headrace.producer.reader import RingReader
+from headrace.producer.ring import Geometry, RelayedEntry
+from headrace.producer.writer import RingWriter
 
 
 @given(st.integers(1, 9), st.integers(0, 60), st.integers(1, 12))
@@ -24,3 +27,16 @@ def test_two_readers_never_open_under_one_name(tmp_path):
     with claim_name(contact), claim_name(contact), claim_name(contact):
         assert int(time.time()) >= began + 2
     assert contact.read_text() == "contact"
+
+
+def test_steps_relayed_while_the_ring_has_no_slot_are_recorded_later():
+    geometry = Geometry(slots=16, names_bytes=0)
+    memory = bytearray(geometry.data_at)
+    writer, reader, heard = RingWriter(memory, geometry, 0, 1), RingReader(memory), []
+    for number in range(30):
+        writer.publish_relayed(RelayedEntry(1, 7, number, number))
+        while number >= 20 and reader.unread:  # the feeder comes late
+            place, entry = reader.next()
+            reader.mark_settled(place, staged=False)
+            heard.append(entry)
+    assert [entry.number for entry in heard[1:]] == list(range(30))
