@@ -57,6 +57,14 @@ def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
     assert not math.isfinite(gradients.write(np.empty(gradients.elements, np.float32), 7))
 
 
+def test_a_vector_of_several_tracts_is_copied_whole_and_nothing_beside_it(device):
+    sent, pinning = torch.randn(TRACT_BYTES // 2 + 3, device=device), Pinning(device)
+    room = np.zeros(len(sent) + 2, np.float32)
+    pinning.download(sent, room[1:-1])
+    pinning.upload(room[1:-1], back := torch.empty_like(sent))
+    assert torch.equal(back, sent) and np.array_equal(room, np.pad(sent.cpu(), 1))
+
+
 def test_vectors_cross_tracts_of_a_stagers_memory_which_is_pinned_until_it_is_left(gpu):
     arena, pinning = Arena(), Pinning(gpu)
     memory = ArenaView(arena.fd).data

@@ -5,7 +5,7 @@ import pytest
 import torch
 from torch import optim
 
-from headrace.trainer.cuda.digest import Digester
+from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.replica import TorchReplica
 from tests.trainer.test_replica import Zoo, make, mlp
 
@@ -21,6 +21,12 @@ def train(pairs, device):
         replica.apply(sum(vectors) / sum(range(3, 3 + len(pairs))), 0.5)
 
 
+def capturable(parameters, lr):
+    """It counts its steps on the GPU."""
+    parameters = list(parameters)
+    return optim.Adam(parameters, lr, capturable=parameters[0].is_cuda)
+
+
 @pytest.mark.parametrize(
     ("build", "optimizer"),
     [
@@ -28,23 +34,24 @@ def train(pairs, device):
         (Zoo, optim.NAdam),
         (Zoo, partial(optim.SGD, momentum=0.9)),
         (mlp, partial(optim.Adam, fused=True)),
-        (mlp, partial(optim.Adam, capturable=True)),
+        (mlp, capturable),
         (mlp, optim.Adafactor),
     ],
 )
-def test_a_joiner_becomes_the_same_replica_and_stays_so(gpu, build, optimizer):
-    first, joiner = (make(lambda: build().to(gpu), optimizer, seed=seed, clip_norm=0.1) for seed in (1, 2))
+def test_a_joiner_becomes_the_same_replica_and_stays_so(device, build, optimizer, monkeypatch):
+    monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(device))
+    first, joiner = (make(lambda: build().to(device), optimizer, seed=seed, clip_norm=0.1) for seed in (1, 2))
     assert first[1].spec == joiner[1].spec and first[1].digest() != joiner[1].digest()
-    train([first], gpu)
+    train([first], device)
     joiner[1].load(first[1].save())
     states = set()
     for _ in range(4):
-        train([first, joiner], gpu)
+        train([first, joiner], device)
         assert first[1].digest() == joiner[1].digest()
         states.add(first[1].digest())
     assert len(states) == 4
     assert first[1].save() == joiner[1].save()
-    assert all(tensor.device == gpu for tensor in (*joiner[0].parameters(), *joiner[0].buffers()))
+    assert all(tensor.device == device for tensor in (*joiner[0].parameters(), *joiner[0].buffers()))
     next(joiner[0].parameters()).detach().view(torch.int32)[1, 1] ^= 1
     assert first[1].digest() != joiner[1].digest()
 
@@ -54,7 +61,7 @@ def test_a_cpu_can_check_a_saved_state_against_its_digest_but_cannot_pass_for_a_
     train([trained], gpu)
     assert checker.spec != trained[1].spec
     checker.load(trained[1].save())
-    checker.device = Digester(torch.device("cpu"))
+    checker.device = Gpu(torch.device("cpu"))
     assert checker.digest() == trained[1].digest()
 
 

@@ -1,6 +1,7 @@
 """The `Device` of a model whose parameters are all on one CUDA device."""
 
 from collections.abc import Iterable
+from functools import cached_property
 from typing import Any
 
 import torch
@@ -19,7 +20,10 @@ from headrace.trainer.gradients import Gradients
 class Gpu(Device):
     def __init__(self, device: torch.device) -> None:
         self._device, self._digester, self._pinning = device, Digester(device), Pinning(device)
-        self._side_stream = torch.cuda.Stream(device)  # type: ignore[no-untyped-call]
+
+    @cached_property
+    def _side_stream(self) -> torch.cuda.Stream:
+        return torch.cuda.Stream(self._device)  # type: ignore[no-untyped-call]
 
     def gradients(self, parameters: list[Tensor], sparse: bool, halved: bool) -> Gradients:
         return DeviceGradients(parameters, sparse, halved, self._pinning)
