@@ -1,3 +1,7 @@
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU AND CMAKE_Fortran_COMPILER_VERSION VERSION_LESS 12)
+  message(FATAL_ERROR "Use gfortran 12 or later, or leave the Fortran module out with -DHEADRACE_FORTRAN=OFF.")
+endif()
+
 # Array descriptors differ between compilers, so descriptor.c must see the Fortran compiler's own header.
 get_filename_component(compiler_dir ${CMAKE_Fortran_COMPILER} DIRECTORY)
 find_file(FORTRAN_BINDING_HEADER ISO_Fortran_binding.h REQUIRED

@@ -3,6 +3,7 @@
 !> The axes are reversed, as HDF5 and netCDF do: `tiles(32, 16, n)` is `[n, 16, 32]` in C and in the trainer, and no
 !> value moves. A field outlives the call that makes it, so its array is taken as a pointer. The compiler then accepts
 !> only an array with the TARGET or POINTER attribute, and never passes a temporary copy that would be gone by the put.
+!> The constructors are BIND(C) because gfortran 12 otherwise passes `particles%x` with the address of `particles`.
 module headrace_fields
     use, intrinsic :: iso_c_binding
     use headrace_binding, only: c_field, c_locate, max_axes
@@ -11,12 +12,17 @@ module headrace_fields
     public :: headrace_field, to_c, mistake_in
 
     integer, parameter :: max_name = 255, max_rank = 15
+    integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3
+    character(*), parameter :: fixes(none:bad_offsets) = [character(80) :: "", &
+        "Give each field an array that exists: allocate it, or associate its pointer.", &
+        "Give `component_axes` as 0 or more, and fewer than the array has.", &
+        "Give `offsets` as a contiguous array, with one more entry than samples."]
 
-    type :: headrace_field
+    type, bind(c) :: headrace_field
         private
-        character(max_name + 2, c_char) :: name = c_null_char  ! with room to be too long, and refused
-        character(5, c_char) :: dtype = c_null_char
-        character(80) :: mistake = "Give each field an array that exists: allocate it, or associate its pointer."
+        character(kind=c_char) :: name(max_name + 2) = c_null_char  ! with room to be too long, and refused
+        character(kind=c_char) :: dtype(5) = c_null_char
+        integer(c_int) :: mistake = no_array
         type(c_ptr) :: data = c_null_ptr, offsets = c_null_ptr
         integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0
     end type
@@ -29,95 +35,97 @@ module headrace_fields
 
 contains
 
-    type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         real(c_float), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<f4")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         real(c_double), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<f8")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         complex(c_float_complex), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<c8")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         complex(c_double_complex), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<c16")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         integer(c_int8_t), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "|i1")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         integer(c_int16_t), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<i2")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         integer(c_int32_t), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<i4")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
-    type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field)
-        character(*), intent(in) :: name
+    type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field) bind(c, name="")
+        character(*, c_char), intent(in) :: name
         integer(c_int64_t), pointer, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         field = named(name, "<i8")
         if (associated(array)) call describe(field, array, offsets, component_axes)
     end function
 
     type(headrace_field) function named(name, dtype) result(field)
         character(*), intent(in) :: name, dtype
-        field%name = name(:min(len_trim(name), max_name + 1))//c_null_char
-        field%dtype = dtype//c_null_char
+        integer :: length
+        length = min(len_trim(name), max_name + 1)
+        field%name(:length) = transfer(name, field%name, length)
+        field%dtype(:len(dtype)) = transfer(dtype, field%dtype)
     end function
 
     subroutine describe(field, array, offsets, component_axes)
         type(headrace_field), intent(inout) :: field
         type(*), intent(in), target :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer, intent(in), optional :: component_axes
+        integer(c_int), intent(in), optional :: component_axes
         integer(c_int64_t) :: strides(max_rank)
         integer :: axes, components
         axes = rank(array)
         components = 0
         if (present(component_axes)) components = component_axes
-        field%mistake = "Give `component_axes` as 0 or more, and fewer than the array has."
+        field%mistake = bad_components
         if (components < 0 .or. components >= max(axes, 1)) return
         field%ndim = axes
         field%data = c_locate(array, strides)
@@ -125,24 +133,20 @@ contains
         field%shape(:axes) = cshift(field%shape(axes:1:-1), components)
         field%strides(:axes) = cshift(strides(axes:1:-1), components)
         if (present(offsets)) then
-            field%mistake = "Give `offsets` as a contiguous array, with one more entry than samples."
+            field%mistake = bad_offsets
             if (.not. associated(offsets)) return
             if (size(offsets) == 0 .or. .not. is_contiguous(offsets)) return
             field%offsets = c_loc(offsets(lbound(offsets, 1)))
             field%samples = size(offsets, kind=c_int64_t) - 1
         end if
-        field%mistake = ""
+        field%mistake = none
     end subroutine
 
     !> Blank unless a field has a fault that C could not see.
     function mistake_in(fields) result(mistake)
         type(headrace_field), intent(in) :: fields(:)
-        character(80) :: mistake
-        integer :: i
-        mistake = ""
-        do i = 1, size(fields)
-            if (mistake == "") mistake = fields(i)%mistake
-        end do
+        character(len(fixes)) :: mistake
+        mistake = fixes(max(none, maxval(fields%mistake)))
     end function
 
     !> It points into `field`.

@@ -1,5 +1,6 @@
 """Real feeders on the real wire, between a stand-in keeper and stand-in stagers that note what they get."""
 
+import os
 import subprocess
 import sys
 import time
@@ -139,6 +140,13 @@ class World:
             return NativeProducer(self.library, self.directory, rank=rank, node=node)
         return Producer(self.directory, rank=rank, node=node)
 
+    def producer_and_ring(self):
+        """With a path to its ring."""
+        before = _rings()
+        out = self.producer()
+        (path,) = (path for inode, path in _rings().items() if inode not in before)
+        return out, path
+
     def run_for(self, seconds):
         self.host.after(seconds, self.host.stop)
         self.host.run()
@@ -180,6 +188,11 @@ class World:
             service.close()
             host.close()
         self.host.close()
+
+
+def _rings():
+    paths = [path for path in Path("/proc/self/fd").glob("*") if path.exists()]
+    return {path.stat().st_ino: path for path in paths if "headrace-ring" in os.readlink(path)}
 
 
 def _same(lot, receipt):

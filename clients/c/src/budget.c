@@ -39,12 +39,16 @@ double hr_allowance_s(const Budget *budget, const Kind *kinds, const Kind *kind)
 }
 
 void hr_charge(Budget *budget, Kind *kinds, Kind *kind, double spent_s, double done) {
-    for (; budget->is_ahead && kinds; kinds = kinds->next) {
-        kinds->needed_s = kinds->need_s;
-        kinds->need_s = 0;
+    double most_s = budget->deadline_s;
+    for (; kinds; kinds = kinds->next) {
+        if (budget->is_ahead) {
+            kinds->needed_s = kinds->need_s;
+            kinds->need_s = 0;
+        }
+        most_s = MAX(most_s, kinds->need_s);
     }
     budget->is_ahead = false;
     budget->spent_s += spent_s;
-    double untried_s = budget->turns && kind->needed_s ? kind->needed_s : budget->deadline_s;
+    double untried_s = budget->turns && kind->needed_s ? kind->needed_s : most_s;
     kind->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
 }

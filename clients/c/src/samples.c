@@ -1,9 +1,11 @@
 #include "samples.h"
 
+#include <math.h>
 #include <string.h>
 #include <xxhash.h>
 
-enum { MAX_CHUNK_SAMPLES = 1 << 17 }; /* tiny samples cost time by the piece, not by the byte */
+enum { MAX_CHUNK_RUNS = 1 << 17 }; /* a few milliseconds, even if each misses the cache */
+enum { AHEAD_TICKETS = 6 };
 
 static int64_t gcd(int64_t a, int64_t b) { return b ? gcd(b, a % b) : a; }
 
@@ -39,20 +41,47 @@ static int64_t rows_of(const Field *field, int64_t index) {
     return field->given.offsets ? field->given.offsets[index + 1] - field->given.offsets[index] : 1;
 }
 
-/* The end of the tickets from `lo` whose samples fit in `room`, but at least one; and their size. */
+/* The end of the tickets from `lo` whose samples make one chunk in `room`, but at least one; and their size.
+ */
 static int64_t fit(const Fields *fields, const Lottery *lottery, int64_t lo, int64_t end, int64_t room,
                    int64_t *bytes) {
-    int64_t hi = lo;
-    *bytes = 0;
+    int64_t hi = lo, size = 0, runs = 0;
     for (int64_t index = index_of(lottery, lo); hi < end; hi++, index = index_after(lottery, index)) {
-        int64_t size = 0;
-        for (const Field *field = fields->list; field < fields->list + fields->count; field++)
-            size += rows_of(field, index) * field->row_bytes +
-                    (field->given.offsets ? (int64_t)sizeof(uint32_t) : 0);
-        if (hi > lo && *bytes + size > room) break;
-        *bytes += size;
+        for (const Field *field = fields->list; field < fields->list + fields->count; field++) {
+            int64_t rows = rows_of(field, index);
+            size += rows * field->row_bytes + (field->given.offsets ? (int64_t)sizeof(uint32_t) : 0);
+            runs += MAX(1, hr_count_runs(rows, field->strides[0], &field->row_route));
+        }
+        if (hi > lo && (size > room || runs > MAX_CHUNK_RUNS)) break;
+        *bytes = size;
     }
     return hi;
+}
+
+static const char *start_of(const Field *field, int64_t index) {
+    int64_t row = field->given.offsets ? field->given.offsets[index] : index;
+    return (const char *)field->given.data + row * field->strides[0];
+}
+
+/* The processor cannot guess where the next tickets' samples lie. Unless this is inlined, GCC takes it for
+ * a function with no effect, and drops it. */
+__attribute__((always_inline)) static inline void fetch_ahead(const Field *field, int64_t index) {
+    int64_t rows = field->strides[0] == field->row_route.run_bytes ? rows_of(field, index) : 1;
+    int64_t bytes = MIN(AHEAD_BYTES, rows * field->row_route.run_bytes);
+    const char *start = start_of(field, index);
+    for (int64_t at = 0; at < bytes; at += LINE_BYTES) __builtin_prefetch(start + at, 0, 2);
+}
+
+static bool copy_column(Copier *copier, const Field *field, const Lottery *lottery, int64_t lo, int64_t hi) {
+    if (!field->row_bytes || !field->given.shape[0]) return true;
+    int64_t index = index_of(lottery, lo), ahead = index_of(lottery, lo + AHEAD_TICKETS);
+    for (; lo < hi; lo++, index = index_after(lottery, index), ahead = index_after(lottery, ahead)) {
+        if (lo + AHEAD_TICKETS < hi) fetch_ahead(field, ahead);
+        if (!hr_copy(copier, start_of(field, index), rows_of(field, index), field->strides[0],
+                     &field->row_route))
+            return false;
+    }
+    return true;
 }
 
 static bool copy_chunk(Copier *copier, const Fields *fields, const Lottery *lottery, int64_t lo, int64_t hi) {
@@ -63,16 +92,8 @@ static bool copy_chunk(Copier *copier, const Fields *fields, const Lottery *lott
              ticket++, index = index_after(lottery, index))
             copier->to = mempcpy(copier->to, &(uint32_t){(uint32_t)rows_of(field, index)}, sizeof(uint32_t));
     }
-    for (const Field *field = fields->list; field < end; field++) {
-        if (!field->row_bytes || !field->given.shape[0]) continue;
-        for (int64_t ticket = lo, index = index_of(lottery, lo); ticket < hi;
-             ticket++, index = index_after(lottery, index)) {
-            int64_t row = field->given.offsets ? field->given.offsets[index] : index;
-            const char *from = (const char *)field->given.data + row * field->strides[0];
-            if (!hr_copy(copier, from, rows_of(field, index), field->strides[0], &field->row_route))
-                return false;
-        }
-    }
+    for (const Field *field = fields->list; field < end; field++)
+        if (!copy_column(copier, field, lottery, lo, hi)) return false;
     return true;
 }
 
@@ -80,10 +101,11 @@ void hr_copy_samples(Writer *writer, const Fields *fields, const Lottery *lotter
                      double stop_at) {
     lot->cut_reason = CUT_DEADLINE;
     while (lot->kept < lot->wanted && now_s() < stop_at) {
-        int64_t bytes, room = MIN(CHUNK_BYTES, hr_largest_free(&writer->extents));
-        int64_t end = MIN(lot->wanted, lot->kept + MAX(1, MAX_CHUNK_SAMPLES / fields->count));
-        int64_t hi = fit(fields, lottery, lot->kept, end, room, &bytes);
-        Copier copier = {.to = hr_add_chunk(writer, lot->kept, hi, bytes), .stop_at = stop_at};
+        int64_t bytes = 0, room = MIN(CHUNK_BYTES, hr_largest_free(&writer->extents));
+        int64_t hi = fit(fields, lottery, lot->kept, lot->wanted, room, &bytes);
+        /* A chunk of several samples is short, and worth finishing. One sample may be of any size. */
+        Copier copier = {.to = hr_add_chunk(writer, lot->kept, hi, bytes),
+                         .stop_at = hi - lot->kept > 1 ? INFINITY : stop_at};
         if (!copier.to) {
             lot->cut_reason = CUT_RING_FULL;
             return;

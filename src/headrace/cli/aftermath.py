@@ -49,16 +49,20 @@ def _did_its_part(child: Child, ledger: "headrace.Ledger") -> bool:
         return False
     if "HEADRACE_RANK" in child.env:
         return all(str(rank) != child.env["HEADRACE_RANK"] for rank, _, _ in ledger.open_ranges())
+    if "HEADRACE_RANKS" in child.env:  # it started them all
+        return not ledger.open_ranges()
     ids = {event.trainer for event in ledger.trainer_events() if event.name == child.env["HEADRACE_NAME"]}
     started = time.time() - (time.monotonic() - child.started_at)
     return any(c.trainer in ids for v in ledger.versions() if v.time > started for c in v.contributions)
 
 
 def _cpu_s(group: int | None) -> float:
-    ticks = 0
+    """Of a process group and its children, since mpirun gives each rank a group of its own."""
+    stats = {}
     for stat in Path("/proc").glob("[0-9]*/stat"):
         with contextlib.suppress(OSError):
-            fields = stat.read_text(errors="replace").rpartition(")")[2].split()
-            if fields and int(fields[2]) == group:
-                ticks += sum(map(int, fields[11:15]))
+            if fields := stat.read_text(errors="replace").rpartition(")")[2].split():
+                stats[stat.parent.name] = fields
+    members = {pid for pid, fields in stats.items() if int(fields[2]) == group}
+    ticks = sum(sum(map(int, fields[11:15])) for pid, fields in stats.items() if {pid, fields[1]} & members)
     return ticks / os.sysconf("SC_CLK_TCK")

@@ -42,6 +42,7 @@ class LocalRun:
         settings: Settings | None = None,
         env: Mapping[str, str] | None = None,
         restart_ranks: bool = False,
+        mpi: bool = False,
         wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv,
     ) -> None:
         if min(ranks, feeders, trainers, stagers) < 0 or keepers not in (1, 3, 5):
@@ -52,6 +53,9 @@ class LocalRun:
         self._trainers = trainers if self._training else 0
         if (self._ranks and not feeders) or (self._trainers and not stagers):
             raise ValueError("Give the ranks at least one feeder, and the trainers at least one stager.")
+        if mpi and feeders != 1:
+            raise ValueError("Give one feeder to ranks that start together, since they share a node.")
+        self._mpi = mpi
         self._feeders, self._stagers, self._keepers = feeders, stagers, keepers
         self._settings, self._env = dict(settings or {}), dict(env or {})
         self._restart_ranks, self._wrap = restart_ranks, wrap
@@ -73,7 +77,7 @@ class LocalRun:
                 *(self._make.role("stager", f"stager-{i}", f"stager-{i}") for i in range(self._stagers)),
                 *(self._make.role("feeder", f"feeder-{i}", f"feeder-{i}") for i in range(self._feeders)),
                 *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
-                *(self._rank(rank) for rank in range(self._ranks)),
+                *(self._rank(rank) for rank in range(min(self._ranks, 1) if self._mpi else self._ranks)),
             )
             threading.Thread(target=self._follow, name="headrace-follower", daemon=True).start()
             self._exits = exits.pop_all()
@@ -165,7 +169,9 @@ class LocalRun:
     def _rank(self, rank: int) -> Child:
         node = f"feeder-{rank * self._feeders // self._ranks}"
         child = self._make.process(f"rank-{rank}", self._simulation, node=node)
-        child.env |= {"HEADRACE_RANK": str(rank), "HEADRACE_RANKS": str(self._ranks)}
+        child.env["HEADRACE_RANKS"] = str(self._ranks)
+        if not self._mpi:  # or every rank would inherit the one number
+            child.env["HEADRACE_RANK"] = str(rank)
         child.restart = self._restart_ranks
         return child
 

@@ -99,6 +99,7 @@ def run(
     stagers: Annotated[int, Option(min=1)] = 1,
     keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
+    mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
 ) -> None:
     """Run everything on this machine. In a directory that has a run already, resume it."""
     from headrace.cli.follow import follow
@@ -115,6 +116,7 @@ def run(
             stagers=stagers,
             keepers=keepers,
             restart_ranks=restart_ranks,
+            mpi=mpi,
         )
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None

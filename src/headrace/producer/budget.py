@@ -48,5 +48,7 @@ class Budget:
     def charge(self, kind: str, spent_s: float, done: float) -> None:
         """`done` is the fraction of the kind's copying that there was time for."""
         self.spent_s += spent_s
-        untried_s = self._needed_s[kind] if kind in self._favoured else self._deadline_s
+        # A kind that got no time is taken to need as much as any: a lower guess could starve it for good.
+        most_s = max([self._deadline_s, *self._needs_s.values()])
+        untried_s = self._needed_s[kind] if kind in self._favoured else most_s
         self._needs_s[kind] = spent_s / done if done else max(spent_s, untried_s)

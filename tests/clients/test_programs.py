@@ -1,0 +1,190 @@
+"""Programs in C++ and Fortran, built against an installed copy as a user would build them."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import headrace
+from headrace.core.columns import POSITION, parse_attributes, parse_schema
+from headrace.core.records import Offered, RankClosed
+from tests.clients.build import PREFIX_VARIABLE, ROOT, SANITIZE, cmake, installed, need, run
+from tests.meshes import reference
+from tests.producer.test_declared import as_delivered
+from tests.system.rig import ENV, PATIENCE_S, until
+
+HERE = Path(__file__).parent
+
+
+def finish(world, *command, **variables):
+    """Runs a rank beside a feeder. Returns what it printed."""
+    feeder = world.feeder()
+    world.until(lambda: feeder.id in world.keeper.reports)
+    rank = subprocess.Popen(
+        command, env=os.environ | variables, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    )
+    world.processes.append(rank)
+    world.until(lambda: rank.poll() is not None)
+    printed = rank.communicate()[0].decode()
+    assert rank.returncode == 0, printed
+    world.until(lambda: "finished" in [row.how for row in world.keeper.of(RankClosed)])
+    return printed
+
+
+def counting(dtype, *shape):
+    return np.arange(np.prod(shape)).astype(dtype).reshape(shape)
+
+
+def test_the_library_needs_no_mpi_and_no_python_and_shows_only_its_header(clients):
+    needed = re.findall(r"NEEDED.*\[(.*?)\.so", run("readelf", "-d", clients.library))
+    assert {name for name in needed if not name.startswith("ld-")} <= {"libc", "libpthread", "libcrypto"}
+    header = (clients.prefix / "include" / "headrace.h").read_text()
+    shown = set(re.findall(r" T (\w+)", run("nm", "-D", clients.library)))
+    assert shown == set(re.findall(r"^(?:\w+ )+\*?(headrace_\w+)\(", header, re.MULTILINE))
+    assert (
+        run("pkg-config", "--modversion", clients.prefix / "lib/pkgconfig/headrace.pc").strip()
+        == tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
+    )
+
+
+def test_no_misuse_from_cpp_brings_a_signal_a_leak_or_half_a_put(world, tmp_path_factory):
+    need("c++", "pkg-config")
+    program, flags = world.directory / "misuse", installed(tmp_path_factory, sanitized=True).flags("headrace")
+    run(
+        "c++",
+        "-std=c++11",
+        "-Wall",
+        "-Wextra",
+        "-Wpedantic",
+        "-Werror",
+        *SANITIZE.split(),
+        HERE / "misuse.cpp",
+        "-o",
+        program,
+        *flags,
+    )
+    finish(world, program, world.directory)
+    assert [(row.lot.rank, row.lot.kind) for row in world.keeper.of(Offered)] == [
+        (4, "paired"),
+        (4, "default"),
+    ]
+
+
+def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
+    need("gfortran", "pkg-config")
+    program, checks = (
+        world.directory / "shapes",
+        ["-std=f2018", "-fcheck=all", "-ffpe-trap=invalid,zero,overflow"],
+    )
+    run("gfortran", *checks, HERE / "shapes.f90", "-o", program, *clients.flags("headrace-fortran"))
+    printed = finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
+    assert "Keep the fields, dtypes and shapes of the kind 'default'" in printed
+    assert "headrace: Give `tile` 1 to 8 axes" in printed and "temporary" not in printed
+
+    tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
+    plain = {
+        "default": {"x": tiles, "section": tiles[:, 1:, ::-2]},
+        "types": {name: five.astype(dtype) for name, dtype in {"i1": "i1", "i2": "i2", "x": "f8"}.items()}
+        | {"id": 10 * five.astype("i4"), "c4": (five - 1j).astype("c8"), "c8": five - 1j},
+    }
+    mesh = {
+        "phi": counting("f4", 6, 10),
+        "u": np.moveaxis(counting("f4", 3, 6, 10), 0, -1),
+        "v": counting("f8", 6, 10, 2),
+    }
+    how = {"tile": (2, 4), "halo": 1, "ghosts": (0, 1), "periodic": (True, False), "origin": (7, 100)}
+    particles = {"xv": counting("f8", 6, 7).T, "id": pairs}
+    expected = {
+        kind: {i: {name: array[i].tobytes() for name, array in fields.items()} for i in range(5)}
+        for kind, fields in plain.items()
+    } | {
+        "ragged": {
+            i: {"x": pairs[lo:hi].tobytes(), "x.rows": hi - lo, "end": np.int64(hi).tobytes()}
+            for i, (lo, hi) in enumerate([(0, 3), (3, 3), (3, 7)])
+        },
+        "empty": {},
+        "mesh": as_delivered(reference.cut(mesh, **how)),
+        "particles": as_delivered(reference.cut(particles, bunch=3, origin=1 << 40), ragged=True),
+    }
+    world.until(lambda: world.keeper.counts["staged"] == sum(map(len, expected.values())))
+    assert {row.lot.kind: world.delivered(row.lot) for row in world.keeper.of(Offered)} == expected
+    schemas = {block.span.lot.kind: block.schema for stager in world.stagers for block, _ in stager.blocks}
+    for kind, fields in plain.items():
+        assert {f.name: (f.dtype, f.shape) for f in parse_schema(schemas[kind])} == {
+            name: (array.dtype, array.shape[1:]) for name, array in fields.items()
+        }
+    shapes = {field.name: field.shape for field in parse_schema(schemas["mesh"])}
+    assert shapes == {"phi": (4, 6), "u": (4, 6, 3), "v": (4, 6, 2), POSITION: (2,)}
+    assert parse_attributes(schemas["mesh"]) == {"phi": {"unitSI": 1.5}}
+
+
+def pause_then_kill(running):
+    os.kill(running.pid("feeder-0"), signal.SIGSTOP)
+    time.sleep(1)
+    for name in ("feeder-0", "stager-0"):
+        os.kill(running.pid(name), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("accident", [None, pause_then_kill])
+def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accident):
+    need("gfortran", "mpifort", "mpirun")
+    example, gate = ROOT / "examples" / "fortran_mpi", tmp_path / "gate"
+    cmake(example, tmp_path / "build", f"-DCMAKE_PREFIX_PATH={clients.prefix}")
+    # The simulation is short, and on a slow machine could be over before the rest had started.
+    # It also outlasts the run, as one that writes its own output would.
+    held_back = ["sh", "-c", 'until [ -e "$0" ]; do sleep 0.1; done; "$@" && sleep 5', gate]
+    mpirun = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "-n", "8"]
+    with headrace.LocalRun(
+        tmp_path / "run",
+        simulation=[*held_back, *mpirun, tmp_path / "build" / "stir"], ranks=8, mpi=True,
+        training=[sys.executable, example / "train.py"], env=ENV,
+    ) as running:  # fmt: skip
+        until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
+        gate.touch()
+        if accident:
+            until(lambda: running.status().get("version", 0) > 0)
+            accident(running)
+        running.wait(PATIENCE_S)
+        assert running.exit_codes()["rank-0"] == 0
+    ledger = headrace.Ledger.open(tmp_path / "run")
+    assert ledger.closed and ledger.audit() == [] and ledger.open_ranges() == []
+    assert sorted((lot.rank, lot.step, lot.count) for lot in ledger.lots()) == [
+        (rank, step, 8) for rank in range(8) for step in range(0, 801, 4)
+    ]
+    dropped = ledger.totals()["dropped"]
+    assert set(dropped) <= {"no_target", "keep_rate"} | ({"lost", "link_lost"} if accident else set())
+    used = {lot.rank for lot in ledger.lots() for fate, _ in ledger.fates(lot) if fate.state == "used"}
+    assert used == set(range(8))
+    assert np.median([version.loss for version in ledger.versions()][-10:]) < 0.5
+
+
+def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
+    """AddressSanitizer must be the first library in a process, so they run in a pytest of their own."""
+    variables = {
+        PREFIX_VARIABLE: str(installed(tmp_path_factory, sanitized=True).prefix),
+        "LD_PRELOAD": run("cc", "-print-file-name=libasan.so").strip(),
+        "ASAN_OPTIONS": "detect_leaks=0",  # Python's own; misuse.cpp looks for the library's
+    }
+    paths = [ROOT / "tests/producer", HERE / "test_settings.py", HERE / "test_declaring.py"]
+    chosen = "(test_settings or test_declaring or [c] or [c- or -c]) and not (heavy or far_too_large)"
+    printed = run(
+        sys.executable,
+        "-m",
+        "pytest",
+        "-q",
+        "--capture=sys",
+        f"--basetemp={tmp_path}",
+        "-k",
+        chosen,
+        *paths,
+        env=os.environ | variables,
+        cwd=ROOT,
+    )
+    assert int(re.search(r"(\d+) passed", printed)[1]) > 40

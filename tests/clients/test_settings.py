@@ -1,0 +1,118 @@
+"""The C library reads run.toml by itself, and must understand it just as the Python processes do."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from headrace import HeadraceError
+from headrace.cli.rundir import render
+from headrace.core.config import MB, parse_config
+from headrace.core.tickets import Lot, Lottery
+from headrace.producer.reader import RingReader
+from tests.clients.native import NativeProducer
+
+KINDS = ["plain", "a.b", 'φ "😀"', "c\\d"]
+WEIGHTS = {
+    "kind_weights": dict(zip(KINDS, [2, 0.5, 3.25, 1e1], strict=True)),
+    "rank_weights": {"1-9": 0.25, "0": 3},
+}
+SPELLINGS = [
+    "",
+    render({}),
+    render(
+        {
+            "run": {"seed": (1 << 63) - 1},
+            "simulation": {"ring_mb": 1.5},
+            "drops": {"policy": "weighted", **WEIGHTS},
+        }
+    ),
+    "run.seed = 0xff_ff\r\nsimulation = { 'ring_mb' = +1_0e-1, deadline_ms = 450 }\r\n",
+    r'''
+    [ "run" ]  # seed = 1
+    keepers = [ "a]#\":1",  # ]
+        """
+[simulation]
+ring_mb = 1 "" :2""", 'c\:3', ]
+    seed = 0o17
+    [drops . kind_weights]
+    plain = 0b11
+    "a.b" = 2.5
+    "\u03c6 \"\U0001F600\"" = 4
+    'c\d' = 1E-2
+    [drops]
+    policy = 'weighted'
+    max_age_s = inf
+    rank_weights.0-5 = 2
+    rank_weights."0" = 7
+    ''',
+]
+
+
+@pytest.mark.parametrize("text", SPELLINGS, ids=range(len(SPELLINGS)))
+def test_every_spelling_means_what_it_does_in_python(world, text):
+    (world.directory / "run.toml").write_bytes(text.encode())
+    config = parse_config(text.encode())
+    out, path = world.producer_and_ring()
+    reader = RingReader(memory := np.memmap(path))
+    assert len(memory) - reader.geometry.data_at == pytest.approx(config.simulation.ring_mb * MB)
+    reader.steer(0.0003, stopped=False)
+    reader.next()
+    for kind in KINDS:
+        receipt = out.put(0, kind=kind, x=np.ones(30_000, "u1"))
+        lottery = Lottery(config.run.seed, Lot(0, out.incarnation, 0, kind, 30_000))
+        share = min(1, 0.0003 * config.drops.weight(0, kind))
+        assert reader.next()[1].keep_share == share
+        assert receipt.indices().tolist() == sorted(lottery.indices(0, lottery.kept(share)))
+
+
+def test_a_damaged_file_is_opened_or_refused_but_never_when_python_would_read_it(world):
+    world.spawn()  # or each producer would spend its deadline looking for a feeder as it closes
+    world.until(lambda: world.keeper.reports)
+    refused = 0
+    for seed in range(1500):
+        random, text = Random(seed), list(SPELLINGS[-1])
+        for _ in range(random.randint(1, 3)):
+            text[random.randrange(len(text))] = random.choice(
+                [*"[]{}\"'\\#=.,\n 1", "", "[" * 99, "a" * 2000]
+            )
+        data = "".join(text[: random.choice([None, random.randrange(len(text))])]).encode()
+        (world.directory / "run.toml").write_bytes(data)
+        try:
+            world.producer()
+        except HeadraceError as error:
+            assert "Correct line" in str(error)
+            refused += 1
+            if b"a" * 1000 not in data:
+                with pytest.raises(HeadraceError):
+                    parse_config(data)
+    assert 300 < refused < 1400
+
+
+def test_the_run_the_rank_the_node_and_the_secret_come_from_the_environment(world, monkeypatch):
+    secret = world.directory / "secret"
+    variables = {"HEADRACE_RUN": world.directory, "HEADRACE_NODE": "node", "SLURM_PROCID": 9, "PMIX_RANK": 5}
+    for name, value in (variables | {"HEADRACE_SECRET": f" {secret.read_text()}"}).items():
+        monkeypatch.setenv(name, str(value))
+    secret.unlink()
+    world.feeder()
+    receipt = NativeProducer(world.library).put(0, x=np.ones(3))
+    world.until(lambda: receipt.staged)
+    assert receipt.rank == 5
+
+
+@pytest.mark.parametrize(
+    ("spoil", "words"),
+    [
+        (lambda run, _: (run / "run.toml").unlink(), "No such file.*headrace init"),
+        (lambda run, _: (run / "run.toml").write_text("\n[simulation]\ndeadline_ms = 451"), "line 3 of"),
+        (lambda run, _: (run / "secret").unlink(), "copy it from"),
+        (lambda run, _: (run / "secret").chmod(0o640), "chmod 600"),
+        (lambda run, _: (run / "secret").write_text(" short " + " " * 20), "too short"),
+        (lambda _, variables: variables.setenv("HEADRACE_RANK", "one"), "Set HEADRACE_RANK"),
+    ],
+)
+def test_a_wrong_run_is_refused_with_its_fix(world, monkeypatch, spoil, words):
+    spoil(world.directory, monkeypatch)
+    with pytest.raises(HeadraceError, match=words):
+        NativeProducer(world.library, world.directory)
