@@ -26,15 +26,21 @@ def simulate(options):
 def train(options):
     import torch
 
+    name = os.environ["HEADRACE_NAME"]
     model = torch.nn.Linear(4, 1)
     model.ballast = torch.nn.Parameter(torch.zeros(options.parameters))
-    compute_s = options.compute_s * (options.slowness if os.environ["HEADRACE_NAME"] == "trainer-1" else 1)
+    compute_s = options.compute_s * (options.slowness if name == "trainer-1" else 1)
 
     def loss_of(batch):
         x = batch["x"][:, :4]
         return ((model(x) - x.sum(1, keepdim=True)) ** 2).mean() * options.scale
 
-    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01), evaluate=loss_of)
+    def drag(version, how):
+        if options.finish.with_name(f"drag-{name}").exists():
+            time.sleep(0.2)
+
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    trainer = headrace.Trainer(model, optimizer, evaluate=loss_of, on_version=drag)
     for batch in trainer.batches(options.batch):
         loss = loss_of(batch)
         loss.backward()

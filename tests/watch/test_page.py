@@ -38,7 +38,10 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
         said = page.text_content("#verdict")
         assert "Degraded" in said and "trainer-1 (silent" in said and "1 stager lost: stager-2" in said
 
+        (drag := tmp_path / "drag-trainer-1").touch()  # or it would have caught up before anyone looked
         os.kill(run.pid("trainer-1"), signal.SIGCONT)
+        page.wait_for_selector(cell("trainer-1", "catching_up"))
+        drag.unlink()
         run.release("stager-2")
         page.wait_for_selector(cell("trainer-1", "training"))
         page.wait_for_selector(cell("trainer-2", "training"))

@@ -25,7 +25,7 @@ from headrace.keeper.vault import Vault
 LOOK_EVERY_S = 0.5
 LATELY_S, LATELY_STEPS, MOST_LOOKS = 10.0, 3, 1200
 REMEMBER_EVERY_S, REMEMBER_EVERY_SEGMENTS = 10.0, 20
-LONGEST_RECALL_SEGMENTS = 1000
+LONGEST_RECALL_SEGMENTS, LONGEST_RECALL_S = 1000, 30.0
 FIND_KEEPER_S = 5.0
 MOST_GONE, MOST_LOSSES = 1024, 64
 
@@ -94,6 +94,8 @@ class Monitor:
         """Walks back to the last segment that has the chronicle. Training does not wait for this."""
 
         def read(data: Bytes | None, denied: bool) -> None:
+            if data is None and not denied and self._clock() < self._began_at + LONGEST_RECALL_S:
+                return self._host.after(LOOK_EVERY_S, lambda: self._recall(file, segments))
             if data is None or self._scribe.stopped:
                 return self._recall(None, segments)
             segment = msgspec.msgpack.decode(data.data, type=Segment)

@@ -15,6 +15,7 @@ LEAST_EVERY_S = 0.5
 VITALS_PER_S = 512  # from all stagers together
 SILENT_S = 0.5
 BEHIND_VERSIONS = 3
+CATCHING_UP_S = 2.0  # it is shown for this long, as it is often over between two looks
 SLOW_SCALE, SLOW_MISSES = 0.8, 2
 WAITING_SHARE = 0.7
 
@@ -26,7 +27,7 @@ class Gauge:
         self._spent_s: defaultdict[Activity, float] = defaultdict(float)
         self._starved: dict[Seat, float] = {}  # the share of recent glances
         self._compute_s: dict[Seat, float] = {}  # smoothed
-        self._behind: set[Seat] = set()  # catching up is often over between two reports
+        self._behind_at: dict[Seat, float] = {}
         self._unseen = 0.0
 
     def glance(self, seats: list[Seat]) -> None:
@@ -41,10 +42,10 @@ class Gauge:
             activity = self._activity(seat)
             self._starved[seat] = 0.85 * before.get(seat, 0.0) + 0.15 * (activity == "starved")
             if seat.version < 0 or self._view.version - seat.version >= BEHIND_VERSIONS:
-                self._behind.add(seat)
+                self._behind_at[seat] = now
             elif not self._is_silent(seat):
                 self._spent_s[activity] += elapsed_s
-        self._behind.intersection_update(seats)
+        self._behind_at = {seat: at for seat, at in self._behind_at.items() if now - at < CATCHING_UP_S}
 
     def read(self) -> Vitals | None:
         """Of the trainers at the last glance, if vitals are due."""
@@ -73,7 +74,6 @@ class Gauge:
             view.host.sockets(),
         )
         self._spent_s.clear()
-        self._behind.clear()
         self._unseen = self._gate.oldest_s = 0.0
         return vitals
 
@@ -95,7 +95,7 @@ class Gauge:
             return "silent"
         if seat.version >= 0 and seat.too_slow and (seat.scale < SLOW_SCALE or seat.misses >= SLOW_MISSES):
             return "slow"
-        if seat in self._behind:
+        if seat in self._behind_at:
             return "catching_up"
         if seat.scale < SLOW_SCALE:
             return "slow"

@@ -31,9 +31,9 @@ def bottleneck(run: Situation) -> Finding | None:
     shed = run.dropped(Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
     if shares["starved"] > HUNGRY:
         return _why_starved(run, shed)
-    if shed > NOTICEABLE:
-        return _why_busy(run, 1 - shed, f"{shed:.0%} of samples shed")
     taken = (run.count("used") + run.count("held_out")) / max(1, run.offered)
+    if shed > NOTICEABLE:  # while full buffers are run down, more is taken than kept
+        return _why_busy(run, max(1 - shed, taken), f"{shed:.0%} of samples shed")
     if not run.finished and taken < 0.6 and run.scene.lately.seconds > 2 * run.scene.step_s:
         return _why_busy(run, taken, f"buffers filling, with {taken:.0%} of samples trained on")
     return Finding("none", "", f"{_lost(shed)} and the trainers busy", "change nothing")

@@ -89,7 +89,7 @@ def _samples(seen: Overview) -> Iterator[Text]:
     samples = seen["samples"]
 
     def part(name: str, count: int) -> str:
-        return f"{count:,} {name} ({count / max(1, samples['offered']):.0%})"
+        return f"{count:,} {name} ({min(1, count / max(1, samples['offered'])):.0%})"
 
     parts = [
         f"{samples['offered']:,} offered",

@@ -193,7 +193,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     if refused := _refused(run):
         yield refused
     if skipped := status.get("skipped_steps"):
-        evidence = "the stream's writer discarded them before they could be read"
+        evidence = "the stream's writer discarded them before a bridge could read them (each bridge counts)"
         advice = "raise its QueueLimit, or give the bridge more processes"
         yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
     if run.finished:

@@ -88,7 +88,7 @@ function drawLedger({ samples, rates, live }) {
   put("#ledger table", rows.map(([colour, name, note, n]) =>
     html("tr", { class: name === "unaccounted" && n ? "bad" : "" },
       html("td", {}, swatch(colour), `${name} `, html("small", {}, note)),
-      html("td", {}, whole(n)), html("td", {}, percent(n / (samples.offered || 1))))));
+      html("td", {}, whole(n)), html("td", {}, percent(Math.min(1, n / (samples.offered || 1)))))));
 }
 
 function drawLoss({ curves, loss, held_out_loss, version, committed }) {
