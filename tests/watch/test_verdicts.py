@@ -5,7 +5,12 @@ import signal
 import time
 
 import pytest
+from msgspec.structs import replace
 
+from headrace.core.chronicle import Chronicle, Scene, Stretch
+from headrace.core.config import Config
+from headrace.watch.overview import compose
+from headrace.wire.run import Run
 from tests.watch.rig import launch, see
 
 SMALL_BUFFERS = {"staging": {"unseen_mb": 0.5}}
@@ -68,8 +73,10 @@ def test_a_run_that_cannot_learn_or_has_nobody_to_train_is_critical(tmp_path):
     with launch(tmp_path, scale="nan") as run:
         seen = see(run, lambda seen: seen["verdict"]["code"] == "non_finite")
         assert (seen["verdict"]["level"], seen["verdict"]["headline"]) == ("critical", "Not learning")
-    with launch(tmp_path / "second", compute_s=0.02) as run:
-        see(run, lambda seen: seen["version"] > 3)
+    with launch(tmp_path / "second", ranks=2, compute_s=0.02) as run:
+        see(run, lambda seen: seen["version"] > 3 and seen["ranks"] == 2)
+        os.kill(run.pid("rank-1"), signal.SIGKILL)
+        see(run, lambda seen: "1 rank missing" in seen["verdict"]["headline"])
         run.hold("trainer-0")
         os.kill(run.pid("trainer-0"), signal.SIGSTOP)
         seen = see(run, lambda seen: seen["verdict"]["code"] == "stalled")
@@ -77,3 +84,28 @@ def test_a_run_that_cannot_learn_or_has_nobody_to_train_is_critical(tmp_path):
         os.kill(run.pid("trainer-0"), signal.SIGKILL)
         seen = see(run, lambda seen: seen["verdict"]["code"] == "no_trainers")
         assert (seen["verdict"]["level"], seen["trainer_states"]["gone"]) == ("critical", 1)
+
+
+CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})
+
+
+@pytest.mark.parametrize(
+    ("amiss", "level", "words"),
+    [
+        ({}, "ok", "Healthy, with no bottleneck"),
+        ({"lately": replace(CALM, blocked=(612.0, 40, 7))}, "critical", "rank 7 for 612 ms in step 40"),
+        ({"congested": True}, "critical", "the ledger cannot be written"),
+        ({"commit_age_s": 200.0}, "warning", "checkpoint overdue"),
+        (
+            {"lately": replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})},
+            "warning",
+            "rolled back",
+        ),
+    ],
+)
+def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path, amiss, level, words):
+    samples = {"offered": 100, "used": 100, "unaccounted": 0}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}
+    chronicle = Chronicle(scene=replace(Scene(lately=CALM, overall=CALM), **amiss))
+    verdict = compose(Run(tmp_path, Config(), b""), status, chronicle, 1.0)["verdict"]
+    assert verdict["level"] == level and words in verdict["sentence"]

@@ -130,6 +130,7 @@ class Scene(Struct):
     lately: Stretch = field(default_factory=Stretch)
     overall: Stretch = field(default_factory=Stretch)  # its times are of when ranks were putting
     step_s: float = 0.0
+    model_bytes: int = 0  # of a gradient, as it travels
     missing_ranks: int = 0  # opened, and neither running nor finished
     unaccounted: int = 0
     version_age_s: float = 0.0

@@ -1,7 +1,7 @@
 """Keeps the run's chronicle up to date, and files it now and then.
 
-All of it happens on the tick that feeders' bulletins go out on, from what the scribe has entered since the
-last, so a round does nothing for it. A watcher's question costs one encoding of the chronicle.
+All of it happens on the keeper's tick, from what the scribe has entered since the last, so a round does
+nothing for it. A watcher's question costs one encoding of the chronicle.
 """
 
 import statistics
@@ -14,7 +14,7 @@ import msgspec
 from headrace.core.chronicle import Chronicle, Gone, Loss, Node, Scene, Stretch
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
-from headrace.core.records import Entry, FileRef, Lost, Page, Phase, Remembered, Segment
+from headrace.core.records import Entry, FileRef, Lost, Page, Phase, PhaseChange, Remembered, Segment
 from headrace.core.vitals import Activity, Vitals
 from headrace.keeper.feeders import Feeders
 from headrace.keeper.roster import Roster
@@ -78,9 +78,11 @@ class Monitor:
             chronicle.enter(entry)
             if isinstance(entry, Lost):
                 self._note_loss(chronicle.scene, entry.process)
+            elif isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
+                chronicle.scene.nodes, chronicle.scene.gone = {}, {}  # resumed, with trainers of its own
             elif isinstance(entry, Page) and entry.puts:
                 self._blocked = max(self._blocked, *((ms, step, rank) for rank, step, _, _, ms in entry.puts))
-        if not self._looks or now >= self._looks[-1].at + 0.9 * LOOK_EVERY_S:
+        if not self._looks or now >= self._looks[-1].at + max(LOOK_EVERY_S, self._feeders.every_s):
             self._look(chronicle, now)
         books = scribe.books
         due = now > self._remembered_at + REMEMBER_EVERY_S
@@ -136,6 +138,7 @@ class Monitor:
             self._saved_at = now
         scene.commit_age_s = min(now - self._saved_at, scene.time - commit.time) if commit else 0.0
         scene.version_age_s, scene.congested = now - self._rounds.decided_at, self._scribe.congested
+        scene.model_bytes = books.layout.model.nbytes if books.layout.model else 0
         for role, count in {
             "keeper": self._host.sockets(),
             "stager": max((node.vitals.sockets for node in scene.nodes.values()), default=0),

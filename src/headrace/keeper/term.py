@@ -167,10 +167,10 @@ class Term:
             self._ending.on_beat()
         if beat or urgent:
             self._announce()
+        self._monitor.tick()
         if now >= self._bulletin_at:
             self._bulletin_at = now + self._feeders.every_s
             self._feeders.tick()
-            self._monitor.tick()
             scribe.file_segment()
         if self._host.now() > max(scribe.swapped_at, self._confirm_at) + UNHEARD_SILENCE_S / 3:
             self._confirm_at = self._host.now()

@@ -13,8 +13,9 @@ from headrace.watch.situation import Finding, Situation, plural
 
 NOTICEABLE = 0.02  # of the samples offered
 HUNGRY = 0.25  # of the trainers' time
-MOSTLY = 0.65  # of the trainers' time
+MOSTLY = 0.6  # of the trainers' time
 STRAGGLER = 1.5  # times the median batch
+HEAVY_MODEL_BYTES = MB  # below this a round is all latency, and fewer bytes gain nothing
 LEAST_EVIDENCE_S = 2.0
 
 # With these the run loses samples that its trainers have time for.
@@ -110,8 +111,11 @@ def _why_busy(run: Situation, taken: float, evidence: str) -> Finding:
             advice = f"look at node {slowest['node']}, or lower training.grace_ms"
             return Finding("straggler", slowest["name"], f"{evidence}, and {pace}", advice)
     if shares["exchanging"] > MOSTLY:
-        halve = ', or set training.wire_dtype = "bfloat16"' * (run.config.training.wire_dtype == "float32")
-        return Finding("exchange", "the exchange of gradients", waiting, f"use larger batches{halve}")
+        heavy = run.config.training.wire_dtype == "float32" and run.scene.model_bytes > HEAVY_MODEL_BYTES
+        other = (
+            'set training.wire_dtype = "bfloat16"' if heavy else "see that stagers have cores to themselves"
+        )
+        return Finding("exchange", "gradient exchange", waiting, f"use larger batches, or {other}")
     more = max(1, math.ceil(len(run.trainers) * (1 / max(taken, 1e-3) - 1)))
     more = round(more, 2 - len(str(more)))  # it is an estimate
     return Finding(

@@ -28,7 +28,8 @@ const prose = (text) => text.split("`").map((part, n) => (n % 2 ? html("code", {
 
 function drawVerdict({ level, headline, sentence, incidents, bottleneck }) {
   $("#verdict").className = level;
-  put("#sentence", html("b", {}, `${headline}: `), prose(sentence.slice(headline.length + 2)));
+  const lead = `${headline}: `.split(/(\(.*\))/).map((part, n) => (n % 2 ? html("span", {}, part) : part));
+  put("#sentence", html("b", {}, lead), prose(sentence.slice(headline.length + 2)));
   put("#incidents", incidents.map(({ sentence }) => {
     const [what] = sentence.split(":");
     return html("li", {}, html("b", {}, what), prose(sentence.slice(what.length)));
