@@ -95,6 +95,7 @@ CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchangi
         ({}, "ok", "Healthy, with no bottleneck"),
         ({"lately": replace(CALM, blocked=(612.0, 40, 7))}, "critical", "rank 7 for 612 ms in step 40"),
         ({"congested": True}, "critical", "the ledger cannot be written"),
+        ({"lately": replace(CALM, counts={"offered": 100, "used": 70})}, "ok", "buffers filling"),
         ({"commit_age_s": 200.0}, "warning", "checkpoint overdue"),
         (
             {"lately": replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})},

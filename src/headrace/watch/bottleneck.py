@@ -35,7 +35,8 @@ def bottleneck(run: Situation) -> Finding | None:
     taken = (run.count("used") + run.count("held_out")) / max(1, run.offered)
     if shed > NOTICEABLE:  # while full buffers are run down, more is taken than kept
         return _why_busy(run, max(1 - shed, taken), f"{shed:.0%} of samples shed")
-    if not run.finished and taken < 0.6 and run.scene.lately.seconds > 2 * run.scene.step_s:
+    # Samples are offered in bursts and taken steadily, so the two may differ by a step and mean nothing.
+    if not run.finished and taken < 0.9 - run.scene.step_s / max(run.scene.lately.seconds, 1e-3):
         return _why_busy(run, taken, f"buffers filling, with {taken:.0%} of samples trained on")
     return Finding("none", "", f"{_lost(shed)} and the trainers busy", "change nothing")
 

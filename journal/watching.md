@@ -1,0 +1,72 @@
+# Watching
+
+**Problem.** `status` had running totals and no past. It could not say which step was worst, which trainer was late, or why
+samples were being dropped. Whatever adds these must stay bounded at 32,768 ranks and 512 trainers for hours, outlast a
+keeper, and cost a round nothing. All figures here are from a shared 32-core machine at a load of 20 to 70.
+
+## Where the history lives
+
+Only the last was built.
+
+| Option | Against it |
+|---|---|
+| The watcher folds the ledger | It has everything, but at the target it grows by 51 GB an hour, and keepers would serve it all to each watcher |
+| The watcher keeps what it has polled | Nothing from before it was started, and nothing after it stops |
+| In the books, in etcd | They are rewritten with each segment, in swaps that versions share. The chronicle is 162 KB at the target. |
+| A chronicle, filed in a segment every 10 s, plus the entries since | A new keeper must read some segments before it can be watched |
+
+The series are a function of the ledger's entries, so the last snapshot and a replay give them back exactly. That needed a
+summary of each put on the outside of its page (21 bytes), since keepers never open one; pages are filed once and in order,
+so nothing is counted twice.
+
+In 300 seeds of the simulator, the series recalled at the end equalled those rebuilt from every entry. At first one seed in
+120 differed. A new keeper that could not read a segment at once gave up, and started the history afresh; now it asks again
+for 30 s.
+
+## What a trainer is doing
+
+A stager's status would have been the obvious carrier, but statuses close rounds, and heads merge them. Vitals go with the
+diary's pages instead, twice a second, or once at 512 stagers. Where a trainer's time goes is sampled on the stager's tick,
+so no clock is read for it in a round. Catching up is often over between two looks, so it is shown for 2 s.
+
+## The verdict
+
+The drop reasons alone do not name the bottleneck: `keep_rate` is the reason when trainers are slow, when rounds are slow,
+and when buffers are too small for a burst. The trainers' time tells these apart. Each run below was made to have one
+bottleneck (`tests/watch/test_verdicts.py`), and looked at once a second for 25 s. Other looks said "too early".
+
+| Made to be | Right looks | Used | Following the advice | Used then | Verdict then |
+|---|---|---|---|---|---|
+| `training` | 23 | 12% | 8 more trainers | 88% | `none`, later `training` with 2 more asked for |
+| `exchange` | 24 | 11% | Batches of 256, not 8 | 100% | `simulation` |
+| `straggler` | 23 | 6% | The default grace | 6% | `training`, with that trainer late |
+| `buffers` | 24 | 13% | The 6 MB that it named | 100% | `simulation` |
+| `max_age` | 23 | 23% | No limit | 69% | `none`, which was wrong |
+| `ring` | 25 | 50% | 4 MB, not 1 | 100% | `simulation` |
+| `copying` | 25 | 6% | The default deadline, with fewer steps and larger batches | 100% | `simulation` |
+| `simulation` | 24 | 100% | | | |
+
+The straggler's advice gained nothing there: one of two trainers was four times slower, so leaving it out only traded
+long rounds for half the samples. `network` is tested with a feeder that is kept off its core, and not with a slow link.
+
+Wrong guesses:
+
+- With large buffers, overload sheds nothing for minutes. The first rule called that healthy unless under 60% was being
+  used; it now allows only for one step's burst.
+- "More time in rounds than computing" flipped between two verdicts on the demo, which sits at half and half. Rounds must
+  now take 60%. It also advised bfloat16 for a model so small that a round is all latency.
+- One minus the share shed overstates the trainers needed while full buffers are run down: it asked for 2,000 where about
+  240 would do. What was used is now the floor.
+
+## Cost
+
+| | |
+|---|---|
+| One look, with 4 trainers, 3 keepers and 400 steps | 1.8 to 2.1 ms of the active keeper, 7 ms of keepers and etcd together, 6 ms of the watcher |
+| At the target's size, fed by hand: encoding the chronicle for a look | 0.5 ms |
+| Filing it | 2.3 ms and 52 KB, every 10 s |
+| Entering a step of 32,768 ranks | 56 ms every 20 s, spread over the ticks in which its pages arrive |
+| The ledger of a 50 s run with 9 trainers and 8 ranks | 3.18 MB, of which 2.2% is snapshots and 1.9% puts |
+
+Each look is confirmed by a swap in etcd, as `status` always was, so that a deposed keeper cannot pass for a live one.
+`python -m benchmarks goodput --watched` measures the whole, and needs a quiet machine.
