@@ -81,7 +81,7 @@ class User(Rig):
 
 def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
-    user.edit("job.sbatch", "turbulence.simulate", "turbulence.simulate --steps=10")
+    user.edit("job.sbatch", "--steps=60", "--steps=3")
     state, said = user.await_end(user.submit(1))
     assert state == "COMPLETED", said
     first = user.bring_home(keepers=1)
@@ -107,6 +107,7 @@ def test_trainers_share_out_the_gpus_and_fail_the_job_if_all_keep_failing(site, 
 
 def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limit(site, tmp_path):
     user = User(site, tmp_path, nodes=3)
+    user.edit("job.sbatch", "--steps=60", "--steps=6000")
     job = user.submit(2, "--requeues=1", "--drain-s=0", "--address={node}.fast")
     output, reached = site.directory / f"slurm-{job}.out", 0
     for restarts, node in enumerate(("node2", "node3")):

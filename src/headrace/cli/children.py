@@ -24,10 +24,10 @@ class Children:
     env: Mapping[str, str] = field(default_factory=dict)
     wrap: Callable[[str, list[str]], Sequence[str]] = lambda name, argv: argv
 
-    def keeper(self, index: int, to_reopen: FileRef | None) -> Child:
+    def keeper(self, index: int, to_reopen: FileRef | None, node: str = "") -> Child:
         """`to_reopen` is the close that the run had come to before this launch, if any."""
         name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
-        child = self.process(name, [*argv, "--resume"], node=name, is_role=True)
+        child = self.process(name, [*argv, "--resume"], node or name, is_role=True)
         plain, run = list(self.wrap(name, argv)), Run.open(self.directory)
         # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.
         child.later_argv = lambda: child.argv if to_reopen and last_close(run) == to_reopen else plain

@@ -220,6 +220,8 @@ class Job:
             raise HeadraceError(status["error"])
         if nodes.count_failed("trainer") == len(placement.trainers) * self._options.trainers_per_node:
             raise HeadraceError("Every trainer keeps failing: fix what their logs say.")
+        if nodes.count_failed("stager") == len(placement.trainers):
+            raise HeadraceError("Every stager keeps failing: fix what their logs say.")
         if 2 * nodes.count_failed("keeper") > len(placement.keepers):
             raise HeadraceError("Most keepers keep failing: fix what their logs say.")
         if nodes.code is not None and not self._closed:

@@ -96,7 +96,9 @@ def _children(run: Run, brief: Brief, node: str) -> list[Child]:
     share = cores // (2 if node in placement.feeders else 1) // (brief.trainers_per_node + 1)
     make = Children(run.directory, share)
     children = [
-        make.keeper(index, brief.earlier_close) for index, at in enumerate(placement.keepers) if at == node
+        make.keeper(index, brief.earlier_close, node)
+        for index, at in enumerate(placement.keepers)
+        if at == node
     ]
     if node in placement.feeders:  # ranks are started by srun, and look for it under the host's name
         children.append(make.role("feeder", f"feeder-{label}", socket.gethostname()))

@@ -32,8 +32,8 @@ python={python}
 # `headrace slurm --help` lists the other options.
 options=(
     # One rank, and one trainer. These two are the built-in example: put your own in their place.
-    --simulation "'$python' -m headrace.examples.turbulence.simulate"
-    --training "'$python' -m headrace.examples.turbulence.train"
+    --simulation "'$python' -m headrace.examples.turbulence.simulate --steps=60 --step-ms=1000"
+    --training "'$python' -m headrace.examples.turbulence.train --batch=1024"
 
     # This many of the job's nodes train, and the rest simulate. A job of one node does both.
     --trainer-nodes 1
