@@ -46,7 +46,7 @@ def test_scores_are_pooled_by_version_and_a_restore_undoes_them():
     assert [score.survives for score in book.restore(0).read().held_out_losses()] == [False, False]
 
 
-def test_the_live_score_is_the_latest_that_survives():
+def test_the_live_score_is_the_latest_that_is_whole_and_survives():
     book, books = Book(), Books()
 
     def after(*scores):
@@ -56,8 +56,10 @@ def test_the_live_score_is_the_latest_that_survives():
             books.enter(book.entries.pop(0))
         return Books.unpack(books.pack()).score
 
-    book.update().update()
+    book.update().update().update()
     assert after((2, 30, 1.0), (1, 5, 9.0), (2, 10, 5.0)) == Evaluated(2, 40, 2.0)
+    assert after((3, 10, 8.0)) == Evaluated(2, 40, 2.0)
+    assert after((3, 30, 4.0)) == Evaluated(3, 40, 5.0)
     book.restore(0)
     assert after((2, 10, 5.0)) is None
-    assert after((3, 10, 4.0)) == Evaluated(3, 10, 4.0)
+    assert after((4, 10, 4.0)) == Evaluated(4, 10, 4.0)

@@ -11,6 +11,7 @@ import typer
 from typer import Argument, Option
 
 import headrace
+from headrace.cli import tables
 from headrace.cli.slurm.verbs import slurm, slurm_node
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run
@@ -24,6 +25,8 @@ app = typer.Typer(
     add_completion=False,
     pretty_exceptions_enable=False,
 )
+
+app.add_typer(tables.app, name="ledger")
 
 RunDir = Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)]
 Node = Annotated[str | None, Option(help="This node's name. The default is HEADRACE_NODE, or the host name.")]

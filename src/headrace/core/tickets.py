@@ -74,5 +74,8 @@ class Lottery:
         """The indices of the samples that hold tickets lo..hi-1, in ticket order."""
         return (np.arange(lo, hi, dtype=np.int64) * self.stride + self.start) % self.count
 
+    def index(self, ticket: int) -> int:
+        return (ticket * self.stride + self.start) % self.count
+
     def ticket(self, index: int) -> int:
         return (index - self.start) * pow(self.stride, -1, self.count) % self.count

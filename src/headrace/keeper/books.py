@@ -62,12 +62,19 @@ class Books(Struct):
     phase: Phase = Phase.RUNNING  # as entered; the head has it once it is durable
     keep_rate: float = 1.0
     stop_patience_s: float | None = None
-    score: Evaluated | None = None  # of the latest version that was evaluated, so far
+    scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
 
     @property
     def closed(self) -> bool:
         return self.phase is Phase.CLOSED
+
+    @property
+    def score(self) -> Evaluated | None:
+        """The latest that is about whole. Trainers' scores come in one by one, and each alone is noisy."""
+        enough = 0.8 * max((score.samples for score in self.scores.values()), default=0)
+        whole = [version for version, score in self.scores.items() if score.samples >= enough]
+        return self.scores[max(whole)] if whole else None
 
     def count_ranks(self) -> tuple[int, int]:
         """How many have ever opened, and how many of those have finished."""
@@ -149,10 +156,10 @@ class Books(Struct):
         restored_at, checkpoint = self.restore
         if checkpoint < score.version < restored_at or not math.isfinite(score.loss):
             return
-        if self.score is None or score.version > self.score.version:
-            self.score = score
-        elif score.version == self.score.version:
-            self.score = self.score.pooled(score)
+        earlier = self.scores.get(score.version)
+        self.scores[score.version] = earlier.pooled(score) if earlier else score
+        if len(self.scores) > 2:
+            del self.scores[min(self.scores)]
 
     def _enter_version(self, version: Version) -> None:
         number = version.decision.version
@@ -160,8 +167,7 @@ class Books(Struct):
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.uncommitted, self.restore = [], (number, version.decision.restores)
-            if self.score and self.score.version > version.decision.restores:
-                self.score = None
+            self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
             return
         counts: Counter[str] = Counter()
         used: dict[int, list[int]] = {}

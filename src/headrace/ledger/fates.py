@@ -6,6 +6,7 @@ and each ticket takes the fate of the first claim that covers it. The last claim
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import groupby, pairwise
 from typing import Literal, NamedTuple
 
 from pyroaring import BitMap
@@ -83,6 +84,21 @@ class Fates:
             if not left:
                 break
         return found
+
+    def spans(self, lot: Lot) -> list[tuple[int, int, Fate]]:
+        """As `tickets`, in the longest ranges that have one fate, and in order."""
+        left, taken = BitMap(range(lot.count)), BitMap([lot.count])
+        starts: dict[int, Fate] = {}
+        for lo, hi, fate in self.claims(lot):
+            while left.range_cardinality(lo, hi):
+                start = left.next_set_bit(lo)
+                lo, starts[start] = min(hi, taken.next_set_bit(start)), fate
+                left.remove_range(start, lo)
+                taken.add_range(start, lo)
+            if not left:
+                break
+        edges = [next(alike) for _, alike in groupby(sorted(starts), key=starts.get)]
+        return [(lo, hi, starts[lo]) for lo, hi in pairwise([*edges, lot.count])]
 
     def of_unknown_lot(self, rank: int, incarnation: int, step: int) -> Fate:
         life = self._fold.incarnations.get((rank, incarnation))

@@ -26,6 +26,13 @@ class LotFacts:
     custody: list[tuple[int, int, int, bool, int]] = field(default_factory=list)  # hop, certain, process
     held_out: list[tuple[int, int]] = field(default_factory=list)
 
+    def extend(self, later: "LotFacts") -> None:
+        self.offered = later.offered or self.offered
+        self.used += later.used
+        self.dropped += later.dropped
+        self.custody += later.custody
+        self.held_out += later.held_out
+
 
 @dataclass(slots=True)
 class Incarnation:

@@ -22,7 +22,7 @@ from headrace.ledger.fates import Fate, Fates, OpenRange, reached
 from headrace.ledger.fold import Fold
 from headrace.ledger.history import Commit, HeldOutLoss, History, Version
 from headrace.ledger.skips import Skip, skips
-from headrace.ledger.source import Source, await_keepers
+from headrace.ledger.source import Source
 from headrace.wire.run import Run
 
 
@@ -59,12 +59,7 @@ class Ledger:
     @staticmethod
     def open(run_dir: str | os.PathLike[str] | None = None) -> "Ledger":
         run = Run.open(run_dir)
-        source = Source(run, await_keepers(run))
-        if source.head is None:
-            raise HeadraceError(
-                f"No keeper is in charge and {run.directory} holds no records: "
-                "start the run, or read it on a keeper's machine."
-            )
+        source = Source.with_records(run)
         return Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
 
     def lots(self) -> list[KnownLot]:

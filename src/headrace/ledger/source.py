@@ -5,6 +5,7 @@ will do, and if none does, nothing older is offered in its place.
 """
 
 import time
+from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import msgspec
@@ -64,21 +65,39 @@ class Source:
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._connections: dict[int, Connection] = {}
 
+    @staticmethod
+    def with_records(run: Run) -> "Source":
+        source = Source(run, await_keepers(run))
+        if source.head is None:
+            raise HeadraceError(
+                f"No keeper is in charge and {run.directory} holds no records: "
+                "start the run, or read it on a keeper's machine."
+            )
+        return source
+
     def segments(self) -> list[Segment]:
         """Oldest first."""
-        chain: list[Segment] = []
-        file = self.head.segment if self.head else None
         with closing(self):
-            while file:
-                chain.append(decode_segment(file, self._read(file)))
-                file = chain[-1].previous
-        commits = (e for segment in chain for e in reversed(segment.entries) if isinstance(e, Commit))
-        if self.head and self.head.commit != next(commits, None):
+            return [segment for _, segment in self._backwards()][::-1]
+
+    def stream(self) -> Iterator[tuple[FileRef, Segment]]:
+        """Oldest first, one at a time. Each is read twice, because the chain is linked from its end."""
+        with closing(self):
+            for file in [file for file, _ in self._backwards()][::-1]:
+                yield file, decode_segment(file, self._read(file))
+
+    def _backwards(self) -> Iterator[tuple[FileRef, Segment]]:
+        file, commit = self.head.segment if self.head else None, None
+        while file:
+            segment = decode_segment(file, self._read(file))
+            commit = commit or next((e for e in reversed(segment.entries) if isinstance(e, Commit)), None)
+            yield file, segment
+            file = segment.previous
+        if self.head and self.head.commit != commit:
             raise HeadraceError(
                 f"The head and the segments in {self._run.directory} name different checkpoints: "
                 "start the keepers, and read the ledger from them."
             )
-        return chain[::-1]
 
     def checkpoint(self, commit: Commit) -> bytes:
         """That one or, if the run has moved on and deleted it, a later one."""

@@ -1,0 +1,40 @@
+"""`headrace ledger export`: its options, and what it tells the user."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from headrace.wire.run import Run
+
+app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
+
+
+@app.command()
+def export(
+    run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
+    output: Annotated[
+        Path | None, Option("--output", "-o", metavar="DIR", help="RUN_DIR/tables by default.")
+    ] = None,
+    steps: Annotated[str | None, Option(help='Only these, such as "7", "0-63,100" or "500-".')] = None,
+    ranks: Annotated[str | None, Option(help="Only these, written likewise.")] = None,
+    versions: Annotated[str | None, Option(help="Only these, and the samples that they used.")] = None,
+    spans_only: Annotated[
+        bool, Option("--spans-only", help="Leave out the table with a row for each sample.")
+    ] = False,
+) -> None:
+    """Write every sample's fate, and every version, as Parquet for pandas or DuckDB."""
+    from headrace.ledger.export import exporter
+    from headrace.ledger.export.selection import Selection
+
+    output = output or run_dir / "tables"
+    exported = exporter.export(Run.open(run_dir), output, Selection.parse(steps, ranks, versions), spans_only)
+    for table, rows in exported.rows.items():
+        print(f"{rows:>15,} rows in {output / table}.parquet")
+    if exported.crashed:
+        print("No keeper is up and the run has not closed, so it is read as crashed: see docs/ledger.md.")
+    elif not exported.closed:
+        print("The run has not closed, so fates can still change.")
+    if exported.flaws:
+        print(f"{exported.flaws:,} record(s) made no sense: `headrace audit {run_dir}` says which.")

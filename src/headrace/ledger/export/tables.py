@@ -1,0 +1,90 @@
+"""The tables' columns, and writers that hold only a few rows at a time."""
+
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from headrace.core.errors import HeadraceError
+
+try:
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+except ImportError:
+    raise HeadraceError("Writing Parquet needs pyarrow: run `pip install 'headrace[parquet]'`.") from None
+
+ROWS_AT_ONCE, SAMPLES_AT_ONCE = 1 << 15, 1 << 19
+
+_INT, _REAL, _FLAG, _TEXT = pa.int64(), pa.float64(), pa.bool_(), pa.string()
+_WORD, _TIME = pa.dictionary(pa.int32(), pa.string()), pa.timestamp("us")  # UTC
+_LOT = {"rank": _INT, "incarnation": _INT, "step": _INT, "kind": _WORD}
+_FATE = {"state": _WORD, "reason": _WORD, "version": _INT, "process": _WORD}
+
+COLUMNS = {
+    "samples": {**_LOT, "index": _INT, **_FATE},
+    "spans": {**_LOT, **_FATE, "samples": _INT, "first_index": _INT, "stride": _INT, "lot_samples": _INT},
+    "versions": {
+        "version": _INT, "time": _TIME, "restores": _INT, "survives": _FLAG, "digest": _TEXT, "loss": _REAL,
+        "held_out_loss": _REAL, "held_out_samples": _INT,
+    },
+    "contributions": {"version": _INT, "trainer": _INT, "number": _INT, "samples": _INT, "loss": _REAL},
+    "commits": {"version": _INT, "digest": _TEXT, "time": _TIME},
+    "trainer_events": {"trainer": _INT, "name": _TEXT, "what": _TEXT, "version": _INT},
+    "open_ranges": {"rank": _INT, "incarnation": _INT, "from_step": _INT},
+    "unrecorded": {"rank": _INT, "incarnation": _INT, "first_step": _INT, "last_step": _INT, "samples": _INT},
+    "skipped_steps": {
+        "rank": _INT, "stream": _INT, "first": _INT, "last": _INT, "reason": _TEXT, "after_step": _INT,
+        "before_step": _INT,
+    },
+}  # fmt: skip
+
+
+class Table:
+    """One file. It has its columns even if it gets no rows."""
+
+    def __init__(self, directory: Path, name: str) -> None:
+        self.schema, self.written = pa.schema(COLUMNS[name]), 0
+        self._writer = pq.ParquetWriter(directory / f"{name}.parquet", self.schema, compression="zstd")
+        self._rows: list[tuple[Any, ...]] = []
+
+    def extend(self, rows: Iterable[tuple[Any, ...]]) -> None:
+        for row in rows:
+            self._rows.append(row)
+            if len(self._rows) >= ROWS_AT_ONCE:
+                self.flush()
+
+    def flush(self) -> None:
+        if self._rows:
+            columns, self._rows = zip(*self._rows, strict=True), []
+            self.write(pa.table([*map(pa.array, columns, self.schema.types)], schema=self.schema))
+
+    def write(self, rows: Any) -> None:
+        self._writer.write_table(rows)
+        self.written += len(rows)
+
+    def close(self) -> None:
+        self._writer.close()
+
+
+class SpanTable(Table):
+    """Also writes each span out in `samples`, a row a sample, with arithmetic on whole columns."""
+
+    def __init__(self, directory: Path, samples: Table | None) -> None:
+        super().__init__(directory, "spans")
+        self._samples = samples
+
+    def write(self, rows: Any) -> None:
+        super().write(rows)
+        if self._samples is None:
+            return
+        counts, firsts, strides, sizes = (
+            rows[name].to_numpy() for name in ("samples", "first_index", "stride", "lot_samples")
+        )
+        ends, shared, schema = np.cumsum(counts), rows.select([*_LOT, *_FATE]), self._samples.schema
+        starts = ends - counts
+        for at in range(0, ends[-1], SAMPLES_AT_ONCE):
+            stop = min(at + SAMPLES_AT_ONCE, ends[-1])
+            span = np.repeat(np.arange(len(rows)), ends.clip(at, stop) - starts.clip(at, stop))
+            index = (firsts[span] + (np.arange(at, stop) - starts[span]) * strides[span]) % sizes[span]
+            self._samples.write(shared.take(span).add_column(len(_LOT), schema.field("index"), [index]))
