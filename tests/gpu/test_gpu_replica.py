@@ -52,7 +52,7 @@ def test_a_joiner_becomes_the_same_replica_and_stays_so(device, build, optimizer
     assert len(states) == 4
     assert first[1].save() == joiner[1].save()
     assert all(tensor.device == device for tensor in (*joiner[0].parameters(), *joiner[0].buffers()))
-    next(joiner[0].parameters()).detach().view(torch.int32)[1, 1] ^= 1
+    next(joiner[0].parameters()).detach().view(-1).view(torch.int32)[1] ^= 1
     assert first[1].digest() != joiner[1].digest()
 
 
