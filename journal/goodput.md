@@ -60,9 +60,12 @@ and the later ones 150.
 
 The last two ran beside other work that took three quarters of the cores, and the first figure did not.
 
-Alone, a digest takes 0.6 ms and Adam's step 2.2; among sixteen they take 2.1 and 6.4, even with the state just touched. So they
-are bound by the shared memory system, and threads would not help. Only fewer bytes would. Dropping the digest after the step
-(2.4% of a round) would let a change made alike on most replicas pass for the version, so it stays.
+Alone, a digest takes 0.6 ms and Adam's step 2.2; among sixteen they take 2.1 and 6.4, even with the state just touched. One core
+hashes 12 GB/s from memory and thirty together 196, so we [hashed on three threads](patches/threaded-digest.patch) (against
+efebf10). The median digest fell from 2.2 ms to 1.7, and the round from 86.5 to 86.2, or rose to 87.3 with two threads: nothing. A
+round waits for the slowest trainer, whose step takes 10 ms where most take 6. It is a different one each time, and the difference is
+all CPU time, so probably two of them share a physical core. Dropping the digest after the step (2.4% of a round) would let a
+change made alike on most replicas pass for the version, so it stays.
 
 ## What would reach the target
 
