@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Self
 
 import psutil
 
@@ -29,18 +30,14 @@ class Sweep:
     cpu_s: Counter[str] = field(default_factory=Counter)  # by role, so far, the dead included
 
 
-class Watcher:
-    """Sweeps from a thread while in a `with` block. `pids` returns the processes by name."""
+class Sweeper:
+    """Runs `watch` in a thread while in a `with` block. It must return once `_done` is set."""
 
-    def __init__(self, pids: Callable[[], dict[str, int]]) -> None:
-        self.sweeps: list[Sweep] = []
-        self.lives: defaultdict[str, set[int]] = defaultdict(set)  # every pid that each name has had
-        self._pids = pids
-        self._cpu_s: dict[tuple[str, int], float] = {}
+    def __init__(self, watch: Callable[[], None]) -> None:
         self._done = threading.Event()
-        self._thread = threading.Thread(target=self._watch, name="watcher")
+        self._thread = threading.Thread(target=watch, name="watcher")
 
-    def __enter__(self) -> "Watcher":
+    def __enter__(self) -> Self:
         self._thread.start()
         return self
 
@@ -50,6 +47,17 @@ class Watcher:
         self._thread.join()
         if died:
             raise RuntimeError("The watcher died, so the peaks are unknown.")
+
+
+class Watcher(Sweeper):
+    """`pids` returns the processes by name."""
+
+    def __init__(self, pids: Callable[[], dict[str, int]]) -> None:
+        super().__init__(self._watch)
+        self.sweeps: list[Sweep] = []
+        self.lives: defaultdict[str, set[int]] = defaultdict(set)  # every pid that each name has had
+        self._pids = pids
+        self._cpu_s: dict[tuple[str, int], float] = {}
 
     def pss_bytes(self) -> int:
         """Of anonymous and shared memory. Slow."""
