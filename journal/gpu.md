@@ -1,0 +1,69 @@
+# A replica on a GPU
+
+**Problem.** The CPU's way is right on any device, by copying. But it digests the whole state twice a round, so with Adam a GPU
+would send seven times the model's size to the host in each step, unpinned, and wait for a CPU to hash it. And a GradScaler
+has state of its own, and skips steps, which no replica may do alone.
+
+## What has been run
+
+**Nothing here has run on a GPU yet**: none could be had. So the share of time that a GPU waits is not measured, and
+`benchmarks/results` has no entry for it. The options below were weighed by counting bytes, not by timing.
+
+| | |
+|---|---|
+| Run on a CPU, the same code | The digest, the vector, copies by tracts, joining, the scaler, and the order of fetching ahead; a float16 run through kills and a pause |
+| Written, and skipped without a GPU | Pinning, the side stream, the whole runs on CUDA, the refusal of a CPU trainer: `pytest tests/gpu` |
+| Tried only with CUDA's calls faked | `python -m benchmarks gpu` |
+
+## The digest
+
+| Option | |
+|---|---|
+| Copy to the host and hash there | 2.4 GB a step over the bus for 100 M parameters |
+| A sum or XOR of the words | Misses two flips of the same bit, and words that changed places |
+| 64-bit words times odd keys | Two flips of the top bit always cancel, and that is a float's sign |
+| A kernel of our own, in Triton or CUDA | Reads the state once, but needs a compiler where the trainer runs, and a second version for the CPU |
+| **32-bit words times odd keys, modulo 2^64, in rows** | Plain PyTorch; about nine passes' worth of the GPU's memory traffic; 1/2048 of the bytes come to the host |
+
+Any damage within one word, and any two flipped bits, are certain to change a row's sum; a test checks the keys for that. Wider
+damage is missed with a chance of at most 2^-32, where xxh3's is about 2^-64. A CPU gets the same digest from the same state.
+Checkpoint files keep their xxh3 checksums, so exporting and auditing know nothing of this.
+
+## Whose scale it is
+
+If the scale were part of a version, one trainer's overflow would have to be agreed by all, and would void everybody's round.
+It is each trainer's own instead, and is divided out before the offer. The vote, the sum and the checkpoint are unchanged.
+
+An overflow is routine, and falls on the samples with the largest gradients, so dropping them as `non_finite` would bias the
+model. They are tried again. A sample that is bad at any scale then halves the scale at each try, so at 2^-8 it is given up and
+the scale goes back. The test gives every trainer another scale, and marks each gradient: the mean that each optimizer sees
+matches the ledger's contributions, by samples, to 1e-5.
+
+## Pinning
+
+A pinned buffer of the trainer's own would cost a copy by the CPU each way. Registering all of the stager's memory would pin a
+sparse file as large as RAM. Registering each vector would be paid again in every step, since vectors move. So tracts of 16 MB
+are registered once, when first used.
+
+A copy that a GPU has begun may outlive its process. So a stager leaves a departed trainer's vectors unused for two seconds.
+That is a precaution: the fault was reasoned out, not seen, and no test provokes it.
+
+## A CPU and a GPU in one run
+
+Their optimizers may round differently, and three trial steps need not show it. So the fingerprint names each parameter's kind
+of device, and the second kind is refused at the door, where otherwise it might be healed again and again.
+
+## Summed on the node first
+
+Four CPU trainers on one stager and one on another, a 4.5 MB gradient, a busy machine. The kernel's count of the bytes that the
+first stager sent, for each of its trainers' gradients and in units of one, over three windows:
+
+| | |
+|---|---|
+| As it is | 0.29, 0.25, 0.25 |
+| With the stager changed to send each gradient at once | 0.63, 0.63, 0.63 |
+
+## Found on the way
+
+Autocast caches its casts of the weights until its block ends. A loop that is wholly inside one would train on the old weights
+under a new version's number, and the digest could not see it. The replica now clears that cache whenever it moves.
