@@ -18,7 +18,7 @@ def draw(path, now, change, predicted):
     panels = {"density now": now, "true change": change, "predicted": predicted, "error": predicted - change}
     figure = Figure(figsize=(8, 2.1), layout="constrained")
     for axes, (title, values) in zip(figure.subplots(1, 4), panels.items(), strict=True):
-        limit = (now if values is now else change).abs().max()
+        limit = 3 * (now if values is now else change).std()
         axes.imshow(values, cmap="RdBu_r", vmin=-limit, vmax=limit, origin="lower")
         axes.set(title=title, xticks=[], yticks=[])
     figure.savefig(path, dpi=90)

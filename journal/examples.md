@@ -1,0 +1,45 @@
+# Examples with third-party physics
+
+**The problem.** Until now Headrace had carried only a generator of our own. Examples on published codes must learn
+something that can be checked, in a minute, on a machine of any speed. All figures are from a busy machine.
+
+## The models
+
+Offline, on two hw2d runs, with one seed each; how many times better than persistence on a third run:
+
+| Model | Steps x batch | CPU-s | |
+|---|---|---|---|
+| **GELU, width 24, kernels 5-3-3-3** | 600 x 16 tiles | 6.0 | 35 |
+| GELU, width 24, five kernels of 3 | the same | 8.6 | 31 |
+| Products of channels, like the Poisson bracket; width 16, 5-3-3-3 | the same | 5.0 | 41 |
+| **FNO, width 8, 40 modes** | 600 x 4 boxes | 14.5 | 8.8 |
+| FNO, width 12, 32 modes | the same | 26 | 7.9 |
+| Separable FNO, width 12, 48 modes | the same | 16 | 9.0 |
+
+The plain ones won: the others gain too little for what a reader would have to understand.
+
+## A test that does not depend on speed
+
+The simulation runs a fixed number of steps, and in the hw2d test the stagers can hold all of them, so every machine trains
+on the same samples. Only the number of versions varies, since batches shrink when training is ahead. So the learning rate
+falls as 1 / (1 + version / 150) and aims at no last version. With two ranks, the CNN was 23 times better than persistence with
+everything on 2 cores, and 27 times with both ranks on one core. The test asks for 5.
+
+## What the codes showed
+
+- **Numba ignores `OMP_NUM_THREADS`.** Four hw2d processes each started 32 threads, and a step took 1 s instead of 2.2 ms.
+  The launcher now sets `NUMBA_NUM_THREADS` too.
+- **Pairing particles by row can be silently wrong.** Of 399 pairs of steps in fbpic's moving window, 333 had the same
+  electrons and 47 another number, which Headrace drops. But 19 had the same number and other electrons. Headrace does not
+  know what identifies a particle, so the example masks by id, and the guides say so. Matching by a declared id field in the
+  feeder would save both kinds of step, for a sort each; it is not built.
+- **A batch could not list its fields**, which made generic code awkward. `samples.names` does.
+- **Wrong guess: that the FNO would break the replicas.** Complex parameters, Tucker factors, group and batch norms and the
+  `_metadata` entry all saved, loaded and digested alike at the first try. Only the export to safetensors refused that entry.
+
+## Installing
+
+The `examples` extra adds about 580 MB and 27 s to an environment that has PyTorch, and pulls in no other PyTorch and nothing
+of CUDA. neuraloperator requires wandb, and wandb 0.32 requires opentelemetry 1.43 or later, while torchft needs 1.39.1.
+Installing the `peers` extra afterwards left both importable, but `pip check` failing. wandb 0.28.1 needs no opentelemetry, so
+`constraints.txt` stops there. The extra itself has no cap, since only the benchmarks need torchft.
