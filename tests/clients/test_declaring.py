@@ -59,6 +59,15 @@ def test_attributes_are_accepted_only_if_the_feeder_can_read_them(world):
     assert 300 < accepted < 2000
 
 
+def test_attributes_that_grow_as_the_feeder_rewrites_them_are_still_read(world):
+    out, path = world.producer_and_ring()
+    reader = RingReader(np.memmap(path))
+    reader.next()
+    out.declare("k", bunch=1, attributes=b'{"a": [%s]}' % b",".join([b"1e15"] * 4000))
+    out.put(0, kind="k", x=np.ones(1))
+    assert read_recipe(reader.name(reader.next()[1])[1])
+
+
 def test_wrong_declarations_and_puts_are_refused_and_leave_no_trace(world):
     world.feeder()
     out, mesh = world.producer(), np.ones((8, 8))
@@ -93,6 +102,9 @@ def test_wrong_declarations_and_puts_are_refused_and_leave_no_trace(world):
     ]:
         with pytest.raises(ValueError, match=words):
             out.put(1, kind="k", **fields)
+    out.declare("vast", tile=(2,), halo=1 << 50)
+    with pytest.raises(ValueError, match="1 GiB"):
+        out.put(1, kind="vast", x=np.ones((4, 0)))
     out.put(1, kind="k", x=mesh)
     world.until(lambda: len(world.delivered(first)) == 4 and len(world.keeper.of(Offered)) >= 2)
     assert [row.lot.step for row in world.keeper.of(Offered)] == [0, 1]

@@ -1,6 +1,8 @@
 """Whole arrays in, tiles and bunches out: exact, fair and within the deadline."""
 
+import tracemalloc
 from random import Random
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -9,8 +11,9 @@ from hypothesis import strategies as st
 
 from headrace import Ragged
 from headrace.core.records import Offered
+from headrace.producer import cutter, slabs
 from tests.meshes import reference
-from tests.meshes.bench import MB, Bench, expected
+from tests.meshes.bench import MB, Bench, exact, expected
 
 DTYPES = ["u1", "<f2", "<f4", ">f8", "<c16", "S3", [("a", "<i4"), ("b", "u1")]]
 
@@ -51,7 +54,17 @@ def particles(draw):
 @settings(max_examples=300, deadline=None, derandomize=True)
 @given(meshes() | particles(), st.sampled_from([1.0, 0.4]))
 def test_samples_are_those_of_an_independent_cutting(case, keep_rate):
-    how, fields = case
+    check_cutting(*case, keep_rate)
+
+
+@settings(max_examples=150, deadline=None, derandomize=True)
+@given(meshes() | particles(), st.sampled_from([1.0, 0.4]))
+def test_so_are_samples_that_are_cut_slab_by_slab(case, keep_rate):
+    with patch.object(cutter, "LARGE_BYTES", 0), patch.object(slabs, "SLAB_BYTES", 256):
+        check_cutting(*case, keep_rate)
+
+
+def check_cutting(how, fields, keep_rate):
     bench = Bench()
     bench.source.steer(keep_rate, stopped=False)
     bench.declare("k", **how)
@@ -63,6 +76,49 @@ def test_samples_are_those_of_an_independent_cutting(case, keep_rate):
     assert receipt.staged
     bench.rank.writer.reclaim()
     assert bench.rank.writer.extents.in_use == 0
+
+
+def turns_to_cut(bench):
+    bench.source.read()
+    return 1 + sum(1 for _ in iter(lambda: bench.backlog.cut(0.5, 4) is None, False))
+
+
+@pytest.mark.parametrize(
+    ("how", "shape", "order"),
+    [
+        ({"tile": (64 * MB,), "halo": 1}, (64 * MB,), "C"),
+        ({"tile": (8192, 8192)}, (8192, 8192), "F"),
+        ({"bunch": 8192}, (8192, 8192), "F"),
+        ({"tile": (4,), "halo": 32 * MB}, (4,), "C"),
+    ],
+)
+def test_a_large_sample_is_cut_in_many_turns_and_needs_no_more_memory_than_itself(how, shape, order):
+    bench = Bench(80 * MB)
+    bench.declare("k", **how)
+    bench.put(0, "k", x=np.ones(shape, "u1", order))
+    tracemalloc.start()
+    turns, (_, peak) = turns_to_cut(bench), tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert turns >= 16 and peak < 70 * MB
+
+
+def test_a_lot_that_is_dropped_in_mid_cut_makes_way_for_the_next():
+    bench, mesh = Bench(40 * MB), {"x": np.random.rand(1024, 1024).T}
+    bench.declare("k", tile=(1024, 1024))
+    first = bench.put(0, "k", **mesh)
+    bench.drain(blocks=1)
+    bench.backlog.drop("too_old")
+    second = bench.put(1, "k", **mesh)
+    bench.drain()
+    assert (bench.dropped(first), bench.delivered(first)) == ({"too_old": 1}, {})
+    assert bench.delivered(second) == {0: exact((0, 0), mesh)}
+
+
+def test_a_vast_halo_round_cells_of_no_bytes_is_refused():
+    bench = Bench()
+    bench.declare("k", tile=(2,), halo=1 << 50)
+    with pytest.raises(ValueError, match="1 GiB"):
+        bench.put(0, "k", x=np.ones((4, 0)))
 
 
 def test_the_rules_at_the_edges_by_hand():

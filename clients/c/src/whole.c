@@ -74,7 +74,7 @@ headrace_status hr_count_pieces(const Fields *fields, const headrace_declaration
     for (int i = 0; i < fields->count; i++)
         TRY(check_whole(&fields->list[i], fields->list, declared, &cell_bytes));
     const int64_t *sizes = fields->list->given.shape;
-    double sample_bytes = (double)cell_bytes * (double)bunch;
+    double sample_bytes = (double)MAX(1, cell_bytes) * (double)bunch;
     *samples = declared->mesh_axes ? 1 : round_up(sizes[0], bunch) / bunch;
     for (int axis = 0; axis < declared->mesh_axes; axis++) {
         int64_t inner = sizes[axis] - 2 * declared->ghosts[axis], tile = declared->tile[axis];

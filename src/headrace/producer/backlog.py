@@ -20,6 +20,7 @@ class Backlog:
     def __init__(self) -> None:
         self._lots: deque[HeldLot] = deque()
         self._block_samples: dict[HeldLot, int] = {}
+        self._unfinished: HeldLot | None = None  # it goes first, so that only one block is ever half cut
         self.affordable_bytes = 0.0  # see Bulletin.block_bytes
         self.load = 0  # bytes, and one more for each sample so that empty ones weigh something
 
@@ -28,24 +29,27 @@ class Backlog:
         self.load += _load(lot)
 
     def cut(self, point: float, trainers: int) -> Parcel | None:
-        """Call while there is load. None if what came up was corrupt."""
+        """Call while there is load. None if the block is not finished yet, or was corrupt."""
         sizes = self._block_samples
         for lot in islice(self._lots, len(sizes), MIXED_LOTS):
             sizes[lot] = block_samples(lot.kept, lot.kept_bytes, trainers, self.affordable_bytes)
         ends = list(accumulate(-(-lot.unsent // samples) for lot, samples in sizes.items()))
-        position = bisect_right(ends, point * ends[-1])
-        lot = self._lots[position]
+        lot = self._unfinished or self._lots[bisect_right(ends, point * ends[-1])]
         self.load -= _load(lot)
         parcel = lot.cut(sizes[lot])
         self.load += _load(lot)
+        self._unfinished = lot if lot.in_mid_cut else None
         if not lot.unsent:
-            del self._lots[position], sizes[lot]
+            self._lots.remove(lot)
+            del sizes[lot]
         return parcel
 
     def drop(self, reason: Reason, put_before: float = float("inf")) -> None:
         doomed = [lot for lot in self._lots if lot.put_at < put_before]
         if doomed:
             self._lots = deque(lot for lot in self._lots if lot.put_at >= put_before)
+        if self._unfinished in doomed:
+            self._unfinished = None
         for lot in doomed:
             self.load -= _load(lot)
             self._block_samples.pop(lot, None)

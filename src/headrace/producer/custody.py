@@ -5,7 +5,7 @@ the ring is marked, so that a feeder that inherits the ring never sends what may
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from dataclasses import dataclass
 
 from headrace.core.columns import Bytes, Columns
@@ -72,14 +72,28 @@ class HeldLot:
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
         self._all_taken = True
+        self._cutting: Generator[None, None, Parcel | None] | None = None
         diary.counts["holding"] += self.kept
 
     def cut_with(self, cutter: Cutter) -> None:
         """For a whole lot, which has one chunk."""
         self._chunks[0].columns = cutter
 
+    @property
+    def in_mid_cut(self) -> bool:
+        return self._cutting is not None
+
     def cut(self, samples: int) -> Parcel | None:
-        """The next block, of about this many samples. None if the next chunk was dropped as corrupt."""
+        """The next block, of about this many samples. None if it needs another call, or was corrupt."""
+        self._cutting = self._cutting or self._cut(samples)
+        try:
+            return next(self._cutting)
+        except StopIteration as stop:
+            self._cutting = None
+            parcel: Parcel | None = stop.value
+            return parcel
+
+    def _cut(self, samples: int) -> Generator[None, None, Parcel | None]:
         chunk = self._chunks[0]
         entry = chunk.entry
         if chunk.columns is None:
@@ -94,7 +108,10 @@ class HeldLot:
         if chunk.whole:  # cutting copies, so it should not have to be done twice
             count = min(count, max(1, MAX_BLOCK_BYTES * (entry.hi - entry.lo) // max(1, entry.nbytes)))
         while True:
-            parts = chunk.columns.cut(first, first + count)
+            if isinstance(chunk.columns, Cutter):
+                parts = yield from chunk.columns.cut(first, first + count)
+            else:
+                parts = chunk.columns.cut(first, first + count)
             nbytes = sum(map(len, parts))
             if nbytes <= MAX_BLOCK_BYTES or count == 1:
                 break
@@ -103,6 +120,7 @@ class HeldLot:
         return Parcel(self, chunk, self._advance(count), parts, nbytes)
 
     def drop_unsent(self, reason: Reason) -> None:
+        self._cutting = None
         while self._chunks:
             self._drop_chunk(reason)
 

@@ -2,9 +2,11 @@
 
 Each block is cut as it is sent, so a sample that is dropped first is never cut, and the feeder holds no
 second copy of a step. The work is a few indexing calls for each field, however many samples there are.
+Large samples go to slabs.py instead.
 """
 
 import math
+from collections.abc import Generator
 from itertools import islice, pairwise
 
 import numpy as np
@@ -13,6 +15,11 @@ from headrace.core.columns import LENGTH, Bytes
 from headrace.core.tickets import Lottery
 from headrace.producer.declaration import MAX_NUMBER, Cut, Recipe
 from headrace.producer.gather import Array, Indices, as_raw
+from headrace.producer.slabs import Reach, cut_out
+
+LARGE_BYTES = 1 << 20  # of one field of one sample
+LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it
+MAX_DIMENSIONS = 31  # NumPy must have one more for the samples
 
 
 class Arrays:
@@ -31,6 +38,8 @@ class Arrays:
             shape = (*self.sizes, *field.shape)
             at, *strides = islice(words, 1 + len(shape))
             last = at + sum((size - 1) * stride for size, stride in zip(shape, strides, strict=True))
+            if len(shape) > MAX_DIMENSIONS:
+                raise ValueError("an array has too many axes")
             if not field.item_bytes:
                 self.fields.append((np.empty((*self.sizes, 0), np.uint8), data))
             elif min(at, *strides) < 0 or last + field.dtype.itemsize > len(data):
@@ -45,28 +54,60 @@ class Cutter:
     def __init__(self, cut: Cut, lottery: Lottery, own: Arrays, target: Arrays | None = None) -> None:
         self._cut, self._lottery, self._own = cut, lottery, own
         self._fields = own.fields + (target.fields if target else [])
+        leading = cut.window or (cut.bunch or 1,)
+        shapes = [((*leading, *array.shape[cut.axes :]), array.itemsize) for array, _ in self._fields]
+        self._by_slabs = any(
+            math.prod(shape) * itemsize > LARGE_BYTES or (cut.tile and max(shape) > LONG_AXIS)
+            for shape, itemsize in shapes
+        )
 
-    def cut(self, lo: int, hi: int) -> list[Bytes]:
-        """The columns of the samples with tickets lo..hi-1."""
+    def cut(self, lo: int, hi: int) -> Generator[None, None, list[Bytes]]:
+        """Returns the columns of the samples with tickets lo..hi-1. Yields now and then if they are large."""
         cut, own, indices = self._cut, self._own, self._lottery.indices(lo, hi)
-        if cut.tile:
-            corners = [
-                np.minimum(place * tile, size - 2 * ghosts - tile)  # the last tile ends at the edge
-                for place, tile, size, ghosts in zip(
-                    np.unravel_index(indices, own.grid), cut.tile, own.sizes, cut.ghosts, strict=True
-                )
-            ]
+        corners, columns = self._corners(indices), []
+        if cut.bunch:
+            columns += [np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)] * len(self._fields)
+        if self._by_slabs:
+            for array, _ in self._fields:
+                for corner in zip(*(corner.tolist() for corner in corners), strict=True):
+                    columns.append(
+                        (yield from cut_out(array, self._reaches(corner))) if array.size else array
+                    )
+        elif cut.tile:
             cells = [_cells(cut, axis, own.sizes[axis], corner) for axis, corner in enumerate(corners)]
-            columns = [_tiles(array, data, cells) if array.size else array for array, data in self._fields]
+            columns += [_tiles(array, data, cells) if array.size else array for array, data in self._fields]
         elif cut.bunch:
-            corners = [indices * cut.bunch]
-            lengths = np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)
-            columns = [lengths] * len(self._fields)
             columns += [_bunches(array, cut.bunch, indices) for array, _ in self._fields]
         else:
-            corners, columns = [indices], [array[indices] for array, _ in self._fields]
+            columns += [array[indices] for array, _ in self._fields]
         columns.append(np.stack(corners, axis=1) + own.origin)
         return [np.ascontiguousarray(column).reshape(-1).view(np.uint8) for column in columns]
+
+    def _corners(self, indices: Indices) -> list[Indices]:
+        """Along each axis, where each sample starts; halo and ghosts are not counted."""
+        cut, own = self._cut, self._own
+        if not cut.tile:
+            return [indices * (cut.bunch or 1)]
+        return [
+            np.minimum(place * tile, size - 2 * ghosts - tile)  # the last tile ends at the edge
+            for place, tile, size, ghosts in zip(
+                np.unravel_index(indices, own.grid), cut.tile, own.sizes, cut.ghosts, strict=True
+            )
+        ]
+
+    def _reaches(self, corner: tuple[int, ...]) -> list[Reach]:
+        cut, sizes = self._cut, self._own.sizes
+        if not cut.tile:
+            return [Reach(range(corner[0], min(sizes[0], corner[0] + (cut.bunch or 1))))]
+        return [
+            Reach(
+                range(at + ghosts - halo, at + ghosts + tile + halo),
+                range(ghosts, size - ghosts) if periodic else None,
+            )
+            for at, size, tile, halo, ghosts, periodic in zip(
+                corner, sizes, cut.tile, cut.halo, cut.ghosts, cut.periodic, strict=True
+            )
+        ]
 
 
 def _cells(cut: Cut, axis: int, size: int, corners: Indices) -> Indices:

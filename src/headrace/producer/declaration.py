@@ -71,7 +71,7 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         for name in names:
             if name == POSITION or (self.target_after and name.startswith(TARGET)):
                 raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
-        if cell_bytes * math.prod(self.window) * (self.bunch or 1) > MAX_SAMPLE_BYTES:
+        if max(1, cell_bytes) * math.prod(self.window) * (self.bunch or 1) > MAX_SAMPLE_BYTES:
             raise ValueError("Declare a smaller `tile`, `halo` or `bunch`: a sample may have at most 1 GiB.")
 
 
@@ -145,12 +145,17 @@ def _as_json(attributes: Any) -> bytes:
         return b""
     try:
         text = json.dumps(attributes, allow_nan=False, default=lambda value: value.tolist())
-        canonical = msgspec.json.encode(msgspec.json.decode(text), order="sorted")  # so that ranks agree
+        canonical = _canonical(msgspec.json.decode(text))
     except (TypeError, ValueError, AttributeError, RecursionError) as error:
         raise TypeError(f"Give `attributes` only what JSON can hold, and finite numbers ({error}).") from None
     if len(canonical) > MAX_ATTRIBUTES_BYTES:
         raise ValueError(f"Keep `attributes` within {MAX_ATTRIBUTES_BYTES} bytes, not {len(canonical)}.")
     return canonical
+
+
+def _canonical(attributes: dict[str, Any]) -> bytes:
+    """So that ranks agree."""
+    return msgspec.json.encode(attributes, order="sorted")
 
 
 class Recipe(NamedTuple):
@@ -181,7 +186,7 @@ def read_recipe(schema: bytes) -> Recipe | None:
         declared = msgspec.json.decode(schema, type=_Declared)
         cut, fields = declared.cut, parse_schema(bytes(declared.fields))
         cut.check((field.name for field in fields), sum(field.item_bytes for field in fields))
-        attributes = _as_json(declared.attributes)
+        attributes = _canonical(declared.attributes) if declared.attributes else b""
     except (ValueError, TypeError, RecursionError):
         return None
     if any(field.ragged for field in fields):

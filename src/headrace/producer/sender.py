@@ -25,7 +25,7 @@ WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20
 MIN_DIRECT_BYTES, MAX_DIRECT_BYTES = 1 << 20, 8 << 20  # of a turn; a shorter one is not worth a dial
 MAX_SET_ASIDE = 8
-CUTS_AT_ONCE = 4  # blocks of whole arrays, between two turns of the event loop
+CUTS_AT_ONCE = 4  # blocks or slabs of whole arrays, between two turns of the event loop
 LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
 TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
 FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
@@ -178,7 +178,7 @@ class Sender(Receiver):
         return True, min(max(share / 2, MIN_DIRECT_BYTES), MAX_DIRECT_BYTES)
 
     def _send(self, lane: _Lane) -> bool:
-        """Returns whether the block had to be cut from whole arrays."""
+        """Returns whether it had to cut whole arrays, or came away with no block."""
         group = self._group_of[lane.stager]
         direct, turn_bytes = self._turn()
         mixed_for = lane.stager if direct else group
@@ -186,7 +186,7 @@ class Sender(Receiver):
         self._points[mixed_for] = (point + GOLDEN_RATIO) % 1
         parcel = self._backlog.cut(point, self._trainers)
         if parcel is None:
-            return False
+            return True
         if not lane.unanswered:
             lane.heard_at = self._clock()
         lane.unanswered.append(parcel)
