@@ -65,7 +65,7 @@ class Checks:
                     yield f"{len(indices)} samples of {lot} end as {fate}"
                 elif fate.reason and not self._is_true_reason(lot, fate.reason, indices):
                     yield f"{len(indices)} samples of {lot} are said to be {fate}, which is untrue"
-                elif calm and fate.reason and fate.reason != "run_ended":
+                elif calm and fate.reason and fate.reason not in ("run_ended", "no_target"):
                     yield f"a light load with no faults dropped {len(indices)} of {lot} as {fate.reason}"
                 if fate.state != "open" and fate.reason not in put.receipt.dropped:
                     kept = np.isin(indices, put.receipt.indices())
@@ -77,15 +77,22 @@ class Checks:
         return put.stranded() or too_late or self._site.scenario.ending == "amid_faults"
 
     def _is_true_reason(self, lot: Lot, reason: str, indices: np.ndarray) -> bool:
-        receipt = self._truth.puts[lot].receipt
+        put = self._truth.puts[lot]
+        target = put.target
         if reason in AT_THE_RANK:
-            return bool(np.isin(indices, receipt.indices(reason)).all())
+            return bool(np.isin(indices, put.receipt.indices(reason)).all())
+        if reason == "no_target":
+            return put.paired and (not target or target.receipt.offered != lot.count)
+        if reason == "target_dropped":
+            return target is not None and not target.receipt.kept
+        if reason == "run_ended" and put.paired and (not target or target.phase is not Phase.RUNNING):
+            return True
         if reason in ("non_finite", "skipped"):
             lottery = Lottery(self._config.run.seed, lot)
             return {lottery.ticket(index) for index in indices.tolist()} <= self._truth.excuses[reason, lot]
         if reason == "run_ended" and self._site.scenario.ending != "amid_faults":
             # With trainers at work, whatever was kept before the stop is drained.
-            return self._truth.puts[lot].phase is not Phase.RUNNING
+            return put.phase is not Phase.RUNNING
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)

@@ -4,6 +4,7 @@ Models and samples are tiny, and the constants that cut them up are scaled down 
 a hundred numbers is summed in many slices, and five feeders make a relay tree with several levels.
 """
 
+import dataclasses
 from contextlib import ExitStack
 from dataclasses import dataclass
 from random import Random
@@ -28,6 +29,7 @@ from headrace.stager import dealer
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
+CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 
 
 @dataclass(frozen=True)
@@ -55,6 +57,7 @@ class Scenario:
     fault_gap_s: float
     ending: str  # "stop", "finish" (of the ranks) or "amid_faults"
     resumed: bool  # once it has closed, the run is opened again and all of this happens once more
+    target_after: int | None = None  # if ranks put whole arrays; 0 for no pairs
 
     @property
     def witnesses(self) -> int:
@@ -129,7 +132,7 @@ def draw(seed: int) -> Scenario:
             staging=replace(config.staging, held_out_mb=pick((2, 16)) * 1024 / MB),
             training=replace(config.training, held_out_share=pick((0.1, 0.3)), evaluate_every=pick((1, 3))),
         )
-    return Scenario(
+    scenario = Scenario(
         config,
         calm,
         homes,
@@ -154,3 +157,8 @@ def draw(seed: int) -> Scenario:
         ending=ending,
         resumed=ending != "amid_faults" and not large and random.random() < 0.12,
     )
+    if seed < CUTTING_FROM:
+        return scenario
+    # A mesh goes in whole or not at all, so the ring must have room for a few.
+    ring_bytes = max(scenario.ring_bytes, 64 * scenario.lot_samples)
+    return dataclasses.replace(scenario, target_after=pick((0, 1, 1, 3)), ring_bytes=ring_bytes)

@@ -11,6 +11,7 @@ from headrace.core.tickets import Lot, Lottery
 from headrace.producer.feeder import Feeder
 from headrace.producer.rank import Rank
 from headrace.producer.reader import RingReader
+from headrace.producer.receipt import Receipt
 from headrace.producer.ring import Geometry
 from headrace.producer.source import Source
 from tests.simulator.scenario import Scenario
@@ -63,13 +64,17 @@ class RankLoop:
             self._process.finished = True
             return self._process.exit()
         self._blocked_s, count, self.swell = 0.0, scenario.lot_samples * self.swell, 1
+        self._put_step(count)
+        self._truth.longest_block_s = max(self._truth.longest_block_s, self._blocked_s)
+        self.step += 1
+        self._process.after(max(self._blocked_s, scenario.step_s * random.uniform(0.9, 1.1)), self._advance)
+
+    def _put_step(self, count: int) -> None:
+        random = self._process.random
         particles = random.choice((0, 0, count // 2))
         self._put("default", np.full(count - particles, 2), ragged=False)
         if particles or random.random() < 0.1:
             self._put("particles", self._numbers.integers(0, 4, particles), ragged=True)
-        self._truth.longest_block_s = max(self._truth.longest_block_s, self._blocked_s)
-        self.step += 1
-        self._process.after(max(self._blocked_s, scenario.step_s * random.uniform(0.9, 1.1)), self._advance)
 
     def _put(self, kind: str, lengths: Any, ragged: bool) -> None:
         offsets = np.concatenate([[0], np.cumsum(lengths)])
@@ -86,11 +91,15 @@ class RankLoop:
         columns = [(values, [0, *(4 * ROW_WORDS * np.cumsum(lengths[order])).tolist()])]
         if ragged:
             columns.insert(0, (lengths[order].astype("<u4").tobytes(), list(range(0, 4 * len(order) + 1, 4))))
+        self._note(lot, receipt, columns)
+
+    def _note(self, lot: Lot, receipt: Receipt, columns: list[tuple[bytes, list[int]]]) -> Put:
         self._truth.puts[lot] = put = Put(
             receipt, self._process.now(), self._truth.head.phase, self._stranded, columns
         )
         self._unstaged.append(put)
         self._ring_bell()
+        return put
 
     def _stranded(self) -> bool:
         return not self._process.alive and not (self._feeder and self._feeder[0].finished)

@@ -14,6 +14,7 @@ from headrace.producer import uplink
 from headrace.producer.feeder import Feeder
 from headrace.stager.stager import Stager
 from tests.simulator.memory import Memory
+from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
 from tests.simulator.scenario import Scenario
@@ -136,7 +137,7 @@ class Site:
 
     def _rank(self, rank: int, process: Process) -> RankLoop:
         post = self.posts[process.machine.replace("sim", "feeder")]
-        return RankLoop(
+        return (RankLoop if self.scenario.target_after is None else MeshLoop)(
             process,
             self.scenario,
             self.truth,

@@ -32,6 +32,8 @@ class Put:
     stranded: Callable[[], bool]  # whether its ring was left with neither a rank nor a feeder
     columns: list[tuple[bytes, list[int]]]  # in ticket order, with where each sample starts
     staged: bool = False
+    paired: bool = False
+    target: "Put | None" = None  # once that has been put
 
 
 class Step(NamedTuple):

@@ -1,0 +1,37 @@
+"""Seeds whose ranks put whole arrays, and bugs that the checks must catch in them."""
+
+import pytest
+
+from headrace.producer.pairs import Copy, Pairs
+from tests.simulator.scenario import CUTTING_FROM
+from tests.simulator.story import simulate
+
+SEEDS, CHUNK = range(CUTTING_FROM, CUTTING_FROM + 40), 10
+
+
+@pytest.mark.parametrize("first", SEEDS[::CHUNK])
+def test_every_promise_holds_with_whole_arrays(first):
+    results = [simulate(seed) for seed in range(first, first + CHUNK)]
+    assert {result.seed: result.violations for result in results if result.violations} == {}
+    assert all(sum(result.counts[key] for result in results) for key in ("used", "no_target", "faults"))
+
+
+def a_target_is_freed_before_its_pair_is_cut(patch):
+    patch.setattr(Copy, "pair_with", lambda self, target: setattr(self, "target", target))
+
+
+def a_step_gives_up_just_before_its_target(patch):
+    reach = Pairs.reach
+    patch.setattr(Pairs, "reach", lambda self, incarnation, step: reach(self, incarnation, step + step % 2))
+
+
+@pytest.mark.parametrize(
+    ("bug", "words"),
+    [
+        (a_target_is_freed_before_its_pair_is_cut, "not those that were put"),
+        (a_step_gives_up_just_before_its_target, "untrue"),
+    ],
+)
+def test_a_planted_bug_is_caught(monkeypatch, bug, words):
+    bug(monkeypatch)
+    assert any(words in sentence for seed in SEEDS for _, sentence in simulate(seed).violations)
