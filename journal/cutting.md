@@ -46,6 +46,17 @@ The second was written first, on the guess that rows must beat cells. In 3D it g
 most tiles touch an edge. Void rows wrap for free along every axis but the densest, where they are split in up to three runs.
 Being right at the edges cost about half of the figure above.
 
+## Large samples
+
+A block is at least one sample, and openPMD's meshes are by default one sample each. Indexing 256 MB in one call took 0.2 to 1.2 s
+in three dimensions and 3.3 s in one, where there is an index for each cell. A thread would have kept the loop turning, but the simulator
+could not run it. So a field of more than 1 MB is sliced instead, 2 MB at a time, and is not copied at all if it already lies in C order.
+The longest call was then 20 ms. Before the target's pages were touched in order it was 0.7 s: one thin side of a halo faulted them all in.
+The block's checksum is still one call, as for samples that are not cut.
+
+A first put into fresh memory cannot be rescued. `declare` knows no sizes and is not exempt from the bound, and faulting each piece in with one
+`madvise` hardly helped: 173 and 192 ms for 256 MB, against 184 and 232. So every guide's program now calls `reserve`.
+
 ## `python -m benchmarks cutting`
 
 256 MB, two runs; each figure is a median of five steps. The plain copy is `np.copyto` into a resident array of the same order.

@@ -35,6 +35,9 @@ With `memcpy` in place of streaming stores, 64 KB samples took 216-312 ms and th
 twice as slow as from Python**, and in other runs lost as much as 38% to the deadline. Fetching ahead and a higher threshold
 for streaming did not cure that, and the cause was not found. The longest put of any run was 403 ms.
 
+A later look, from a C program, did not find that gap. 512 MB of 1 KB samples took 153 and 166 ms of CPU time from huge pages, which NumPy asks for,
+and Python took 200. From `malloc`'s ordinary pages C took 256 and 306. The load was about 50, and other sizes varied twofold between runs.
+
 ## Fortran's arrays
 
 Transposing would keep the order of the indices, but turn one plain copy into a strided one. Axes are reversed instead, as
@@ -48,7 +51,8 @@ does not compile. The price is the `target` attribute.
 - **gfortran 12 passed `particles%id` with the address of `particles`.** The wrong values arrived, and nothing failed but the
   comparison with NumPy. Of fourteen ways to declare the argument, one refuses temporaries, takes any rank and
   gets the address right: a pointer, in a `bind(c)` function. That needs gfortran 12. A section of a pointer to a component was
-  wrong in every way that compiled, and the guide warns of it.
+  wrong in every way that compiled, and the guide warns of it. The compiler's own `q => p(2:)` is wrong too, and the result looks
+  just like a pointer to the next component, so no module could detect it.
 - **A kind that got no time could starve for good.** Its need was guessed as one deadline, while the kind before it had measured
   hundreds. Its share was then less than the other's last chunk. Python hid this by stopping a chunk early. Both now guess
   the largest need of the step.

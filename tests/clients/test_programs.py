@@ -57,24 +57,32 @@ def test_the_library_needs_no_mpi_and_no_python_and_shows_only_its_header(client
 def test_no_misuse_from_cpp_brings_a_signal_a_leak_or_half_a_put(world, tmp_path_factory):
     need("c++", "pkg-config")
     program, flags = world.directory / "misuse", installed(tmp_path_factory, sanitized=True).flags("headrace")
-    run(
-        "c++",
-        "-std=c++11",
-        "-Wall",
-        "-Wextra",
-        "-Wpedantic",
-        "-Werror",
-        *SANITIZE.split(),
-        HERE / "misuse.cpp",
-        "-o",
-        program,
-        *flags,
-    )
+    checks = f"-std=c++11 -Wall -Wextra -Wpedantic -Werror {SANITIZE}".split()
+    run("c++", *checks, HERE / "misuse.cpp", "-o", program, *flags)
     finish(world, program, world.directory)
     assert [(row.lot.rank, row.lot.kind) for row in world.keeper.of(Offered)] == [
         (4, "paired"),
         (4, "default"),
     ]
+
+
+@pytest.mark.parametrize(("language", "source"), [("C", "guide.c"), ("CXX", "guide.cpp")])
+def test_the_guides_program_runs_as_c_and_as_cpp_however_it_is_linked(world, clients, language, source):
+    need("c++", "pkg-config")
+    guide, here = (ROOT / "docs/guides/c-and-fortran.md").read_text(), world.directory
+    (here / source).write_text(re.search(r"```c\n(.*?)```", guide, re.DOTALL)[1])
+    (here / "CMakeLists.txt").write_text(
+        f"cmake_minimum_required(VERSION 3.18)\nproject(guide {language})\n"
+        f"find_package(Headrace 0.1 REQUIRED)\nadd_executable(guide {source})\n"
+        "target_link_libraries(guide Headrace::headrace)\n"
+    )
+    cmake(here, here / "build", f"-DCMAKE_PREFIX_PATH={clients.prefix}")
+    compiler = "cc" if language == "C" else "c++"
+    run(compiler, "-Wall", "-Werror", here / source, "-o", here / "guide", *clients.flags("headrace"))
+    variables = {"HEADRACE_RUN": str(here), "HEADRACE_NODE": "node"}
+    assert finish(world, here / "guide", **variables) == ""
+    assert run(here / "build" / "guide", env=os.environ | variables) == ""
+    world.until(lambda: world.keeper.counts["staged"] == 2 * 10 * 8)
 
 
 def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):

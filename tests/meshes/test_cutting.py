@@ -4,6 +4,7 @@ import tracemalloc
 from random import Random
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -259,3 +260,29 @@ def test_a_scribbled_head_never_crashes_the_feeder():
         assert len(bench.delivered(receipt)) + sum(bench.dropped(receipt).values()) == receipt.offered
         corrupt += "corrupt" in bench.dropped(receipt)
     assert corrupt > 100
+
+
+def test_a_lot_that_understates_its_size_is_still_cut_in_small_blocks():
+    bench = Bench()
+    bench.declare("k", bunch=1 << 16)
+    publish = bench.rank.writer.publish_lot
+    bench.rank.writer.publish_lot = lambda lot, chunks: publish(
+        lot._replace(samples=4096, wanted=4096, kept=4096, nbytes=0), [(0, 4096, *chunks[0][2:])]
+    )
+    bench.put(0, "k", x=np.ones(1, "u1"))
+    bench.rank.writer.data.view("<i8")[[0, 3]] = 1 << 28, 0  # the size, and the stride
+    tracemalloc.start()
+    turns_to_cut(bench)
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < 8 * MB
+
+
+def test_lots_that_would_be_vast_once_cut_can_still_be_recorded():
+    bench = Bench()
+    bench.declare("k", tile=(1,), halo=(1 << 29) - 1)
+    for step in range(16):
+        bench.put(step, "k", x=np.broadcast_to(np.uint8(1), (1 << 31) - 1))
+    bench.drain()
+    msgspec.msgpack.encode(dict(bench.counts))
+    assert bench.counts["dropped/ring_full"] == bench.counts["offered"] > 0

@@ -37,8 +37,6 @@ def test_every_layout_and_dtype_arrives_exact(world):
         "structured": noise((20, 2), [("a", "i1"), ("b", ">f8", (2,))])[::2],
         "dates": noise((17,), "M8[ns]"),
         "text": np.array(["a", "bcd", "é"]),
-        "bytes": noise((9, 2), "S5"),
-        "opaque": noise((20, 2), "V17")[::2],
         "one byte": noise((1000,), "u1"),
         "zero-size": np.empty((12, 0, 3), "f4"),
         "no samples": np.empty((0, 4), "f4"),
@@ -51,6 +49,8 @@ def test_every_layout_and_dtype_arrives_exact(world):
         "one huge list": ragged(noise((5 << 20,), "u1"), [3, (5 << 20) - 4, 1]),
         "list of arrays": [noise((n, 4), "i4")[:, ::2] for n in short],
         "empty list": [],
+        "bytes": noise((9, 2), "S5"),
+        "opaque": noise((20, 2), "V17")[::2],
     }
     if world.library:  # C has no such things
         for kind in ("structured", "dates", "text", "list of arrays", "empty list"):

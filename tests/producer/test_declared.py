@@ -35,6 +35,19 @@ def test_a_mesh_of_many_blocks_arrives_as_tiles_with_its_attributes(world, order
     assert all(parse_attributes(block.schema) == {"n": {"unitSI": 1e19}} for block in blocks)
 
 
+def test_large_pairs_arrive_exact_between_small_samples(world):
+    how = {"tile": (700, 900), "halo": 3, "periodic": (True, False)}
+    states = [{"phi": np.random.rand(900, 1000).T} for _ in range(2)]
+    world.feeder()
+    out = world.producer()
+    out.declare("state", **how, target_after=1)
+    large, _ = (out.put(step, kind="state", **state) for step, state in enumerate(states))
+    small = out.put(1, x=np.arange(50_000))
+    world.until(lambda: large.staged and small.staged)
+    pairs = reference.paired(*(reference.cut(state, **how) for state in states))
+    assert world.delivered(large) == as_delivered(pairs)
+
+
 def test_particles_come_and_go(world):
     world.feeder()
     out = world.producer()

@@ -2,8 +2,10 @@
  *
  *     headrace *out;
  *     if (headrace_open(&out, NULL, HEADRACE_ANY_RANK, NULL)) puts(headrace_message());
- *     headrace_field phi = {.name = "phi", .dtype = HEADRACE_FLOAT32, .data = tiles, .ndim = 3, .shape = {n,
- * 32, 32}}; headrace_put(out, step, "fields", &phi, 1, NULL); headrace_close(out, HEADRACE_FINISHED);
+ *     headrace_field phi = {
+ *         .name = "phi", .dtype = HEADRACE_FLOAT32, .data = tiles, .ndim = 3, .shape = {n, 32, 32}};
+ *     headrace_put(out, step, "fields", &phi, 1, NULL);
+ *     headrace_close(out, HEADRACE_FINISHED);
  *
  * No call aborts, prints, raises a signal, starts a thread or waits for another process. A call that fails
  * has put nothing. Overload and dead peers are not failures: they show as drops in the receipt. Use a
@@ -25,8 +27,7 @@ extern "C" {
 #define HEADRACE_ANY_RANK (-1)
 
 /* A dtype is written as NumPy's `dtype.str`. Besides these there are "<f2", ">" for big-endian numbers, and
- * "|S12" or
- * "|V12" for 12 bytes of text or of a struct. */
+ * "|S12" or "|V12" for 12 bytes of text or of a struct. */
 #define HEADRACE_FLOAT32 "<f4"
 #define HEADRACE_FLOAT64 "<f8"
 #define HEADRACE_COMPLEX64 "<c8"
@@ -72,16 +73,14 @@ typedef struct {
     int64_t tile[HEADRACE_MAX_AXES];
     int64_t halo[HEADRACE_MAX_AXES];     /* cells added at each side of a tile */
     int64_t ghosts[HEADRACE_MAX_AXES];   /* cells at each end of the array that only halos read */
-    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array, a halo wraps round if not 0, or else repeats the
-                                            edge */
+    int64_t periodic[HEADRACE_MAX_AXES]; /* past the array a halo wraps round; with 0, the edge repeats */
     int64_t origin[HEADRACE_MAX_AXES];   /* where this rank's cells or rows start in the whole domain */
     int64_t bunch;                       /* instead of tiles: rows in a sample */
     int64_t target_after;                /* pair each step with the one this much later */
     const char *attributes;              /* a JSON object that stays with the kind, such as units */
 } headrace_declaration;
 
-/* What became of one put: offered = kept + the four counts of drops. It may be copied, and needs no freeing.
- */
+/* What became of one put: offered = kept + the four counts of drops. It needs no freeing. */
 typedef struct {
     int64_t rank, incarnation, step;
     int64_t offered, kept;
@@ -90,8 +89,7 @@ typedef struct {
 } headrace_receipt;
 
 /* NULL, HEADRACE_ANY_RANK and NULL take the run's directory, the rank and the node from the environment. On
- * failure
- * `*out` is NULL, which every call refuses politely. */
+ * failure `*out` is NULL, which every call refuses politely. */
 #define headrace_open(out, run, rank, node) headrace_open_abi(HEADRACE_ABI, out, run, rank, node)
 headrace_status headrace_open_abi(int abi, headrace **out, const char *run, int64_t rank, const char *node);
 

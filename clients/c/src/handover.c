@@ -90,8 +90,8 @@ static bool send_ring(Handover *handover) {
 }
 
 static bool offer(Handover *handover) {
-    if (handover->sign < 0)
-        put_up_sign(handover); /* first, so that a feeder that starts just now gets one or the other */
+    /* The sign comes first, so that a feeder that starts just now gets one or the other. */
+    if (handover->sign < 0) put_up_sign(handover);
     struct sockaddr_un address;
     socklen_t length = make_address(handover, false, &address);
     handover->socket = new_socket();

@@ -1,5 +1,4 @@
-/* What a rank remembers of each kind: its declaration and schema, and the steps that are awaited as targets.
- */
+/* What a rank remembers of each kind: its declaration and schema, and the steps awaited as targets. */
 #pragma once
 #include "fields.h"
 #include "writer.h"

@@ -1,5 +1,4 @@
-/* A rank's decisions, as in producer/rank.py: which samples of a put to keep, and when to stop copying them.
- */
+/* A rank's decisions, as in producer/rank.py: which samples of a put to keep, and when to stop copying. */
 #pragma once
 #include "budget.h"
 #include "settings.h"

@@ -41,8 +41,7 @@ static int64_t rows_of(const Field *field, int64_t index) {
     return field->given.offsets ? field->given.offsets[index + 1] - field->given.offsets[index] : 1;
 }
 
-/* The end of the tickets from `lo` whose samples make one chunk in `room`, but at least one; and their size.
- */
+/* The end of the tickets from `lo` that make one chunk in `room`, but at least one; and their size. */
 static int64_t fit(const Fields *fields, const Lottery *lottery, int64_t lo, int64_t end, int64_t room,
                    int64_t *bytes) {
     int64_t hi = lo, size = 0, runs = 0;

@@ -1,5 +1,4 @@
-/* Checks the caller's text. What the feeder could not read must be refused here, where somebody can be told.
- */
+/* Checks the caller's text. What the feeder could not read is refused here, where somebody can be told. */
 #pragma once
 #include <stdbool.h>
 

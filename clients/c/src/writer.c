@@ -124,8 +124,8 @@ void hr_grow(Writer *writer, int64_t capacity) {
 
 double hr_keep_rate(const Writer *writer) {
     double rate = atomic_load_explicit(&writer->ring->header.keep_rate, memory_order_acquire);
-    return isgreaterequal(rate, 0) && rate <= 1 ? rate
-                                                : 1; /* `>=` on a NaN would trap, if the simulation asks */
+    /* `>=` on a NaN would trap, if the simulation asks. */
+    return isgreaterequal(rate, 0) && rate <= 1 ? rate : 1;
 }
 
 /* Returns whether the entry is settled, and so all its slots are free. */

@@ -10,6 +10,7 @@ import logging
 from headrace.bridge import openpmd, plain
 from headrace.bridge.arrays import Frame
 from headrace.bridge.intake import Intake, Load
+from headrace.bridge.room import Room
 from headrace.bridge.settings import Settings
 from headrace.bridge.share import Share
 from headrace.bridge.step import Step
@@ -19,13 +20,12 @@ from headrace.producer.producer import Producer
 
 log = logging.getLogger(__name__)
 
-STEPS_RESERVED = 2
-
 
 class Bridge:
     def __init__(self, out: Producer, settings: Settings, share: Share) -> None:
         self._out, self._settings = out, settings
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
+        self._room = Room()
         self._last_step: int | None = None
 
     def relay(self, stream: Stream) -> None:
@@ -59,10 +59,9 @@ class Bridge:
         return {intake.name: load for intake in self._intakes if (load := intake.read(frame))}
 
     def _put(self, step: int, loads: dict[str, Load]) -> None:
-        if self._last_step is None:
-            self._out.reserve(
-                STEPS_RESERVED * sum(a.nbytes for load in loads.values() for a in load.fields.values())
-            )
+        puts = {kind: (load.nbytes, load.options["target_after"]) for kind, load in loads.items()}
+        if nbytes := self._room.to_reserve(step, puts):
+            self._out.reserve(nbytes)
         for kind, load in loads.items():
             self._out.declare(kind, **load.options)
         for kind, load in loads.items():

@@ -33,6 +33,10 @@ class Load(NamedTuple):
     options: dict[str, Any]
     fields: dict[str, Values]
 
+    @property
+    def nbytes(self) -> int:
+        return sum(values.nbytes for values in self.fields.values())
+
 
 class Intake:
     def __init__(self, name: str, kind: Kind, share: Share) -> None:
@@ -62,10 +66,8 @@ class Intake:
         if self._tile is None and frame.is_openpmd and not kind.species and not kind.bunch:
             self._tile = first.shape
         axes = len(self._tile or (1,))
-        if (
-            len({(array.shape[:axes], array.blocks) for array in arrays.values()}) > 1
-            or len(first.shape) < axes
-        ):
+        meshes = {(array.shape[:axes], array.blocks) for array in arrays.values()}
+        if len(meshes) > 1 or len(first.shape) < axes:
             shapes = ", ".join(f"{name} {array.shape}" for name, array in arrays.items())
             raise ValueError(
                 f"Take arrays that agree in their first {axes} axes and their blocks, not {shapes}."

@@ -53,11 +53,8 @@ def _check_adios() -> None:
     except ImportError as error:
         raise HeadraceError(f"The bridge needs ADIOS2's Python package ({error}): {fix}.") from None
     version = getattr(adios2, "__version__", "")
-    if (
-        not OLDEST_ADIOS
-        <= tuple(int(part) for part in version.split(".")[:2] if part.isdecimal())
-        < NEXT_MAJOR
-    ):
+    numbers = tuple(int(part) for part in version.split(".")[:2] if part.isdecimal())
+    if not OLDEST_ADIOS <= numbers < NEXT_MAJOR:
         raise HeadraceError(
             f"The bridge needs adios2 2.{OLDEST_ADIOS[1]} or a later 2.x, not {version!r}: {fix}."
         )

@@ -19,6 +19,7 @@ from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_
 
 MAX_AXES = 8
 MAX_SAMPLE_BYTES = 1 << 30
+MAX_CUT_BYTES = 1 << 51  # of a lot, as it is counted: a whole ring of them must add up within 64 bits
 MAX_ATTRIBUTES_BYTES = 64 << 10
 MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
 TARGET = "target/"
@@ -166,11 +167,13 @@ class Recipe(NamedTuple):
     def cut_bytes(self, samples: int, array_bytes: int) -> int:
         """The size of a lot once it is cut, which is what training's intake must be compared with."""
         cut, added = self.cut, 8 * self.cut.axes * samples
-        if cut.bunch:
-            values = array_bytes + LENGTH.itemsize * len(self.fields) * samples
+        cell_bytes = sum(field.item_bytes for field in self.fields)
+        if cut.bunch:  # blocks are sized by this, so the rank is believed only about the last bunch
+            values = max(array_bytes, (samples - 1) * cut.bunch * cell_bytes)
+            values += LENGTH.itemsize * len(self.fields) * samples
         else:
-            values = samples * math.prod(cut.window) * sum(field.item_bytes for field in self.fields)
-        return added + values * (2 if cut.target_after else 1)
+            values = samples * math.prod(cut.window) * cell_bytes
+        return min(MAX_CUT_BYTES, added + values * (2 if cut.target_after else 1))
 
 
 class _Declared(Struct, forbid_unknown_fields=True):
