@@ -4,10 +4,12 @@ A run is: a calm stretch, the seed's schedule of faults, and another calm stretc
 crash everything, launcher included, and resume. The seed fixes the schedule, not the timing, so a failure may
 need a few runs to come back. The run directory is kept if anything was violated or a target was missed.
 Seeds above 10 also vary the sizes of step and model and the wire's dtype, and always include the long cuts.
+Seeds from 100 also vary the ways in: whole meshes and pairs, ranks on the C library, and a held-out share.
 """
 
 import argparse
 import json
+import random
 import shutil
 import subprocess
 import sys
@@ -21,7 +23,7 @@ import psutil
 from benchmarks.chaos_faults import PLAIN_SEEDS, Draw, schedule
 from benchmarks.chaos_site import PRIVATE, Site, works
 from benchmarks.chaos_stage import Kill, Stage
-from observer import records
+from observer import native, records
 from observer.checks import Verdict, check
 from observer.run import ObservedRun
 from observer.witness import PRECISIONS
@@ -32,6 +34,8 @@ HEALED_GOODPUT = 0.8
 LARGE_STEPS = {"side": 96, "step_s": 1.0, "giant": 1800, "ring_mb": 32, "unseen_mb": 12}  # sent in one hop
 LARGE_MODEL = {"witnesses": 250_000}  # 4 MB, which is summed in slices
 SIZES = {"small": {}, "steps": LARGE_STEPS, "model": LARGE_MODEL, "both": LARGE_STEPS | LARGE_MODEL}
+WAYS = ("meshes", "c", "held-out")
+WAYS_FROM_SEED = 100  # earlier seeds keep the workloads that are on record for them
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -46,24 +50,33 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, help="a new run directory, kept whatever happens")
     parser.add_argument("--size", choices=SIZES, help="what is large; by default the seed decides")
     parser.add_argument("--wire", choices=PRECISIONS, help="the gradients' dtype; by default likewise")
+    parser.add_argument("--ways", choices=WAYS, nargs="*", help="which ways in to add; by default likewise")
     args = parser.parse_args(argv)
+    args.seconds = 300 + 60 * args.faults
+    if args.ways is None:
+        rng = random.Random(f"ways {args.seed}")
+        args.ways = [way for way in WAYS if args.seed >= WAYS_FROM_SEED and rng.random() < 0.75]
     args.wire = args.wire or ("bfloat16" if args.seed > PLAIN_SEEDS and args.seed % 5 == 0 else "float32")
     args.size = args.size or ("small" if args.seed <= PLAIN_SEEDS else list(SIZES)[args.seed // 2 % 4])
     return args
 
 
 def main(argv: list[str]) -> dict:
-    args = parse(argv)
+    return isolated(Chaos, parse(argv), argv)
+
+
+def isolated(kind: type["Chaos"], args: argparse.Namespace, argv: list[str]) -> dict:
+    """Perform a run, in namespaces of its own where they are allowed."""
     directory = (args.directory or Path(tempfile.mkdtemp(prefix=f"chaos-{args.seed}-"))).resolve()
     say(f"seed {args.seed}, in {directory}")
     if works(*PRIVATE, "ip", "link"):
         # The shell is the namespace's first process, and reaps its orphans.
-        inner = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", "benchmarks.chaos", str(directory)]
+        inner = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", kind.module, str(directory)]
         root = Path(__file__).parents[1]
         subprocess.run(["setpriv", "--pdeathsig", "KILL", *PRIVATE, *inner, *argv], cwd=root, check=True)
         result = json.loads((directory / "result.json").read_text())
     else:
-        result = Chaos(args, directory, private=False).perform()
+        result = kind(args, directory, private=False).perform()
     if result["violations"] or result["missed_targets"] or args.directory:
         return {**result, "directory": str(directory)}
     shutil.rmtree(directory)
@@ -74,7 +87,18 @@ def say(text: str) -> None:
     print(f"{time.strftime('%H:%M:%S')} {text}", file=sys.stderr, flush=True)
 
 
+def ways_in(args: argparse.Namespace, site: Site) -> dict:
+    """As fields of the workload. Each simulation node has ranks of both libraries."""
+    fields = {"meshes": "meshes" in args.ways, "held_out_share": 0.1 if "held-out" in args.ways else 0.0}
+    if "c" in args.ways and native.buildable():
+        fields["c_library"] = str(native.build(site.scratch / "clients"))
+        fields["c_ranks"] = tuple(r for r in range(args.ranks) if (r % 4 in (0, 3)) == (args.seed % 2 == 0))
+    return fields
+
+
 class Chaos:
+    module = "benchmarks.chaos"  # what to run inside the namespaces
+
     def __init__(self, args: argparse.Namespace, directory: Path, private: bool) -> None:
         self.args = args
         counts = {"keeper": 3, "feeder": 2, "stager": args.trainers}
@@ -84,9 +108,10 @@ class Chaos:
             Workload(
                 ranks=args.ranks,
                 trainers=args.trainers,
-                seconds=300 + 60 * args.faults,
+                seconds=args.seconds,
                 wire_dtype=args.wire,
                 **SIZES[args.size],
+                **ways_in(args, self.site),
             ),
             stagers=args.trainers,
             group_size=min(2 + args.seed % 2, max(1, args.trainers // 2)),
@@ -122,11 +147,7 @@ class Chaos:
         with self.run.launched():
             self._measure()
             for draw in schedule(self.args.seed, self.args.faults, self.args.only):
-                if draw.needs in self.site.lacks:
-                    self.skipped.append(draw.name)
-                    say(f"skipped, as {draw.needs} cannot be had here: {draw.name}")
-                else:
-                    self._fire(draw)
+                self._try(draw)
             self.stage.retire(list(self.stage.guests))
             self._measure()
             if self.args.seed % 3 == 2:
@@ -157,6 +178,13 @@ class Chaos:
         with self.stage.at(self.stage.random.choice(["commit", "checkpoint", "applied", "staged"]), names):
             kill.strike()
         return kill.lift()
+
+    def _try(self, draw: Draw) -> None:
+        if draw.needs in self.site.lacks:
+            self.skipped.append(draw.name)
+            say(f"skipped, as {draw.needs} cannot be had here: {draw.name}")
+        else:
+            self._fire(draw)
 
     def _fire(self, draw: Draw) -> None:
         stage, run = self.stage, self.run
@@ -206,6 +234,7 @@ class Chaos:
             "seed": self.args.seed,
             "size": self.args.size,
             "wire": self.args.wire,
+            "ways": [way for way in self.args.ways if way != "c" or self.run.workload.c_ranks],
             "faults_fired": len(landed),
             "max_recovery_s": recovery_s,
             "healed_goodput": round(healed, 3),

@@ -173,6 +173,8 @@ class Stage:
                 return self.running("trainer") + self.running("stager")
             case "everything":
                 return self.running()
+            case name if name in self.run.local.pids():
+                return [name]
         raise ValueError(f"nothing is called {target}")
 
     @contextlib.contextmanager

@@ -42,6 +42,7 @@ class Claims:
     saved_weights: str | None  # the digest of the latest checkpoint's
     unreadable: str | None  # or why there is none
     used_by_source: dict[tuple[int, str], int] = field(default_factory=dict)  # as the report of bias has it
+    held_out_losses: dict[int, tuple[float, int]] = field(default_factory=dict)  # by version, with samples
 
     def in_open_range(self, lot: Lot) -> bool:
         return any(
@@ -54,7 +55,7 @@ class Claims:
         try:
             return cls._copy(headrace.Ledger.open(run), headrace.status(run)["live"], put)
         except headrace.HeadraceError as error:
-            totals = dict.fromkeys(("offered", "used", "in_flight", "open", "unaccounted"), 0)
+            totals = dict.fromkeys(("offered", "used", "held_out", "in_flight", "open", "unaccounted"), 0)
             return cls(
                 False,
                 True,
@@ -110,6 +111,7 @@ class Claims:
             [f"{promise}: {sentence}" for promise, sentence in ledger.audit()],
             *_saved_weights(ledger),
             {(row.rank, row.kind): round(row.used * row.offered) for row in ledger.bias()},
+            {score.version: (score.loss, score.samples) for score in ledger.held_out_losses()},
         )
 
 

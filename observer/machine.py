@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 from observer import records
-from observer.run import CHECKPOINT_EVERY_S
+from observer.run import setup
 from observer.watch import Usage
 from observer.workload import Workload, records_directory
 
@@ -64,7 +64,7 @@ def main() -> None:
 
     workload = Workload.from_environment()
     recorder = records.Recorder(records_directory(), "watch", f"{args.role}-{args.index}")
-    recorder.write(records.Setup(args.machines, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype))
+    recorder.write(setup(args.machines, workload))
     recorder.write(records.Fault("any that strikes from outside"))
     pids: dict[str, int | None] = {}
     loops = [

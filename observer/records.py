@@ -106,6 +106,12 @@ class Moved(Event):
     time: float = msgspec.field(default_factory=time.time)
 
 
+class Evaluated(Event):
+    version: int
+    loss: float
+    samples: list[Sample]
+
+
 class SawCommit(Event):
     version: int
 
@@ -133,6 +139,7 @@ class Setup(Event):
     overload: float
     checkpoint_every_s: float
     wire_dtype: str = "float32"
+    held_out_share: float = 0.0
 
 
 class Fault(Event):
@@ -160,9 +167,15 @@ class Litter(Event):
     what: str
 
 
+class Grew(Event):
+    """Something did not stay flat."""
+
+    what: str
+
+
 DECODER = msgspec.json.Decoder(
     Started | Putting | Put | Staged | Blocked | Raised | Finished | Offered | Stepped | Moved | SawCommit
-    | SawLife | Damaged | Tampered | Setup | Fault | Calm | Stuck | Usage | Litter
+    | SawLife | Damaged | Tampered | Setup | Fault | Calm | Stuck | Usage | Litter | Evaluated | Grew
 )  # fmt: skip
 
 

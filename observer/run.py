@@ -24,13 +24,25 @@ PATIENCE_S = 90.0  # for anything that must happen at all; speed is judged elsew
 def settings(group_size: int, workload: Workload) -> dict:
     return {
         "simulation": {"ring_mb": workload.ring_mb},
-        "staging": {"group_size": group_size, "unseen_mb": workload.unseen_mb, "reservoir_mb": 2},
+        "staging": {
+            "group_size": group_size,
+            "unseen_mb": workload.unseen_mb,
+            "reservoir_mb": 2,
+            "held_out_mb": 1,
+        },
         "training": {
             "checkpoint_every_s": CHECKPOINT_EVERY_S,
             "update_log_mb": 24,
             "wire_dtype": workload.wire_dtype,
+            "held_out_share": workload.held_out_share,
         },
     }
+
+
+def setup(nodes: int, workload: Workload) -> records.Setup:
+    return records.Setup(
+        nodes, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype, workload.held_out_share
+    )
 
 
 class Stuck(Exception):
@@ -56,10 +68,7 @@ class ObservedRun:
         self.orders = self.records / "orders"
         self.orders.mkdir(parents=True)
         self.recorder = records.Recorder(self.records, "watch", "run")
-        nodes = self.feeders + self.stagers + self.keepers
-        self.recorder.write(
-            records.Setup(nodes, self.workload.overload, CHECKPOINT_EVERY_S, self.workload.wire_dtype)
-        )
+        self.recorder.write(setup(self.feeders + self.stagers + self.keepers, self.workload))
         self.progress = Progress(self.records)
         self._usage = Usage(self.directory)
 

@@ -49,11 +49,11 @@ def wrong_fields(kind: str, samples) -> list[str]:
     """The names of the fields of a batch's `Samples` that differ from what was put."""
     life = np.asarray(samples["life"])
     expected = fields(kind, life, seeds(life, samples.rank, samples.step, samples.index))
-    return [name for name, field in expected.items() if not _same(field, samples[name])]
+    return [name for name, field in expected.items() if not same(field, samples[name])]
 
 
-def _same(expected, got) -> bool:
+def same(expected, got) -> bool:
     if isinstance(expected, tuple):
-        return _same(expected[0], got.values) and np.array_equal(expected[1], np.asarray(got.offsets))
+        return same(expected[0], got.values) and np.array_equal(expected[1], np.asarray(got.offsets))
     got = np.asarray(got)
     return (got.dtype, got.shape) == (expected.dtype, expected.shape) and got.tobytes() == expected.tobytes()

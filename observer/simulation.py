@@ -4,15 +4,17 @@ Needs OBSERVER_RECORDS, and Headrace's own variables. Like a real simulation, it
 then, and so comes back from a crash at an earlier step.
 """
 
+import ctypes
 import os
 import random
 import time
 import traceback
+from functools import partial
 
 import numpy as np
 
 import headrace
-from observer import samples
+from observer import meshes, native, samples
 from observer.orders import Orders
 from observer.records import Finished, Put, Putting, Raised, Recorder, Staged
 from observer.stopwatch import Stopwatch
@@ -32,9 +34,12 @@ class Rank:
         self.restart_file = records_directory() / f"restart-{self.rank}"
         self.life = random.getrandbits(48)
         self.unstaged: list = []
+        self.origins: dict[str, tuple[int, ...]] = {}  # as last declared
 
     def run(self) -> None:
         producer = headrace.Producer  # importing is not a call
+        if self.rank in self.workload.c_ranks:
+            producer = partial(native.Producer, ctypes.CDLL(self.workload.c_library))
         with self.stopwatch.running():
             out = producer()
         self.recorder.write(self.stopwatch.lap("opening"))
@@ -58,6 +63,10 @@ class Rank:
 
     def put_step(self, out, step: int) -> None:
         total = self.workload.samples_a_step(self.rank)
+        for kind in meshes.RULES if self.workload.meshes else ():
+            whole = meshes.Whole(self.workload, kind, self.life, self.rank, step)
+            self.put_whole(out, whole)
+            total = max(3, total - whole.count)
         particles = 0 if step % 7 == 3 else total // 3
         tiles = self.workload.giant if self.orders.take("giant") else total - particles
         for kind, count in zip(samples.KINDS, (tiles, particles), strict=True):
@@ -67,11 +76,23 @@ class Rank:
     def put(self, out, step: int, kind: str, count: int) -> None:
         made = samples.fields(kind, self.life, samples.seeds(self.life, self.rank, step, np.arange(count)))
         arrays = {name: headrace.Ragged(*f) if isinstance(f, tuple) else f for name, f in made.items()}
+        self.hand_over(out, step, kind, count, arrays, made["phi"] if kind == "tiles" else made["xv"][0])
+
+    def put_whole(self, out, whole: meshes.Whole) -> None:
+        origin = meshes.origin(whole.kind, self.rank, whole.step)
+        if self.origins.get(whole.kind) != origin:
+            self.origins[whole.kind] = origin
+            with self.stopwatch.running():
+                out.declare(whole.kind, origin=origin, **meshes.RULES[whole.kind])
+        arrays = whole.arrays()
+        self.hand_over(out, whole.step, whole.kind, whole.count, arrays, arrays["u"])
+
+    def hand_over(self, out, step: int, kind: str, count: int, arrays: dict, reused: np.ndarray) -> None:
         self.recorder.write(Putting(self.rank, self.life, step, kind, count))
         with self.stopwatch.running(), self.orders.inside("put", random.uniform(5e-5, 8e-4)):
             receipt = out.put(step, kind=kind, **arrays)
         # The arrays are ours again: spoiling them exposes a put that copies later.
-        (made["phi"] if kind == "tiles" else made["xv"][0]).fill(-1)
+        reused.fill(-1)
         self.recorder.write(
             Put(
                 _lot(receipt),

@@ -14,7 +14,7 @@ import numpy as np
 import torch
 
 import headrace
-from observer import records, samples, witness
+from observer import meshes, records, samples, witness
 from observer.model import Model, digest, optimizer_digest, weights_digest
 from observer.orders import Orders
 from observer.workload import Workload, records_directory
@@ -56,7 +56,19 @@ class Training:
         self.orders.reached("applied" if how == "update" else "loaded")
 
     def run(self) -> None:
-        trainer = headrace.Trainer(self.model, self.optimizer, self.scheduler, on_version=self.on_version)
+        def evaluate(batch) -> torch.Tensor:
+            ids = [sample for part in self.verify(batch) for sample in part]
+            loss = self.model(_features(ids), torch.zeros(witness.PERIOD))
+            self.recorder.write(records.Evaluated(trainer.version, float(loss), ids))
+            return loss
+
+        trainer = headrace.Trainer(
+            self.model,
+            self.optimizer,
+            self.scheduler,
+            on_version=self.on_version,
+            evaluate=evaluate if self.workload.held_out_share else None,
+        )
         for number, batch in enumerate(trainer.batches(self.cap), start=1):
             self.train(trainer, number, batch)
             self.see_commit(trainer)
@@ -71,11 +83,8 @@ class Training:
             self.model.third.coordinates.data[0, 7] += 1e-3
         poisoned = self.orders.take("nan")
         state, base = self.state(), trainer.version
-        features = np.array(
-            [[step % 9, index % 7, rank % 5, 1] for rank, _, step, _, index in fresh + replayed]
-        )
         pattern = witness.pattern((self.recorder.token, number))
-        loss = self.model(torch.from_numpy(features / 9).float(), torch.from_numpy(pattern))
+        loss = self.model(_features(fresh + replayed), torch.from_numpy(pattern))
         loss.backward()
         if poisoned:
             self.model.fourth.coordinates.grad[-1, -1] = float("nan")
@@ -104,9 +113,13 @@ class Training:
             ids = list(zip(ranks, incarnations, part.step.tolist(), part.index.tolist(), strict=True))
             for (rank, incarnation, step, index), is_fresh in zip(ids, part.fresh, strict=True):
                 (fresh if is_fresh else replayed).append((rank, incarnation, step, kind, index))
-            if wrong := samples.wrong_fields(kind, part):
+            if kind in meshes.RULES:
+                wrong, lives = meshes.wrong_fields(self.workload, kind, part), meshes.lives(kind, part)
+            else:
+                wrong, lives = samples.wrong_fields(kind, part), part["life"].tolist()
+            if wrong:
                 self.recorder.write(records.Damaged(f"{wrong} of {kind} among {ids}"))
-            for life in set(zip(ranks, incarnations, part["life"].tolist(), strict=True)) - self.lives:
+            for life in set(zip(ranks, incarnations, lives, strict=True)) - self.lives:
                 self.lives.add(life)
                 self.recorder.write(records.SawLife(*life))
         if not 0 < len(batch) == len(fresh) + len(replayed) <= self.cap:
@@ -118,6 +131,11 @@ class Training:
             self.committed = trainer.committed
             self.recorder.write(records.SawCommit(self.committed))
             self.orders.reached("commit")
+
+
+def _features(ids: list[records.Sample]) -> torch.Tensor:
+    features = np.array([[step % 9, index % 7, rank % 5, 1] for rank, _, step, _, index in ids])
+    return torch.from_numpy(features / 9).float()
 
 
 def main() -> None:

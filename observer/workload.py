@@ -22,6 +22,10 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     wire_dtype: str = "float32"
     giant: int = 12_000  # tiles in a step that is larger than every buffer
     seconds: float = 600.0  # a rank finishes by itself after this long
+    meshes: bool = False  # ranks also put whole arrays, and that many fewer ready-made samples
+    held_out_share: float = 0.0
+    c_ranks: tuple[int, ...] = ()  # these call the C library,
+    c_library: str = ""  # which is here
 
     @classmethod
     def from_environment(cls) -> "Workload":
@@ -29,6 +33,7 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def samples_a_step(self, rank: int) -> int:
         intake_per_s = self.trainers * self.batch / 2 / self.compute_s  # half of each batch is replayed
+        intake_per_s /= 1 - self.held_out_share  # what is held out is no load on training
         share = WEIGHTS[rank % 4] / sum(WEIGHTS[r % 4] for r in range(self.ranks))
         return max(1, round(self.overload * intake_per_s * self.step_s * share))
 

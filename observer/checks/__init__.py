@@ -1,13 +1,22 @@
 """One checker a promise. Each yields a sentence for every violation that it finds."""
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
 from observer import records
-from observer.checks import implied, p1_blocking, p2_samples, p3_versions, p4_commits, p5_contributions
+from observer.checks import (
+    declared,
+    held_out,
+    implied,
+    p1_blocking,
+    p2_samples,
+    p3_versions,
+    p4_commits,
+    p5_contributions,
+)
 from observer.claims import Claims
 from observer.history import History
 from observer.truth import Truth
@@ -19,6 +28,8 @@ CHECKERS = {
     "P4": p4_commits.check,
     "P5": p5_contributions.check,
     "intact": implied.intact,
+    "declared": declared.check,
+    "held out": held_out.check,
     "unbiased": implied.unbiased,
     "bounded": implied.bounded,
     "recovers": implied.recovers,
@@ -69,6 +80,9 @@ def _figures(history: History, claims: Claims, truth: Truth) -> dict:
         "max_block_raw_ms": round(max((b.raw_ms for b in blocks), default=0), 1),
         "offered_samples": sum(put.offered for _, put in history.of(records.Put)),
         "used_samples": sum(bool(truth.used_in(sample)) for sample in truth.trained),
+        "used_by_kind": Counter(sample[3] for sample in truth.trained if truth.used_in(sample)),
+        "held_out_samples": claims.totals["held_out"],
+        "held_out_losses": len(claims.held_out_losses),
         "dropped": claims.totals["dropped"],
         "open_ranges": len(claims.open_ranges),
         "versions": len(claims.versions),

@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from observer import records
+from observer.checks import held_out
 from observer.claims import Claims
 from observer.history import History
 from observer.truth import Truth
@@ -38,7 +39,10 @@ def unbiased(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     An outage may favour a rank or a kind, but then the report of bias must show it.
     """
     by_position, by_source = defaultdict(Counter), defaultdict(Counter)
+    held = held_out.steps(history, claims)
     for lot, [(asked, _), *_] in history.puts.items():
+        if (lot[0], lot[2]) in held:
+            continue
         half = asked.count // 2
         for index in range(2 * half):
             used = bool(truth.used_in((*lot, index)))
@@ -77,8 +81,8 @@ def _bias_is_reported(history: History, claims: Claims) -> Iterator[str]:
 
 
 def bounded(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
-    for _, litter in history.of(records.Litter):
-        yield litter.what
+    for _, finding in (*history.of(records.Litter), *history.of(records.Grew)):
+        yield finding.what
     for _, usage in history.of(records.Usage):
         if usage.sockets > 32 + 16 * math.sqrt(history.setup.nodes):
             yield f"{usage.name} had {usage.sockets} sockets, among {history.setup.nodes} nodes"

@@ -72,7 +72,7 @@ def _totals(claims: Claims) -> Iterator[str]:
             states[fate.state] += len(indices)
             if fate.state == "dropped":
                 reasons[fate.reason] += len(indices)
-    for key in ("offered", "used", "in_flight", "open", "unaccounted"):
+    for key in ("offered", "used", "held_out", "in_flight", "open", "unaccounted"):
         if claims.totals[key] != states[key]:
             yield f"{key} is given as {claims.totals[key]}, but the fates add up to {states[key]}"
     if Counter(claims.totals["dropped"]) != reasons:

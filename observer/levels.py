@@ -1,0 +1,77 @@
+"""Whether a long run stays flat: memory, descriptors and directories, read from the operating system.
+
+The first third of a run is for buffers to fill. The last third is held against what came before: a process
+by its median, since faults make spikes, and a directory by its peak, since files come and go in a sawtooth.
+"""
+
+import contextlib
+import statistics
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+MIB = 1 << 20
+GROWTH = 0.05  # allowed from one third to the next, on top of each gauge's slack
+SLACK = {"memory MiB": 4.0, "descriptors": 3.0, "threads": 3.0, "disk MiB": 1.0}
+HISTORY = "segment"  # the ledger's, which is the one thing that may grow
+
+
+@dataclass(frozen=True)
+class Level:
+    name: str
+    gauge: str
+    before: float
+    after: float
+
+    @property
+    def flat(self) -> bool:
+        return self.name.endswith(HISTORY) or self.after <= self.before * (1 + GROWTH) + SLACK[self.gauge]
+
+    def __str__(self) -> str:
+        return f"{self.name}: {self.gauge} went from {self.before:.1f} to {self.after:.1f}"
+
+
+class Levels:
+    def __init__(self, run: Path) -> None:
+        self._run = run
+        self.series: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
+
+    def sample(self, pids: dict[str, int | None], at_s: float) -> None:
+        for name, pid in pids.items():
+            with contextlib.suppress(psutil.Error):
+                if pid is not None:
+                    self._process(name, psutil.Process(pid), at_s)
+                    for child in psutil.Process(pid).children() if name.startswith("keeper") else ():
+                        self._process(f"{name}'s etcd", child, at_s)
+        for directory in filter(Path.is_dir, self._run.glob("keeper-*/*")):
+            self.series[str(directory.relative_to(self._run)), "disk MiB"].append((at_s, _size(directory)))
+
+    def _process(self, name: str, process: psutil.Process, at_s: float) -> None:
+        readings = {
+            "memory MiB": process.memory_info().rss / MIB,
+            "descriptors": process.num_fds(),
+            "threads": process.num_threads(),
+        }
+        for gauge, value in readings.items():
+            self.series[name, gauge].append((at_s, value))
+
+    def compare(self) -> Iterator[Level]:
+        third_s = max(points[-1][0] for points in self.series.values()) / 3
+        for (name, gauge), points in sorted(self.series.items()):
+            since_s, summary = (0, max) if gauge == "disk MiB" else (third_s, statistics.median)
+            before = [value for at_s, value in points if since_s <= at_s < 2 * third_s]
+            after = [value for at_s, value in points if at_s >= 2 * third_s]
+            if before and after:
+                yield Level(name, gauge, summary(before), summary(after))
+
+
+def _size(directory: Path) -> float:
+    total = 0
+    with contextlib.suppress(FileNotFoundError):
+        for path in directory.rglob("*"):
+            with contextlib.suppress(FileNotFoundError):
+                total += path.stat().st_blocks * 512
+    return total / MIB

@@ -1,0 +1,123 @@
+"""The C library behind the calls of `headrace.Producer`, written from headrace.h, for the observed ranks."""
+
+import ctypes
+import json
+import shutil
+import subprocess
+from ctypes import POINTER, byref, c_char_p, c_int64, c_void_p
+from pathlib import Path
+
+import numpy as np
+
+import headrace
+
+ABI, ANY_RANK, FINISHED = 1, -1, 1
+REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
+Axes = c_int64 * 8
+
+
+def buildable() -> bool:
+    return all(map(shutil.which, ("cmake", "cc")))
+
+
+def build(directory: Path) -> Path:
+    """As the guide says. Returns the shared library."""
+    source = Path(__file__).parents[1] / "clients"
+    for arguments in (["-S", source, "-B", directory, "-DHEADRACE_FORTRAN=OFF"], ["--build", directory]):
+        subprocess.run(["cmake", *arguments], check=True, stdout=subprocess.DEVNULL)
+    return next(directory.rglob("libheadrace.so"))
+
+
+class Field(ctypes.Structure):
+    _fields_ = (
+        ("name", c_char_p),
+        ("dtype", c_char_p),
+        ("data", c_void_p),
+        ("ndim", c_int64),
+        ("shape", Axes),
+        ("strides", POINTER(c_int64)),
+        ("offsets", POINTER(c_int64)),
+        ("samples", c_int64),
+    )
+
+    @classmethod
+    def of(cls, name: str, array) -> "Field":
+        offsets, samples = None, 0
+        if isinstance(array, headrace.Ragged):
+            offsets, samples = array.offsets.ctypes.data_as(POINTER(c_int64)), len(array.offsets) - 1
+            array = array.values
+        layout = array.ndim, Axes(*array.shape), Axes(*array.strides)
+        return cls(name.encode(), array.dtype.str.encode(), array.ctypes.data, *layout, offsets, samples)
+
+
+class Declaration(ctypes.Structure):
+    _fields_ = (
+        ("mesh_axes", c_int64),
+        *((name, Axes) for name in ("tile", "halo", "ghosts", "periodic", "origin")),
+        ("bunch", c_int64),
+        ("target_after", c_int64),
+        ("attributes", c_char_p),
+    )
+
+
+class Receipt(ctypes.Structure):
+    _fields_ = tuple(
+        (name, c_int64)
+        for name in (
+            *("rank", "incarnation", "step", "offered", "kept"),
+            *(f"dropped_{reason}" for reason in REASONS),
+            *("start", "stride", "serial", "slot"),
+        )
+    )
+    producer: "Producer"
+    kind: str
+
+    @property
+    def dropped(self) -> dict[str, int]:
+        return {reason: count for reason in REASONS if (count := getattr(self, f"dropped_{reason}"))}
+
+    @property
+    def staged(self) -> bool:
+        return self.producer.library.headrace_staged(self.producer.handle, byref(self))
+
+    def indices(self, reason: str | None = None) -> np.ndarray:
+        shed_from = self.offered - self.dropped_keep_rate
+        ranges = {None: range(self.kept), "keep_rate": range(shed_from, self.offered)}
+        index = self.producer.library.headrace_index
+        tickets = ranges.get(reason, range(self.kept, shed_from))
+        return np.array([index(byref(self), c_int64(ticket)) for ticket in tickets], np.int64)
+
+
+class Producer:
+    def __init__(self, library: ctypes.CDLL) -> None:
+        self.library, self.handle = library, c_void_p()
+        library.headrace_message.restype = c_char_p
+        library.headrace_staged.restype = ctypes.c_bool
+        library.headrace_index.restype = c_int64
+        self._check(library.headrace_open_abi(ABI, byref(self.handle), None, c_int64(ANY_RANK), None))
+
+    def _check(self, status: int) -> None:
+        if status:
+            raise RuntimeError(f"status {status}: {self.library.headrace_message().decode()}")
+
+    def reserve(self, nbytes: int) -> None:
+        self._check(self.library.headrace_reserve(self.handle, c_int64(nbytes)))
+
+    def declare(self, kind: str, *, attributes: dict | None = None, **rules) -> None:
+        declaration = Declaration(
+            mesh_axes=len(rules.get("tile", ())),
+            attributes=attributes and json.dumps(attributes).encode(),
+            **rules,
+        )
+        self._check(self.library.headrace_declare(self.handle, kind.encode(), byref(declaration)))
+
+    def put(self, step: int, *, kind: str, **arrays) -> Receipt:
+        fields = (Field * len(arrays))(*(Field.of(name, array) for name, array in arrays.items()))
+        receipt = Receipt()
+        receipt.producer, receipt.kind = self, kind
+        arguments = c_int64(step), kind.encode(), fields, len(fields), byref(receipt)
+        self._check(self.library.headrace_put(self.handle, *arguments))
+        return receipt
+
+    def close(self) -> None:
+        self._check(self.library.headrace_close(self.handle, FINISHED))
