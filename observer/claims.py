@@ -1,5 +1,8 @@
 """What the ledger says, copied into plain values. Everything here is a claim, to be verified."""
 
+import subprocess
+import sys
+import tempfile
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -8,6 +11,8 @@ import numpy as np
 
 import headrace
 from observer.records import Lot
+
+HEADRACE = [sys.executable, "-c", "from headrace.cli.main import main; main()"]
 
 
 @dataclass(frozen=True)
@@ -43,6 +48,7 @@ class Claims:
     unreadable: str | None  # or why there is none
     used_by_source: dict[tuple[int, str], int] = field(default_factory=dict)  # as the report of bias has it
     held_out_losses: dict[int, tuple[float, int]] = field(default_factory=dict)  # by version, with samples
+    tables: dict | str = field(default_factory=dict)  # as exported to Parquet; or why that failed
 
     def in_open_range(self, lot: Lot) -> bool:
         return any(
@@ -113,6 +119,21 @@ class Claims:
             {(row.rank, row.kind): round(row.used * row.offered) for row in ledger.bias()},
             {score.version: (score.loss, score.samples) for score in ledger.held_out_losses()},
         )
+
+
+def exported_tables(run: Path) -> dict | str:
+    import pyarrow.parquet  # machines that only run the roles need not have it
+
+    with tempfile.TemporaryDirectory() as directory:
+        tables = Path(directory, "tables")
+        done = subprocess.run(
+            [*HEADRACE, "ledger", "export", run, "-o", tables], capture_output=True, text=True
+        )
+        if done.returncode:
+            return done.stderr
+        return {
+            path.stem: pyarrow.parquet.read_table(path) for path in tables.glob("*.parquet")
+        } or "no tables"
 
 
 def _saved_weights(ledger) -> tuple[str | None, str | None]:

@@ -9,6 +9,7 @@ from pathlib import Path
 from observer import records
 from observer.checks import (
     declared,
+    exported,
     held_out,
     implied,
     p1_blocking,
@@ -17,7 +18,7 @@ from observer.checks import (
     p4_commits,
     p5_contributions,
 )
-from observer.claims import Claims
+from observer.claims import Claims, exported_tables
 from observer.history import History
 from observer.truth import Truth
 
@@ -30,6 +31,7 @@ CHECKERS = {
     "intact": implied.intact,
     "declared": declared.check,
     "held out": held_out.check,
+    "exported": exported.check,
     "unbiased": implied.unbiased,
     "bounded": implied.bounded,
     "recovers": implied.recovers,
@@ -61,7 +63,10 @@ class Verdict:
 def check(directories: Iterable[Path], run: Path, truncated_hosts: Collection[str] = ()) -> Verdict:
     history = History.read(directories, truncated_hosts)
     put = {lot: asked.count for lot, [(asked, _), *_] in history.puts.items()}
-    return judge(history, Claims.read(run, put))
+    claims = Claims.read(run, put)
+    if claims.closed:  # so that both readings are of the same records
+        claims.tables = exported_tables(run)
+    return judge(history, claims)
 
 
 def judge(history: History, claims: Claims) -> Verdict:

@@ -28,6 +28,26 @@ def in_a_rank(headrace, plant):
             arrays["phi"].view("u4")[:, 3, 5] ^= 1
         if plant == "spill" and step == 5 and "phi" in arrays:
             Path(os.environ["HEADRACE_RUN"], "spill").write_bytes(arrays["marker"].tobytes())
+        if plant == "wrong meshes" and arrays["kind"] == "pairs":
+            arrays["u"] = planted.setdefault("u", arrays["u"].copy())
+        return original(self, step, **arrays)
+
+    @around(headrace.Producer, "declare")
+    def declare(original, self, kind, *, origin, **rules):
+        if plant == "wrong meshes" and kind == "mesh":
+            origin = (origin[0], origin[1] + 1)
+        if plant == "wrong meshes" and kind == "bunches":
+            rules["attributes"] = None
+        return original(self, kind, origin=origin, **rules)
+
+
+def a_c_put_ignores_strides():
+    from observer import native
+
+    @around(native.Producer, "put")
+    def put(original, self, step, **arrays):
+        if arrays["kind"] == "mesh":
+            arrays["u"] = arrays["u"].ravel("K").reshape(arrays["u"].shape)
         return original(self, step, **arrays)
 
 
@@ -113,6 +133,7 @@ def an_owner_adds_a_bundle_twice():
 
 
 INSIDE = {
+    "wrong meshes": ("observer.simulation", a_c_put_ignores_strides),
     "waiting put": ("observer.simulation", a_put_that_waits),
     "used stays unseen": ("stager", used_samples_stay_unseen),
     "other bits": ("stager", a_stager_hands_out_other_bits),
