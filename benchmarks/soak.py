@@ -6,6 +6,7 @@ reading; the directory is kept if anything was violated or a target was missed.
 """
 
 import argparse
+import itertools
 import json
 import random
 import sys
@@ -26,7 +27,8 @@ from observer.levels import Levels
 TRAINERS = 4
 MORTAL = ("keeper-0", "feeder-1", "rank-3", "stager-3", "trainer-3")
 HARMLESS = ("pause", "cut", "mute", "deafen", "split", "send NaN", "change own", "go back", "a step larger")
-READ_EVERY_S = 2.0
+GLANCE_EVERY_S = 0.02
+GLANCES_A_SAMPLE = 100
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -96,8 +98,12 @@ class Soak(chaos.Chaos):
 
     def _read(self, over: threading.Event) -> None:
         start = time.monotonic()
-        while not over.wait(READ_EVERY_S):
-            self.levels.sample(self.run.local.pids(), round(time.monotonic() - start, 1))
+        for glances in itertools.count(1):
+            if over.wait(GLANCE_EVERY_S):
+                return
+            self.levels.glance()
+            if glances % GLANCES_A_SAMPLE == 0:
+                self.levels.sample(self.run.local.pids(), round(time.monotonic() - start, 1))
 
     def _result(self, verdict: Verdict) -> dict:
         worst: dict[str, list[float]] = {}  # of each role and gauge, the one that rose most

@@ -38,6 +38,12 @@ class Levels:
     def __init__(self, run: Path) -> None:
         self._run = run
         self.series: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
+        self._glimpsed: dict[Path, float] = {}  # peaks since the last sample
+
+    def glance(self) -> None:
+        """Call it often: a new checkpoint lies beside the old one so briefly that samples see it by luck."""
+        for directory in self._run.glob("keeper-*/checkpoint"):
+            self._glimpsed[directory] = max(_size(directory), self._glimpsed.get(directory, 0.0))
 
     def sample(self, pids: dict[str, int | None], at_s: float) -> None:
         for name, pid in pids.items():
@@ -47,7 +53,8 @@ class Levels:
                     for child in psutil.Process(pid).children() if name.startswith("keeper") else ():
                         self._process(f"{name}'s etcd", child, at_s)
         for directory in filter(Path.is_dir, self._run.glob("keeper-*/*")):
-            self.series[str(directory.relative_to(self._run)), "disk MiB"].append((at_s, _size(directory)))
+            size = max(_size(directory), self._glimpsed.pop(directory, 0.0))
+            self.series[str(directory.relative_to(self._run)), "disk MiB"].append((at_s, size))
 
     def _process(self, name: str, process: psutil.Process, at_s: float) -> None:
         readings = {
