@@ -1,4 +1,4 @@
-"""The Parquet tables agree with the witnesses, and with the ledger, which the other checks verify."""
+"""The Parquet tables say exactly what the ledger says, which the other checks hold to the records."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -17,10 +17,8 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     if isinstance(claims.tables, str):
         yield f"the export failed: {claims.tables}"
     elif claims.tables:
-        samples = _samples(claims.tables["samples"])
-        yield from _fates("samples", samples, claims)
+        yield from _fates("samples", _samples(claims.tables["samples"]), claims)
         yield from _fates("spans", _spans(claims.tables["spans"]), claims)
-        yield from _used(samples, truth)
         yield from _history(claims)
 
 
@@ -60,20 +58,6 @@ def _fates(name: str, exported: Fates, claims: Claims) -> Iterator[str]:
 
 def _by_index(fates: Iterable[tuple[Fate, list[int]]]) -> list[tuple[int, Fate]]:
     return sorted(((index, fate) for fate, indices in fates for index in indices), key=lambda pair: pair[0])
-
-
-def _used(exported: Fates, truth: Truth) -> Iterator[str]:
-    listed = {
-        (*lot, index): fate.version
-        for lot, fates in exported.items()
-        for fate, indices in fates.items()
-        if fate.state == "used"
-        for index in indices
-    }
-    if missing := [sample for sample in truth.trained if truth.used_in(sample) and sample not in listed]:
-        yield f"{len(missing)} samples that the witnesses saw used are not listed so, such as {missing[0]}"
-    if not truth.unrecorded and (wrong := [s for s, v in listed.items() if v not in truth.used_in(s)]):
-        yield f"{len(wrong)} samples are listed as used in versions that lack them, such as {wrong[0]}"
 
 
 def _history(claims: Claims) -> Iterator[str]:

@@ -105,7 +105,7 @@ PLANTS = [
     (the_export_loses_a_row("samples"), "exported", "table of samples differs"),
     (the_export_loses_a_row("spans"), "exported", "table of spans differs"),
     (the_export_loses_a_row("contributions"), "exported", "contributions differ"),
-    (the_export_shifts_versions, "exported", "in versions that lack them"),
+    (the_export_shifts_versions, "exported", "table of samples differs"),
 ]
 
 
