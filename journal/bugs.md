@@ -79,6 +79,7 @@ Found by reading the cutting, the compiled clients and the bridge, and by follow
 | **A vast halo round cells of no bytes crashed the feeder**, and would have crashed each heir of the ring | It asked for 16 PiB | A cell counts as at least a byte towards a sample's limit, in both producers |
 | One large sample held the feeder's event loop: 256 MB for 0.2 to 3.3 s, with up to 1.6 GB of indices. Four times that is allowed, and 5 s of silence loses a feeder. | `test_a_large_sample_is_cut_in_many_turns...` | Slabs of 2 MB; see [cutting.md](cutting.md) |
 | A hostile ring that understated its bunches' size had any amount cut as one block; and lots that were vast once cut overflowed the feeder's counts | `test_a_lot_that_understates...`, `test_lots_that_would_be_vast...` | The size comes from the recipe, and has a cap |
+| Feeders that reported vast bursts added up to an order that no stager could decode, and all were lost | `test_vast_bursts_do_not_add_up...` | The sum has a cap |
 | Attributes that C accepted could outgrow their limit as the feeder rewrote them (`1e15`), and the whole kind was then `corrupt` | `test_attributes_that_grow...` | Only the rank applies the limit |
 | A bridge reserved for its first step alone, so waiting pairs, late kinds and more particles met fresh memory | Reading | It reserves again as the need grows |
 | The guide's program for "C and C++" did not compile as C++ | Following it | A test builds and runs it as both, with pkg-config and with CMake |

@@ -43,6 +43,7 @@ from headrace.wire.frames import MAX_PAYLOAD_BYTES, frame
 from tests.hostile.absurd import absurd_message, with_payload
 from tests.hostile.attacker import await_hang_up, framed, messages, proved, raw, say, say_and_leave
 from tests.hostile.target import live_target
+from tests.system.rig import until
 
 HUGE = 2**62
 LINKS_FOR_EACH_MESSAGE = 6
@@ -194,3 +195,13 @@ def test_attacks_aimed_at_memory_and_at_progress(tmp_path):
             attack(insider)
             target.see_it_train()
         target.check_unharmed()
+
+
+def test_vast_bursts_do_not_add_up_to_an_order_that_stagers_refuse(tmp_path):
+    with live_target(tmp_path) as target:
+        insider = Insider(target)
+        ghosts = [FeederReport(n, "ghost", 0, [], 0.0, 0.0, 0, True, 0.0, 1e30) for n in range(100, 104)]
+        say_and_leave(insider.dial(insider.keeper, Adopt(100, "")), framed(FeederReports(ghosts)))
+        until(lambda: target.local.status().get("feeders", 0) > len(ghosts), "for the ghosts to be heard")
+        target.see_it_train()
+        assert "Refused" not in target.log("stager-0") + target.log("stager-1")

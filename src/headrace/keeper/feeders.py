@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from headrace.core.bounds import MAX_AMOUNT
 from headrace.core.config import MB, Config
 from headrace.core.host import Host
 from headrace.core.messages import Bulletin, FeederReport
@@ -128,7 +129,7 @@ class Feeders:
         if not (fed := [status for status in statuses if status.active] or statuses):
             return
         offered = sum(report.burst_bytes for report in self.reports.values())
-        self.burst_bytes = offered / len(statuses)
+        self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode its order
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
             demand = sum(report.demand for report in self.reports.values())
