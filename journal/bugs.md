@@ -76,6 +76,7 @@ Found by reading the cutting, the compiled clients and the bridge, and by follow
 
 | Bug | Shown by | Fix |
 |---|---|---|
+| **Paired particles silently got other particles' targets** when rows changed and their number did not | 19 of 399 steps in the fbpic example; `tests/meshes/test_matching.py` | A pair without tiles must declare `match`, and the feeder finds rows by id; see [cutting.md](cutting.md) |
 | **A vast halo round cells of no bytes crashed the feeder**, and would have crashed each heir of the ring | It asked for 16 PiB | A cell counts as at least a byte towards a sample's limit, in both producers |
 | One large sample held the feeder's event loop: 256 MB for 0.2 to 3.3 s, with up to 1.6 GB of indices. Four times that is allowed, and 5 s of silence loses a feeder. | `test_a_large_sample_is_cut_in_many_turns...` | Slabs of 2 MB; see [cutting.md](cutting.md) |
 | A hostile ring that understated its bunches' size had any amount cut as one block; and lots that were vast once cut overflowed the feeder's counts | `test_a_lot_that_understates...`, `test_lots_that_would_be_vast...` | The size comes from the recipe, and has a cap |

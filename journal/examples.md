@@ -30,9 +30,8 @@ everything on 2 cores, and 27 times with both ranks on one core. The test asks f
 - **Numba ignores `OMP_NUM_THREADS`.** Four hw2d processes each started 32 threads, and a step took 1 s instead of 2.2 ms.
   The launcher now sets `NUMBA_NUM_THREADS` too.
 - **Pairing particles by row can be silently wrong.** Of 399 pairs of steps in fbpic's moving window, 333 had the same
-  electrons and 47 another number, which Headrace drops. But 19 had the same number and other electrons. Headrace does not
-  know what identifies a particle, so the example masks by id, and the guides say so. Matching by a declared id field in the
-  feeder would save both kinds of step, for a sort each; it is not built.
+  electrons and 47 another number, which Headrace drops. But 19 had the same number and other electrons. The example first
+  masked by id. Now a paired kind must declare `match`; see [cutting.md](cutting.md).
 - **A batch could not list its fields**, which made generic code awkward. `samples.names` does.
 - **Wrong guess: that the FNO would break the replicas.** Complex parameters, Tucker factors, group and batch norms and the
   `_metadata` entry all saved, loaded and digested alike at the first try. Only the export to safetensors refused that entry.

@@ -11,7 +11,7 @@ import numpy as np
 
 import headrace
 
-ABI, ANY_RANK, FINISHED = 1, -1, 1
+ABI, ANY_RANK, FINISHED = 2, -1, 1
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c_int64 * 8
 
@@ -57,6 +57,7 @@ class Declaration(ctypes.Structure):
         ("bunch", c_int64),
         ("target_after", c_int64),
         ("attributes", c_char_p),
+        ("match", c_char_p),
     )
 
 

@@ -45,17 +45,18 @@ contains
     end subroutine
 
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
-    subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, attributes, stat, errmsg)
+    subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
+                       stat, errmsg)
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), bunch, target_after
         class(*), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:)
-        character(*), intent(in), optional :: attributes
+        character(*), intent(in), optional :: match, attributes
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
         type(c_declaration) :: declared
-        character(:, c_char), allocatable, target :: json
+        character(:, c_char), allocatable, target :: json, ids
         integer :: axes, i
         logical :: fits
         axes = 1
@@ -72,6 +73,10 @@ contains
         end if
         if (present(bunch)) declared%bunch = bunch
         if (present(target_after)) declared%target_after = target_after
+        if (present(match)) then
+            ids = c_text(match, "")
+            declared%match = c_loc(ids)
+        end if
         if (present(attributes)) then
             json = c_text(attributes, "")
             declared%attributes = c_loc(json)

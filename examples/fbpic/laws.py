@@ -30,8 +30,6 @@ class Laws(nn.Module):
 
     def kick(self, now, later, scales):
         """The change in each electron's momentum over one step, from its momentum and the fields at it."""
-        # Pairs are made row by row, and the moving window now and then takes rows out and adds others.
-        same = now["id"] == later["id"]
         inputs = torch.stack([now[name] * scales[name] for name in MOMENTA + FELT], dim=1)
         change = torch.stack([later[name] - now[name] for name in MOMENTA], dim=1)
-        return self.lorentz(inputs[same].float()), change[same].float()
+        return self.lorentz(inputs.float()), change.float()

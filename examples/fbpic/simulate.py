@@ -14,7 +14,7 @@ class Stream:
 
     def __init__(self, wake, out):
         self.wake, self.out = wake, out
-        out.declare("electrons", bunch=256, target_after=1, attributes=SCALES["electrons"])
+        out.declare("electrons", bunch=256, target_after=1, match="id", attributes=SCALES["electrons"])
 
     def write(self, iteration):
         self.out.declare(

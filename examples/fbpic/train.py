@@ -14,7 +14,8 @@ options = parser.parse_args()
 
 def electrons(bunches, prefix=""):
     """Bunches are ragged, since a step's last one is short. Here all their rows are taken together."""
-    return {name: bunches[prefix + name].values for name in (*MOMENTA, *FELT, "id")}
+    stayed = bunches["@matched"].values  # the moving window leaves some electrons behind
+    return {name: bunches[prefix + name].values[stayed] for name in MOMENTA + FELT}
 
 
 def loss_of(kind, samples):

@@ -45,10 +45,11 @@ class Wakefield:
         return {name: getattr(self.sim.fld.interp[0], name)[z, :WAKE_RADIUS] for name in SCALES["fields"]}
 
     def electrons(self):
-        """Views of fbpic's momenta, the fields at each electron, and which electron it is."""
+        """fbpic's momenta, the fields at each electron, and which electron it is."""
         arrays = {name: getattr(self._electrons, name) for name in SCALES["electrons"]}
         arrays["id"] = self._electrons.tracker.id
-        return {name: array[::THINNING] for name, array in arrays.items()}
+        followed = arrays["id"] % THINNING == 0  # by id, since an electron's row changes
+        return {name: array[followed] for name, array in arrays.items()}
 
     @property
     def _margin(self):

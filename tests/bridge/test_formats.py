@@ -8,6 +8,7 @@ import pytest
 
 from tests.bridge.rig import window
 from tests.bridge.truth import BLOCK_ROWS, MESH, particles, values
+from tests.meshes import reference
 
 CORNERS = list(product((0, 4, 8, 12, 16, 18), (0, 6)))  # of 4 x 6 tiles: the last row is moved back
 
@@ -187,3 +188,25 @@ def test_two_bridges_share_an_openpmd_series(rig, encoding):
             for at in range(9)
         },
     )
+
+
+def test_a_species_is_paired_by_its_id_record(rig):
+    writer = rig.writer("variable_based")
+    run = rig.launch(
+        rig.bridge("[kinds.e]\nspecies = 'electrons'\ntake = ['id', 'charge']\nbunch = 16\ntarget_after = 10")
+    )
+    writer.write(5)
+    writer.close()
+    ledger = rig.finish(run)
+
+    def electrons(step):
+        return {"id": values("id", step, particles(step), "u8"), "charge": np.full(particles(step), -1.0)}
+
+    pairs = {
+        (step, *position): fields
+        for step in (0, 30)  # step 20 has no particles
+        for position, fields in reference.matched(electrons(step), electrons(step + 10), "id", bunch=16)
+    }
+    assert set(np.concatenate([fields["@matched"] for fields in pairs.values()])) == {False, True}
+    rig.expect("e", pairs)
+    assert ledger.totals()["dropped"] == {"no_target": 3 + 5}

@@ -65,6 +65,10 @@ int main(int, char **arguments) {
     headrace_declaration paired = {};
     paired.target_after = 5;
     paired.attributes = "{}";
+    EXPECT(headrace_declare(out, "paired", &paired), HEADRACE_BAD_ARGUMENT);
+    paired.match = "\"";
+    EXPECT(headrace_declare(out, "paired", &paired), HEADRACE_BAD_ARGUMENT);
+    paired.match = HEADRACE_BY_ROW;
     EXPECT(headrace_declare(out, "paired", &paired), HEADRACE_OK);
     EXPECT(headrace_put(out, INT64_MAX, "paired", &good, 1, nullptr), HEADRACE_OK);
     EXPECT(headrace_put(out, 0, nullptr, &good, 1, &receipt), HEADRACE_OK);

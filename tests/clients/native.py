@@ -13,7 +13,7 @@ import numpy as np
 
 from headrace import HeadraceError, Ragged
 
-ABI, BAD_ARGUMENT, FINISHED, ABORTED = 1, 1, 1, 2
+ABI, BAD_ARGUMENT, FINISHED, ABORTED = 2, 1, 1, 2
 REASONS = ("deadline", "ring_full", "run_ended", "keep_rate")
 Axes = c.c_int64 * 8
 
@@ -35,6 +35,7 @@ class Declaration(c.Structure):
         *[(name, Axes) for name in ("tile", "halo", "ghosts", "periodic", "origin")],
         *words("bunch", "target_after"),
         ("attributes", c.c_char_p),
+        ("match", c.c_char_p),
     )
 
 
@@ -84,9 +85,11 @@ class NativeProducer:
         self._check(self.library.headrace_reserve(self.handle, c.c_int64(nbytes)))
 
     def declare(
-        self, kind, *, tile=(), origin=None, bunch=None, target_after=None, attributes=None, **per_axis
-    ):
+        self, kind, *, tile=(), origin=None, bunch=None, target_after=None, match=None, attributes=None,
+        **per_axis,
+    ):  # fmt: skip
         declared = Declaration(len(tile), Axes(*tile), bunch=bunch or 0, target_after=target_after or 0)
+        declared.match = None if match is None else match.encode()
         declared.origin = Axes(*np.atleast_1d(origin or 0))
         for name, value in per_axis.items():
             setattr(declared, name, Axes(*map(int, value if np.ndim(value) else [value] * (len(tile) or 1))))

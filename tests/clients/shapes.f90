@@ -55,6 +55,8 @@ program shapes
     call out%put(0, [headrace_field("phi", phi), headrace_field("u", u, component_axes=1), headrace_field("v", v)], "mesh")
     call out%declare("particles", bunch=3, origin=[2_int64**40])
     call out%put(0, [headrace_field("xv", xv, component_axes=1), headrace_field("id", i4)], "particles")
+    call out%declare("ions", bunch=3, target_after=1, match="id  ")
+    call out%put(0, [headrace_field("id", dust%id)], "ions")
 
     call out%put(1, [headrace_field("x", v), headrace_field("section", v)], stat=stat, errmsg=message)
     call expect(HEADRACE_BAD_ARGUMENT)
@@ -70,6 +72,8 @@ program shapes
     call out%put(1.5, [headrace_field("x", i4)], "k", stat=stat)
     call expect(HEADRACE_BAD_ARGUMENT)
     call out%declare("k", tile=[4, 4], halo=[1, 1, 1])  ! says so, and goes on
+
+    call out%put(1, [headrace_field("id", dust(5:1:-2)%id)], "ions")
 
     do while (.not. out%staged(receipt))
     end do

@@ -108,7 +108,7 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
         "v": counting("f8", 6, 10, 2),
     }
     how = {"tile": (2, 4), "halo": 1, "ghosts": (0, 1), "periodic": (True, False), "origin": (7, 100)}
-    particles = {"xv": counting("f8", 6, 7).T, "id": pairs}
+    particles, ids = {"xv": counting("f8", 6, 7).T, "id": pairs}, plain["types"]["id"]
     expected = {
         kind: {i: {name: array[i].tobytes() for name, array in fields.items()} for i in range(5)}
         for kind, fields in plain.items()
@@ -120,9 +120,12 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
         "empty": {},
         "mesh": as_delivered(reference.cut(mesh, **how)),
         "particles": as_delivered(reference.cut(particles, bunch=3, origin=1 << 40), ragged=True),
+        "ions": as_delivered(reference.matched({"id": ids}, {"id": ids[::-2]}, "id", bunch=3), ragged=True),
     }
     world.until(lambda: world.keeper.counts["staged"] == sum(map(len, expected.values())))
-    assert {row.lot.kind: world.delivered(row.lot) for row in world.keeper.of(Offered)} == expected
+    lots = [row.lot for row in world.keeper.of(Offered)]
+    assert [lot.kind for lot in lots if lot.step] in ([], ["ions"])  # the target's row may be on its way
+    assert {lot.kind: world.delivered(lot) for lot in lots if not lot.step} == expected
     schemas = {block.span.lot.kind: block.schema for stager in world.stagers for block, _ in stager.blocks}
     for kind, fields in plain.items():
         assert {f.name: (f.dtype, f.shape) for f in parse_schema(schemas[kind])} == {

@@ -18,12 +18,11 @@ def test_fields_and_electrons_arrive_exact_and_teach_both_laws(tmp_path):
 
     put, got = {tuple(note.id): note for note in example.notes.read("put")}, example.notes.read("got")
     assert len(put) == ledger.totals()["offered"]
+    pairs = {tuple(note.id): note for note in example.notes.read("pair")}
     for sample in got:
-        rank, step, kind, index = sample.id
-        source = put[rank, step, kind, index]
-        later = put[rank, step + 1, kind, index].fields if kind == "electrons" else {}
-        assert sample.position == source.position
-        assert sample.fields == source.fields | {f"target/{name}": value for name, value in later.items()}
+        source = (pairs if sample.id[2] == "electrons" else put)[tuple(sample.id)]
+        assert (sample.position, sample.fields) == (source.position, source.fields)
+    assert {step for _, _, step, _, _ in samples(ledger, "no_target")} == {249}
     used = {(rank, step, kind, index) for rank, _, step, kind, index in samples(ledger, "used")}
     assert used <= {tuple(sample.id) for sample in got}
     assert {(rank, kind) for rank, _, kind, _ in used} == {

@@ -27,18 +27,26 @@ def fingerprints(fields):
 class Producer(headrace.Producer):
     def __init__(self):
         super().__init__()
-        self.declared = {}
+        self.declared, self.before = {}, {}
 
     def declare(self, kind, **how):
         super().declare(kind, **how)
         self.declared[kind] = how
 
     def put(self, step, kind, **fields):
-        for index, (position, sample) in enumerate(reference.cut(fields, **self.declared[kind])):
-            notes.write(
-                "put", id=[self.rank, step, kind, index], position=position, fields=fingerprints(sample)
-            )
+        how = self.declared[kind]
+        self.note("put", step, kind, reference.cut(fields, **how))
+        if "match" in how:
+            if earlier := self.before.pop((kind, step - how["target_after"]), None):
+                self.note("pair", step - how["target_after"], kind, reference.matched(earlier, fields, **how))
+            self.before[kind, step] = {name: array.copy() for name, array in fields.items()}
         return super().put(step, kind, **fields)
+
+    def note(self, what, step, kind, samples):
+        for index, (position, sample) in enumerate(samples):
+            notes.write(
+                what, id=[self.rank, step, kind, index], position=position, fields=fingerprints(sample)
+            )
 
 
 def watch_trainers():

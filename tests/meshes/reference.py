@@ -1,5 +1,6 @@
 """Cuts arrays as the documents say, a sample at a time. It shares no code with Headrace."""
 
+from collections import Counter
 from itertools import product
 
 import numpy as np
@@ -47,3 +48,18 @@ def paired(samples, later):
         (position, fields | {f"target/{name}": value for name, value in target.items()})
         for (position, fields), (_, target) in zip(samples, later, strict=True)
     ]
+
+
+def matched(now, later, match, **how):
+    """The samples of a pair whose particles are found again by id."""
+    ids, later_ids = now[match].tolist(), later[match].tolist()
+    before, after = Counter(ids), Counter(later_ids)
+    rows = {id: row for row, id in enumerate(later_ids) if before[id] == after[id] == 1}
+    targets = {name: np.zeros_like(array) for name, array in now.items()}
+    here = [row for row, id in enumerate(ids) if id in rows]
+    for name, array in targets.items():
+        array[here] = later[name][[rows[ids[row]] for row in here]]
+    found = np.array([id in rows for id in ids], bool)
+    return cut(
+        now | {f"target/{name}": array for name, array in targets.items()} | {"@matched": found}, **how
+    )

@@ -17,6 +17,8 @@ with headrace.Producer() as out:
         out.declare(kind, **how)
     for step in itertools.takewhile(lambda _: not notes.raised("finish"), itertools.count()):
         for kind, fields in stream.arrays(out.rank, step).items():
+            if kind == "ions" and not notes.raised("with-ions"):
+                continue
             receipt = out.put(step, kind=kind, **fields)
             for array in fields.values():
                 array[...] = 0

@@ -20,10 +20,19 @@ def declarations(rank):
         }
         | {"origin": (10 * rank, 0, -5), "ghosts": (2, 0, 0), "attributes": UNITS},
         "state": {"tile": (8, 8), "halo": 1, "origin": (0, 30 * rank), "target_after": TARGET_AFTER},
-        "rows": {"target_after": TARGET_AFTER},
+        "rows": {"target_after": TARGET_AFTER, "match": "@row"},
         "electrons": {"bunch": 100},
+        "ions": {"bunch": 64, "target_after": TARGET_AFTER, "match": "id"},
         "probes": {"attributes": {"where": "wall"}},
     }
+
+
+def swarm(rank, step, most):
+    """Particles that are shuffled at every step. Some have gone, others have come, and a few share an id."""
+    random = np.random.default_rng([rank, step, most])
+    ids = random.permutation(most)[: most - step % 3 * (most // 10)]
+    ids[: most // 50] = random.integers(0, most, most // 50)
+    return {"id": (ids << 33) - 5, "xv": random.random((3, len(ids)), np.float32).T}
 
 
 def arrays(rank, step):
@@ -38,6 +47,7 @@ def arrays(rank, step):
         "rows": {"line": random((4, 5))},
         "electrons": {"xv": random((6, electrons)).T, "id": np.arange(electrons) + step},
         "probes": {"signal": random((3, 7))},
+        "ions": swarm(rank, step, 500),
     }
 
 
@@ -47,4 +57,6 @@ def samples(rank, step, kind):
     now = reference.cut(arrays(rank, step)[kind], **how)
     if "target_after" not in how:
         return now
+    if how.get("match") == "id":
+        return reference.matched(*(arrays(rank, s)[kind] for s in (step, step + TARGET_AFTER)), **how)
     return reference.paired(now, reference.cut(arrays(rank, step + TARGET_AFTER)[kind], **how))

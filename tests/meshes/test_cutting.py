@@ -252,7 +252,8 @@ def test_a_scribbled_head_never_crashes_the_feeder():
     corrupt = 0
     for seed in range(600):
         random, bench = Random(seed), Bench(8192, slots=16)
-        bench.declare("k", **random.choice([{"tile": (2, 2), "halo": 1}, {"bunch": 2}, {}]), target_after=1)
+        how = random.choice([{"tile": (2, 2), "halo": 1}, {"bunch": 2, "match": "@row"}, {"match": "@row"}])
+        bench.declare("k", **how, target_after=1)
         receipt, _ = (bench.put(step, "k", x=np.ones((5, 4), "u1")) for step in range(2))
         value = random.choice([-1, 0, 1, random.randrange(200), random.getrandbits(64) - (1 << 63)])
         bench.rank.writer.data.view("<i8")[random.choice([0, 16]) + random.randrange(7)] = value

@@ -32,7 +32,7 @@ def all_is_given_back(bench):
 
 
 @pytest.mark.parametrize("keep_rate", [1.0, 0.02])
-@pytest.mark.parametrize("how", [TILES, {"bunch": 7}, {}])
+@pytest.mark.parametrize("how", [TILES, {"bunch": 7, "match": "@row"}, {"match": "@row"}])
 def test_each_step_meets_its_target_and_the_last_have_none(how, keep_rate):
     bench = paired_bench(6, how)
     bench.source.steer(keep_rate, stopped=False)

@@ -50,7 +50,7 @@ def kept_too_late_for_a_target(rig):
     return {
         (*put.lot[:4], index)
         for put in puts
-        if put.lot[3] in PAIRED and put.lot[2] + TARGET_AFTER > last[put.lot[0]]
+        if put.lot[3] in (*PAIRED, "ions") and put.lot[2] + TARGET_AFTER > last[put.lot[0]]
         for index in put.kept
     }
 
@@ -120,3 +120,22 @@ def test_a_stop_and_a_killed_rank_each_account_for_the_steps_that_wait(rig):
     rig.check_whatever_happened(ledger)
     assert set(ledger.totals()["dropped"]) == {"no_target", "run_ended"}
     assert Counter(sample[0] for sample in samples(ledger, "no_target")) == {1: TARGET_AFTER * (12 + 4)}
+
+
+def test_particles_matched_by_id_arrive_exact_through_a_feeders_death_and_pause(rig):
+    rig.notes.flag("with-ions")
+    with running(rig, step_s=0.2) as run:
+        see_steps(rig, 6)
+        feeder = until(lambda: run.pid("feeder-0"))
+        os.kill(feeder, signal.SIGKILL)
+        until(lambda: run.pid("feeder-0") not in (None, feeder))
+        see_steps(rig, 6)
+        os.kill(run.pid("feeder-0"), signal.SIGSTOP)
+        time.sleep(1)
+        os.kill(run.pid("feeder-0"), signal.SIGCONT)
+        see_steps(rig, 6)
+        ledger = rig.finish(run)
+    assert set(ledger.totals()["dropped"]) <= {"no_target", "lost"}
+    assert set(samples(ledger, "no_target")) == kept_too_late_for_a_target(rig)
+    assert len({sample[2] for sample in samples(ledger, "used") if sample[3] == "ions"}) > 10
+    assert not [wrong for step in rig.notes.read("step") for wrong in step.wrong]

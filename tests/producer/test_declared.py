@@ -5,6 +5,7 @@ import pytest
 
 from headrace.core.columns import POSITION, parse_attributes
 from tests.meshes import reference
+from tests.meshes.stream import swarm
 from tests.producer.rig import each_client
 
 pytestmark = each_client
@@ -77,3 +78,39 @@ def test_steps_that_wait_for_their_targets_outlive_the_feeder(world):
         pairs = reference.paired(reference.cut(state, **how), reference.cut(later, **how))
         assert world.delivered(receipt) == as_delivered(pairs)
     assert [world.fates(receipt)["no_target"] for receipt in receipts[3:]] == [set(range(9))] * 3
+
+
+@pytest.mark.parametrize("bunch", [None, 256])
+def test_particles_are_found_again_by_their_ids(world, bunch):
+    steps = [swarm(0, step, 200 * (bunch or 1)) for step in range(3)]
+    world.feeder()
+    out = world.producer()
+    out.declare("ions", bunch=bunch, target_after=1, match="id")
+    receipts = [out.put(step, kind="ions", **particles) for step, particles in enumerate(steps)]
+    world.until(lambda: receipts[0].staged and receipts[1].staged)
+    for step in range(2):
+        pairs = reference.matched(steps[step], steps[step + 1], "id", bunch=bunch)
+        assert world.delivered(receipts[step]) == as_delivered(pairs, ragged=bool(bunch))
+
+
+def test_paired_rows_must_say_how_they_are_matched(world):
+    out, ids = world.producer(), np.arange(4)
+    for how, words in [
+        ({"bunch": 2, "target_after": 1}, "Say how rows are paired"),
+        ({"target_after": 1}, "Say how rows are paired"),
+        ({"bunch": 2, "match": "id"}, "only with `target_after`"),
+        ({"match": "@row"}, "only with `target_after`"),
+        ({"tile": (2,), "target_after": 1, "match": "id"}, "no `tile`"),
+    ]:
+        with pytest.raises(ValueError, match=words):
+            out.declare("k", **how)
+    out.declare("k", bunch=2, target_after=1, match="id")
+    for fields in ({"x": ids}, {"id": ids / 2}, {"id": ids > 1}, {"id": ids.reshape(2, 2)}):
+        with pytest.raises(ValueError, match="one integer a row"):
+            out.put(0, kind="k", **fields)
+    with pytest.raises(ValueError, match="Rename"):
+        out.put(0, kind="k", id=ids, **{"@matched": ids})
+    assert out.put(0, kind="k", id=ids).kept == 2
+    out.declare("k", bunch=2, target_after=1, match="id", origin=5)
+    with pytest.raises(ValueError, match="before its first put"):
+        out.declare("k", bunch=2, target_after=1, match="@row")

@@ -22,7 +22,7 @@ extern "C" {
 #endif
 #pragma GCC visibility push(default)
 
-#define HEADRACE_ABI 1 /* changes whenever a struct or a call below does */
+#define HEADRACE_ABI 2 /* changes whenever a struct or a call below does */
 #define HEADRACE_MAX_AXES 8
 #define HEADRACE_ANY_RANK (-1)
 
@@ -67,6 +67,9 @@ typedef struct {
     int64_t samples;        /* and there is one more offset than this */
 } headrace_field;
 
+/* As `match`: your word that rows never change their order, come or go. */
+#define HEADRACE_BY_ROW "@row"
+
 /* How the feeder is to cut a kind's whole arrays into samples. Leave what does not apply at 0. */
 typedef struct {
     int64_t mesh_axes; /* tiles are cut along this many axes, the first ones; the rest are components */
@@ -78,6 +81,7 @@ typedef struct {
     int64_t bunch;                       /* instead of tiles: rows in a sample */
     int64_t target_after;                /* pair each step with the one this much later */
     const char *attributes;              /* a JSON object that stays with the kind, such as units */
+    const char *match;                   /* for pairs without tiles: the field of ids, or HEADRACE_BY_ROW */
 } headrace_declaration;
 
 /* What became of one put: offered = kept + the four counts of drops. It needs no freeing. */

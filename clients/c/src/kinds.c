@@ -34,6 +34,7 @@ void hr_free_kinds(Kind *kinds) {
     for (Kind *next; kinds; kinds = next) {
         next = kinds->next;
         free((char *)kinds->declared.attributes);
+        free((char *)kinds->declared.match);
         free(kinds->schema);
         free(kinds->awaited);
         free(kinds);
@@ -43,7 +44,9 @@ void hr_free_kinds(Kind *kinds) {
 static bool same_but_for_origin(headrace_declaration one, headrace_declaration other) {
     if (strcmp(one.attributes ? one.attributes : "{}", other.attributes ? other.attributes : "{}"))
         return false;
+    if (strcmp(one.match ? one.match : "", other.match ? other.match : "")) return false;
     one.attributes = other.attributes;
+    one.match = other.match;
     memcpy(one.origin, other.origin, sizeof one.origin);
     return !memcmp(&one, &other, sizeof one);
 }
@@ -57,11 +60,17 @@ headrace_status hr_declare(Kind *kind, const headrace_declaration *declaration) 
                        kind->name);
     if (declaration->target_after && !kind->awaited && !(kind->awaited = calloc(SLOTS, sizeof(Awaited))))
         return hr_no_memory();
-    char *attributes = NULL;
+    char *attributes = NULL, *match = NULL;
     if (declaration->attributes && !(attributes = strdup(declaration->attributes))) return hr_no_memory();
+    if (declaration->match && !(match = strdup(declaration->match))) {
+        free(attributes);
+        return hr_no_memory();
+    }
     free((char *)kind->declared.attributes);
+    free((char *)kind->declared.match);
     kind->declared = *declaration;
     kind->declared.attributes = attributes;
+    kind->declared.match = match;
     return HEADRACE_OK;
 }
 
@@ -78,7 +87,8 @@ static void write_cut(FILE *text, const headrace_declaration *declared) {
     fputs(",\"periodic\":[", text);
     for (int axis = 0; axis < declared->mesh_axes; axis++)
         fprintf(text, axis ? ",%s" : "%s", declared->periodic[axis] ? "true" : "false");
-    fprintf(text, "],\"bunch\":%ld,\"target_after\":%ld}", declared->bunch, declared->target_after);
+    fprintf(text, "],\"bunch\":%ld,\"target_after\":%ld,\"match\":\"%s\"}", declared->bunch,
+            declared->target_after, declared->match ? declared->match : "");
 }
 
 static void write_schema(FILE *text, const Fields *fields, const headrace_declaration *declared) {

@@ -11,7 +11,7 @@ typedef struct {
 typedef struct Kind {
     struct Kind *next;
     char name[MAX_NAME_BYTES + 1];
-    headrace_declaration declared; /* owns its attributes */
+    headrace_declaration declared; /* owns its strings */
     char *schema;                  /* NULL until the first put */
     int64_t name_at;
     double need_s, needed_s; /* see budget.h */

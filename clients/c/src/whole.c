@@ -22,6 +22,14 @@ headrace_status hr_check_declaration(const headrace_declaration *declared) {
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `tile` for a mesh or `bunch` for particles, not both.");
     if (!within(declared->bunch, 0) || !within(declared->target_after, 0))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `bunch` and `target_after` as numbers from 0 to 2**61.");
+    if (declared->match && (declared->mesh_axes || !declared->target_after))
+        return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `match` only with `target_after`, and with no `tile`.");
+    if (declared->target_after && !declared->mesh_axes &&
+        !(declared->match && hr_is_plain_name(declared->match)))
+        return hr_fail(HEADRACE_BAD_ARGUMENT,
+                       "Say how rows are paired: give `match` the name of an integer field of ids, or '%s' if "
+                       "rows never change their order, come or go.",
+                       HEADRACE_BY_ROW);
     for (int axis = 0; axis < HEADRACE_MAX_AXES; axis++) {
         int64_t tile = declared->tile[axis], halo = declared->halo[axis], ghosts = declared->ghosts[axis];
         if (axis >= declared->mesh_axes && (tile || halo || ghosts || declared->periodic[axis]))
@@ -58,7 +66,7 @@ static headrace_status check_whole(const Field *field, const Field *first,
     if (memcmp(given->shape, first->given.shape, (size_t)axes * sizeof(int64_t)))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` and `%s` the same size along the axes that are cut.",
                        first->given.name, given->name);
-    if (!strcmp(given->name, "@position") ||
+    if (!strcmp(given->name, "@position") || !strcmp(given->name, "@matched") ||
         (declared->target_after && !strncmp(given->name, "target/", strlen("target/"))))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Rename the field `%s`: the cutting adds fields with such names.", given->name);
@@ -68,11 +76,25 @@ static headrace_status check_whole(const Field *field, const Field *first,
     return HEADRACE_OK;
 }
 
+static headrace_status check_ids(const Fields *fields, const char *name) {
+    for (int i = 0; i < fields->count; i++) {
+        const headrace_field *given = &fields->list[i].given;
+        if (!strcmp(given->name, name) && given->ndim == 1 && strchr("iu", given->dtype[1]))
+            return HEADRACE_OK;
+    }
+    return hr_fail(HEADRACE_BAD_ARGUMENT, "Put a field '%s' with one integer a row, since `match` names it.",
+                   name);
+}
+
 headrace_status hr_count_pieces(const Fields *fields, const headrace_declaration *declared,
                                 int64_t *samples) {
     int64_t cell_bytes = 0, bunch = MAX(1, declared->bunch);
     for (int i = 0; i < fields->count; i++)
         TRY(check_whole(&fields->list[i], fields->list, declared, &cell_bytes));
+    if (declared->match && strcmp(declared->match, HEADRACE_BY_ROW)) {
+        TRY(check_ids(fields, declared->match));
+        cell_bytes++; /* for "@matched" */
+    }
     const int64_t *sizes = fields->list->given.shape;
     double sample_bytes = (double)MAX(1, cell_bytes) * (double)bunch;
     *samples = declared->mesh_axes ? 1 : round_up(sizes[0], bunch) / bunch;

@@ -73,7 +73,8 @@ class Intake:
                 f"Take arrays that agree in their first {axes} axes and their blocks, not {shapes}."
             )
         self._check_layout({name: (array.dtype.name, array.shape[axes:]) for name, array in arrays.items()})
-        options = {"attributes": self._steady_attributes(frame, arrays), "target_after": kind.target_after}
+        pairing = {"target_after": kind.target_after, "match": kind.matched_by}
+        options = {"attributes": self._steady_attributes(frame, arrays), **pairing}
         if self._tile:
             return self._read_mesh(self._tile, arrays, options)
         rows = self._share.rows(first.shape[0], kind.bunch or 1, overlap=False)

@@ -26,18 +26,28 @@ class Kind(Struct, forbid_unknown_fields=True, frozen=True):
     periodic: bool | tuple[bool, ...] = False
     bunch: Positive | None = None
     target_after: Positive | None = None
+    match: str | None = None
 
     def __post_init__(self) -> None:
         if self.tile and (self.bunch or self.species):
             raise ValueError("A `tile` is for meshes, and `bunch` and `species` are for particles")
         if self.moving and (self.bunch or self.species):
             raise ValueError("Only meshes can be `moving`")
+        if self.match and (self.tile or not self.target_after):
+            raise ValueError("`match` needs a `target_after`, and is not for a `tile`")
         for key in ("halo", "ghosts", "periodic"):
             value = getattr(self, key)
             if value and not self.tile:
                 raise ValueError(f"`{key}` needs a `tile`")
             if isinstance(value, tuple) and len(value) != len(self.tile or ()):
                 raise ValueError(f"`{key}` needs one value, or one for each axis of the `tile`")
+
+    @property
+    def matched_by(self) -> str | None:
+        """openPMD names the record that identifies a particle, so a species need not."""
+        if self.species and self.target_after and not self.match:
+            return self.rename.get("id", "id")
+        return self.match
 
 
 class Settings(Struct, forbid_unknown_fields=True, frozen=True):

@@ -15,7 +15,8 @@ from headrace.core.columns import LENGTH, Bytes
 from headrace.core.tickets import Lottery
 from headrace.producer.declaration import MAX_NUMBER, Cut, Recipe
 from headrace.producer.gather import Array, Indices, as_raw
-from headrace.producer.slabs import Reach, cut_out
+from headrace.producer.matching import NO_ROW, later_rows
+from headrace.producer.slabs import Reach, cut_out, take_rows
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
 LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it
@@ -34,6 +35,7 @@ class Arrays:
         if min(self.grid) < 1 or math.prod(self.grid) != samples or max(map(abs, self.origin)) > MAX_NUMBER:
             raise ValueError("its sizes or its origin make no sense")
         self.fields: list[tuple[Array, Bytes]] = []  # each array, and the data from its first byte on
+        self.ids: Array | None = None  # if pairs are matched by them
         for field in recipe.fields:
             shape = (*self.sizes, *field.shape)
             at, *strides = islice(words, 1 + len(shape))
@@ -46,14 +48,20 @@ class Arrays:
                 raise ValueError("an array leaves its chunk")
             else:
                 self.fields.append((as_raw(np.ndarray(shape, field.dtype, data, at, strides)), data[at:]))
+            if field.name == recipe.cut.id_field:
+                self.ids = self.fields[-1][0]
+                if self.ids.nbytes > len(data):  # matching takes memory for each
+                    raise ValueError("it claims more ids than it has room for")
 
 
 class Cutter:
     """Stands in for a chunk's `Columns`."""
 
     def __init__(self, cut: Cut, lottery: Lottery, own: Arrays, target: Arrays | None = None) -> None:
-        self._cut, self._lottery, self._own = cut, lottery, own
-        self._fields = own.fields + (target.fields if target else [])
+        self._cut, self._lottery, self._own, self._target = cut, lottery, own, target
+        # Those that are cut by place. A target that is matched by id is gathered instead.
+        self._fields = own.fields + (target.fields if target and not cut.id_field else [])
+        self._later_rows: Array | None = None
         leading = cut.window or (cut.bunch or 1,)
         shapes = [((*leading, *array.shape[cut.axes :]), array.itemsize) for array, _ in self._fields]
         self._by_slabs = any(
@@ -66,7 +74,8 @@ class Cutter:
         cut, own, indices = self._cut, self._own, self._lottery.indices(lo, hi)
         corners, columns = self._corners(indices), []
         if cut.bunch:
-            columns += [np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)] * len(self._fields)
+            ragged = 2 * len(own.fields) + 1 if cut.id_field else len(self._fields)
+            columns += [np.minimum(cut.bunch, own.sizes[0] - corners[0]).astype(LENGTH)] * ragged
         if self._by_slabs:
             for array, _ in self._fields:
                 for corner in zip(*(corner.tolist() for corner in corners), strict=True):
@@ -80,8 +89,26 @@ class Cutter:
             columns += [_bunches(array, cut.bunch, indices) for array, _ in self._fields]
         else:
             columns += [array[indices] for array, _ in self._fields]
+        if cut.id_field:
+            columns += yield from self._matched(indices)
         columns.append(np.stack(corners, axis=1) + own.origin)
         return [np.ascontiguousarray(column).reshape(-1).view(np.uint8) for column in columns]
+
+    def _matched(self, indices: Indices) -> Generator[None, None, list[Array]]:
+        """The later values of these samples' particles, and which have any. The first block pays for all."""
+        own, target, bunch = self._own, self._target, self._cut.bunch or 1
+        assert target and target.ids is not None and own.ids is not None
+        if self._later_rows is None:
+            self._later_rows = yield from later_rows(own.ids, target.ids)
+        if self._by_slabs:
+            parts = [self._later_rows[at : at + bunch] for at in (indices * bunch).tolist()]
+        else:
+            parts = [_bunches(self._later_rows, bunch, indices)]
+        columns = []
+        for array, _ in target.fields:
+            for rows in parts:
+                columns.append((yield from take_rows(array, rows)))
+        return columns + [rows != NO_ROW for rows in parts]
 
     def _corners(self, indices: Indices) -> list[Indices]:
         """Along each axis, where each sample starts; halo and ghosts are not counted."""

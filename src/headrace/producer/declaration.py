@@ -7,7 +7,7 @@ sends on a plain schema that describes the samples as cut. So nothing after the 
 import json
 import math
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -23,6 +23,8 @@ MAX_CUT_BYTES = 1 << 51  # of a lot, as it is counted: a whole ring of them must
 MAX_ATTRIBUTES_BYTES = 64 << 10
 MAX_NUMBER = 1 << 61  # so that an origin and a size add up within 64 bits
 TARGET = "target/"
+BY_ROW = "@row"  # as `match`: the user's word that a row is the same particle in every step
+MATCHED = "@matched"  # the field that says which particles were found again by their ids
 
 
 class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -34,6 +36,7 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     periodic: tuple[bool, ...] = ()
     bunch: int = 0
     target_after: int = 0
+    match: str = ""
 
     def __post_init__(self) -> None:
         if self.tile and self.bunch:
@@ -44,6 +47,17 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             )
         if min(self.tile, default=1) < 1 or min(*self.halo, *self.ghosts, self.bunch, self.target_after) < 0:
             raise ValueError("Give a `tile` of 1 or more along each axis, and nothing negative.")
+        if self.match and (self.tile or not self.target_after):
+            raise ValueError("Give `match` only with `target_after`, and with no `tile`.")
+        if self.target_after and not (self.tile or self.match):
+            raise ValueError(
+                "Say how rows are paired: give `match` the name of an integer field of ids, "
+                f"or {BY_ROW!r} if rows never change their order, come or go."
+            )
+
+    @property
+    def id_field(self) -> str | None:
+        return self.match if self.match not in ("", BY_ROW) else None
 
     @property
     def axes(self) -> int:
@@ -67,11 +81,19 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
             )
         return tuple(-(-size // tile) for size, tile in zip(inner, self.tile, strict=True))
 
-    def check(self, names: Iterable[str], cell_bytes: int) -> None:
-        """Raises ValueError if fields with these names, and this many bytes in all a cell, will not do."""
-        for name in names:
-            if name == POSITION or (self.target_after and name.startswith(TARGET)):
+    def check(self, cells: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]]) -> None:
+        """Raises ValueError if these fields will not do. Each has the dtype and shape of one cell."""
+        for name in cells:
+            if name in (POSITION, MATCHED) or (self.target_after and name.startswith(TARGET)):
                 raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
+        cell_bytes = sum(dtype.itemsize * math.prod(shape) for dtype, shape in cells.values())
+        if self.id_field:
+            ids = cells.get(self.id_field)
+            if ids is None or ids[0].kind not in "iu" or ids[1]:
+                raise ValueError(
+                    f"Put a field {self.match!r} with one integer a row, since `match` names it."
+                )
+            cell_bytes += 1  # for MATCHED
         if max(1, cell_bytes) * math.prod(self.window) * (self.bunch or 1) > MAX_SAMPLE_BYTES:
             raise ValueError("Declare a smaller `tile`, `halo` or `bunch`: a sample may have at most 1 GiB.")
 
@@ -99,12 +121,15 @@ def declare(
     bunch: Any = None,
     origin: Any = None,
     target_after: Any = None,
+    match: Any = None,
     attributes: Any = None,
 ) -> Declaration:
     """Checks the arguments of `Producer.declare`. Raises TypeError or ValueError if they are wrong."""
     if tile is None and (np.any(halo) or np.any(ghosts) or np.any(periodic)):
         raise ValueError("Give a `tile` too: `halo`, `ghosts` and `periodic` are for meshes.")
-    if tile is None and bunch is None and target_after is None:
+    if match is not None and not isinstance(match, str):
+        raise TypeError(f"Give `match` as the name of a field of ids, or as {BY_ROW!r}.")
+    if tile is None and bunch is None and target_after is None and not match:
         if origin is not None:
             raise ValueError("Give `origin` only with `tile`, `bunch` or `target_after`.")
         return Declaration(attributes=_as_json(attributes))
@@ -120,6 +145,7 @@ def declare(
         tuple(map(bool, _each(periodic, axes))),
         0 if bunch is None else _integer("bunch", bunch, 1),
         0 if target_after is None else _integer("target_after", target_after, 1),
+        match or "",
     )
     origin = (0,) * cut.axes if origin is None else _each(origin, 1)
     if len(origin) != cut.axes:
@@ -162,7 +188,7 @@ def _canonical(attributes: dict[str, Any]) -> bytes:
 class Recipe(NamedTuple):
     cut: Cut
     fields: tuple[Field, ...]  # as put: `shape` is that of one cell or particle
-    schema: bytes  # as cut: those fields, the same again for a target, and the position
+    schema: bytes  # as cut: those fields, the same again for a target, any MATCHED, and the position
 
     def cut_bytes(self, samples: int, array_bytes: int) -> int:
         """The size of a lot once it is cut, which is what training's intake must be compared with."""
@@ -170,8 +196,10 @@ class Recipe(NamedTuple):
         cell_bytes = sum(field.item_bytes for field in self.fields)
         if cut.bunch:  # blocks are sized by this, so the rank is believed only about the last bunch
             values = max(array_bytes, (samples - 1) * cut.bunch * cell_bytes)
+            added += (values // cell_bytes + LENGTH.itemsize * samples) if cut.id_field else 0
             values += LENGTH.itemsize * len(self.fields) * samples
         else:
+            added += samples if cut.id_field else 0
             values = samples * math.prod(cut.window) * cell_bytes
         return min(MAX_CUT_BYTES, added + values * (2 if cut.target_after else 1))
 
@@ -188,7 +216,7 @@ def read_recipe(schema: bytes) -> Recipe | None:
     try:
         declared = msgspec.json.decode(schema, type=_Declared)
         cut, fields = declared.cut, parse_schema(bytes(declared.fields))
-        cut.check((field.name for field in fields), sum(field.item_bytes for field in fields))
+        cut.check({field.name: (field.dtype, field.shape) for field in fields})
         attributes = _canonical(declared.attributes) if declared.attributes else b""
     except (ValueError, TypeError, RecursionError):
         return None
@@ -199,5 +227,7 @@ def read_recipe(schema: bytes) -> Recipe | None:
         for prefix in (("", TARGET) if cut.target_after else ("",))
         for field in fields
     ]
+    if cut.id_field:
+        columns.append((MATCHED, np.dtype(bool), (), cut.bunch > 0))
     plain = encode_schema([*columns, (POSITION, np.dtype("<i8"), (cut.axes,), False)])
     return Recipe(cut, fields, Declaration(attributes=attributes).schema(plain))

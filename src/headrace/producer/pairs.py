@@ -109,14 +109,17 @@ class Pairs:
 
     def _start(self, copy: Copy, held: HeldLot) -> None:
         later = copy.target or copy
-        if (later.lot.count, later.recipe) != (copy.lot.count, copy.recipe):
+        by_id = copy.recipe.cut.id_field is not None  # then rows may have come, gone or moved
+        if later.recipe != copy.recipe or not (
+            later.lot.count if by_id else later.lot.count == copy.lot.count
+        ):
             return held.drop_unsent(Reason.NO_TARGET)
         own, target = copy.arrays, later.arrays
         if isinstance(own, Reason):
             return held.drop_unsent(own)
         if isinstance(target, Reason):
             return held.drop_unsent(target)
-        if (own.sizes, own.origin) != (target.sizes, target.origin):
+        if not by_id and (own.sizes, own.origin) != (target.sizes, target.origin):
             return held.drop_unsent(Reason.NO_TARGET)
         lottery = Lottery(self._seed, copy.lot)
         held.cut_with(Cutter(copy.recipe.cut, lottery, own, target if copy.target else None))

@@ -94,6 +94,7 @@ class Producer:
         bunch: int | None = None,
         origin: int | Sequence[int] | None = None,
         target_after: int | None = None,
+        match: str | None = None,
         attributes: dict[str, Any] | None = None,
     ) -> None:
         """Say how a kind's whole arrays become samples: before its first put, and again to move `origin`."""
@@ -101,7 +102,7 @@ class Producer:
         began = time.monotonic()
         declared = declaration.declare(
             tile=tile, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
-            target_after=target_after, attributes=attributes,
+            target_after=target_after, match=match, attributes=attributes,
         )  # fmt: skip
         self._rank.declare(kind, declared)
         self._rank.spend(time.monotonic() - began)

@@ -14,6 +14,7 @@ from headrace.producer.gather import Array
 from headrace.producer.ring import PAGE_BYTES
 
 SLAB_BYTES = 2 << 20
+CACHE_LINE_BYTES = 64  # what a scattered read costs, however little it wants
 
 
 class Reach(NamedTuple):
@@ -36,6 +37,25 @@ def cut_out(array: Array, reaches: Sequence[Reach]) -> Generator[None, None, Arr
         yield
     for source, target in _boxes(array, out, reaches, axis=0):
         yield from _copy(np.broadcast_to(source, target.shape), target)
+    return out
+
+
+def take_rows(array: Array, rows: Array) -> Generator[None, None, Array]:
+    """`array[rows]`, with zeros for each row that is negative."""
+    out, zero = np.empty((len(rows), *array.shape[1:]), array.dtype), np.zeros((), array.dtype)
+    row_bytes = out[:1].nbytes
+    if row_bytes > SLAB_BYTES:
+        for at, row in enumerate(rows.tolist()):
+            source = array[row : row + 1] if row >= 0 else np.broadcast_to(zero, out[:1].shape)
+            yield from _copy(source, out[at : at + 1])
+        return out
+    each = SLAB_BYTES // max(CACHE_LINE_BYTES, row_bytes)
+    for at in range(0, len(rows), each):
+        if at:
+            yield
+        part, its_rows = out[at : at + each], rows[at : at + each]
+        part[...] = array[its_rows]
+        part[its_rows < 0] = zero
     return out
 
 

@@ -31,7 +31,7 @@ class Whole:
         if any(shape != sizes for shape in shapes.values()):
             raise ValueError(f"Give every field the same size along the axes that are cut, not {shapes}.")
         cells = [(name, array.dtype, array.shape[cut.axes :], False) for name, array in arrays.items()]
-        cut.check(arrays, sum(dtype.itemsize * math.prod(shape) for _, dtype, shape, _ in cells))
+        cut.check({name: (dtype, shape) for name, dtype, shape, _ in cells})
         self.count = math.prod(cut.grid(sizes))
         if self.count > MAX_COUNT:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
