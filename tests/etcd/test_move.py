@@ -1,6 +1,8 @@
 """Keepers that come back at other addresses, with everything that they had committed."""
 
 import shutil
+import subprocess
+import sys
 
 import pytest
 
@@ -32,6 +34,11 @@ def restarted(run, new_cluster):
     assert Run.open(run.directory) == after.run
     after.start(*range(after.size))
     return after
+
+
+def refusal_of_keeper(run):
+    argv = [sys.executable, "-m", "headrace", "keeper", run.directory, "--index=0"]
+    return subprocess.run(argv, capture_output=True, text=True, timeout=30).stderr
 
 
 def test_the_last_swap_before_a_crash_survives_two_moves(trio, new_cluster):
@@ -68,6 +75,7 @@ def test_a_move_that_was_cut_short_can_be_made_again(trio, new_cluster, monkeypa
     with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
         patch.setattr(Peer, "readdress", only_once)
         move_keepers(run, FAR_AWAY)
+    assert "run `headrace move` again" in refusal_of_keeper(run)
     after = restarted(run, new_cluster)
     assert after.head() == b"first"
     assert len(after.voters()) == 3
@@ -93,6 +101,9 @@ def test_moves_that_could_lose_the_run_are_refused(trio):
     for index in (0, 1):
         shutil.rmtree(run.keeper_directory(index) / "etcd")
     with pytest.raises(HeadraceError, match="lost etcd's data"):
+        move_keepers(run, FAR_AWAY)
+    shutil.rmtree(run.keeper_directory(2) / "etcd")
+    with pytest.raises(HeadraceError, match="have been emptied"):
         move_keepers(run, FAR_AWAY)
     for index in range(3):
         shutil.rmtree(run.keeper_directory(index))

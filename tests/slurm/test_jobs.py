@@ -5,6 +5,7 @@ import ctypes.util
 import json
 import shlex
 import sys
+import time
 
 import psutil
 import pytest
@@ -24,7 +25,10 @@ class User(Rig):
         self.site = site
         site.start(nodes)
         site.run(*HEADRACE, "init", self.directory)
-        self.edit("run.toml", "# unseen_mb = 256.0", "unseen_mb = 1")  # soon drained
+
+    def stage_little(self):
+        """Only to save time, where a run is to drain to its end and no time limit is in play."""
+        self.edit("run.toml", "# unseen_mb = 256.0", "unseen_mb = 1")
 
     def edit(self, name, old, new):
         text = (self.directory / name).read_text()
@@ -50,7 +54,11 @@ class User(Rig):
     def await_end(self, number):
         """Returns its state and its output."""
         until(lambda: self.job(number)["JobState"] in ("COMPLETED", "FAILED"), f"for job {number} to end")
-        return self.job(number)["JobState"], (self.site.directory / f"slurm-{number}.out").read_text()
+        return self.job(number)["JobState"], self.output(number)
+
+    def output(self, number):
+        path = self.site.directory / f"slurm-{number}.out"
+        return path.read_text() if path.exists() else ""
 
     def status(self):
         return json.loads(self.site.run(*HEADRACE, "status", self.directory, "--json"))
@@ -67,9 +75,18 @@ class User(Rig):
                     return process.kill()
         pytest.fail(f"{node} runs no {verb}")
 
+    def warn(self, number):
+        self.site.run("scancel", "--batch", "--signal=USR1", number)
+
+    def await_phase(self, phase):
+        until(lambda: self.status()["phase"] == phase, f"for the run to be {phase}")
+
     def fail(self, node):
-        """Slurm would come to this by itself, after SlurmdTimeout."""
         self.site.power_off(node)
+        self.write_off(node)
+
+    def write_off(self, node):
+        """Slurm would come to this by itself, after SlurmdTimeout."""
         self.site.run("scontrol", "update", f"NodeName={node}", "State=DOWN", "Reason=test")
 
     def bring_home(self, keepers):
@@ -81,6 +98,7 @@ class User(Rig):
 
 def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
+    user.stage_little()
     user.edit("job.sbatch", "--steps=60", "--steps=3")
     state, said = user.await_end(user.submit(1))
     assert state == "COMPLETED", said
@@ -109,10 +127,10 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
     user = User(site, tmp_path, nodes=3)
     user.edit("job.sbatch", "--steps=60", "--steps=6000")
     job = user.submit(2, "--requeues=1", "--drain-s=0", "--address={node}.fast")
-    output, reached = site.directory / f"slurm-{job}.out", 0
+    reached = 0
     for restarts, node in enumerate(("node2", "node3")):
         started = f"HEADRACE_RESTARTS={restarts}"
-        until(lambda started=started: output.exists() and started in output.read_text(), started)
+        until(lambda started=started: started in user.output(job), started)
         until(lambda before=reached: user.status()["version"] > before, "for training")
         reached = user.status()["version"]
         user.fail(node)
@@ -127,7 +145,7 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
 @needs_mpi
 def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(site, tmp_path):
     user = User(site, tmp_path, nodes=6)
-    job = user.submit(3, *user.own_programs(), "--warn=USR2", "--drain-s=0")
+    job = user.submit(3, *user.own_programs(), "--warn=USR2")
     ranks = user.await_start(restarts=0)
     assert [(s.rank, s.ranks, s.host) for s in ranks] == [(r, 4, f"node{2 + r // 2}") for r in range(4)]
     user.see_training("trainer-node1-0")
@@ -140,6 +158,8 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
 
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
+    until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")
+    site.run("scontrol", "update", f"JobId={job}", "TimeLimit=60")  # or it would be warned again
     assert user.await_end(extra)[0] == "COMPLETED"
     reached = max(move.version for move in user.notes.read("version"))
 
@@ -156,11 +176,13 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     assert loaded.version == reached
     ledger = user.check(user.bring_home(keepers=3))
     assert all(version.survives for version in ledger.versions())
+    assert ledger.totals()["dropped"]["run_ended"] > 0, "the buffers were not too full to drain"
 
 
 @needs_mpi
 def test_a_job_outlives_a_failed_node_and_is_requeued_when_its_first_node_fails(site, tmp_path):
     user = User(site, tmp_path, nodes=8)
+    user.stage_little()
     user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
     job = user.submit(4, *user.own_programs(), "--trainer-nodes=2", "--spare-nodes=1")
     assert {s.host for s in user.await_start(restarts=0)} == {"node3"}
@@ -193,3 +215,64 @@ def test_a_job_outlives_a_failed_node_and_is_requeued_when_its_first_node_fails(
     user.check_whatever_happened(ledger)
     assert max(v.restores for v in ledger.versions() if v.restores is not None) >= committed
     assert max(lot.step for lot in ledger.lots()) > resumed[0].step > 0
+
+
+@needs_mpi
+def test_a_pause_outlasts_a_busy_trainer_and_a_killed_job_but_a_stop_is_for_good(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# lost_after_s = 5.0", "lost_after_s = 1")  # so that a short time is too busy
+    job = user.submit(1, *user.own_programs())
+    user.await_start(restarts=0)
+    user.notes.flag("be-busy")
+    user.warn(job)
+    user.await_phase("draining")
+    site.run("scancel", job)
+    until(lambda: user.job(job)["JobState"] == "CANCELLED")
+    user.notes.lower("be-busy")
+
+    job = user.submit(1, *user.own_programs(), "--drain-s=0")
+    user.await_start(restarts=1)
+    user.see_training("trainer-node1-0")
+    user.notes.flag("be-busy")
+    site.run(*HEADRACE, "stop", user.directory, "--no-wait")
+    time.sleep(2)
+    user.warn(job)
+    time.sleep(5)
+    user.notes.lower("be-busy")
+    state, said = user.await_end(job)
+    reached = max(step.version or 0 for step in user.notes.read("step"))
+    assert (state, user.job(job)["Restarts"]) == ("COMPLETED", "0")
+    assert f"has closed, with version {reached} committed" in said
+    ledger = user.bring_home(keepers=1)
+    user.check_whatever_happened(ledger)
+    assert ledger.versions()[reached].survives
+
+
+def test_a_node_that_slurm_gave_up_on_but_still_runs_makes_way_for_the_requeued_job(site, tmp_path):
+    user = User(site, tmp_path, nodes=6)
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    job = user.submit(3, "--drain-s=0")
+    until(lambda: "HEADRACE_RESTARTS=0" in user.output(job), "for the simulation")
+    committed = until(lambda: max(0, user.status()["committed"]))
+    for process in site.processes("node2"):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if process.name() in ("slurmd", "slurmstepd"):
+                process.suspend()
+    user.write_off("node2")
+    site.run("scontrol", "update", "NodeName=node3", "State=DRAIN", "Reason=test")
+    user.fail("node1")
+    until(lambda: "HEADRACE_RESTARTS=1" in user.output(job), "for the requeued job")
+    assert "etcd" not in {process.name() for process in site.processes("node2")}
+    assert user.job(job)["Restarts"] == "1"
+    assert user.status()["committed"] >= committed
+
+
+def test_a_job_refuses_a_file_system_whose_locks_hold_only_on_one_node(site, tmp_path):
+    user = User(site, tmp_path, nodes=2)
+    for path in (shared := user.directory / "launcher.lock", own := tmp_path / "own.lock"):
+        path.touch()
+    site.run("mount", "--bind", own, shared, on="node2")
+    state, said = user.await_end(user.submit(2))
+    assert state == "FAILED" and "does not hold between nodes" in said
+    job = user.submit(2, "--no-locks")
+    until(lambda: "the keepers are at" in user.output(job), "for the job to start")

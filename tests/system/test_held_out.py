@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from collections import defaultdict
 
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import headrace
-from tests.system.rig import samples, until
+from tests.system.rig import HEADRACE, samples, until
 
 SHARE, EVERY, REWIND_AT = 0.2, 4, 20
 SETTINGS = {
@@ -97,3 +98,22 @@ def test_nothing_held_out_is_trained_on_through_a_rewind_a_pause_a_crash_and_a_r
         lives[lot.rank, lot.step].add(lot.incarnation)
     assert any(len(lives[put]) == 2 for put in aside), "no held-out step was put again"
     assert {score.survives for score in ledger.held_out_losses()} == {False, True}
+
+
+def test_a_run_that_has_begun_refuses_another_share_or_seed(rig):
+    with rig.launch(ranks=1, trainers=1, keepers=1, settings=SETTINGS) as run:
+        rig.see_training("trainer-0")
+        rig.finish(run)
+    settings = rig.directory / "run.toml"
+    first, refusal = settings.read_text(), f"began with seed = 0 and held_out_share = {SHARE}"
+    for old, new in ((f"share = {SHARE}", "share = 0.1"), ("# seed = 0", "seed = 1")):
+        settings.write_text(first.replace(old, new))
+        for verb in (["keeper", "--index=0", "--resume"], ["stager"], ["audit"], ["ledger", "export"]):
+            done = subprocess.run(
+                [*HEADRACE, *verb, rig.directory], capture_output=True, text=True, timeout=30
+            )
+            assert done.returncode and refusal in done.stderr
+        with pytest.raises(headrace.HeadraceError, match=refusal), rig.launch(ranks=1, trainers=1):
+            pass
+    settings.write_text(first)
+    assert headrace.Ledger.open(rig.directory).audit() == []

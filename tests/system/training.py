@@ -92,6 +92,8 @@ try:
             fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
             wrong=[wrong for samples in kinds for wrong in wrong_fields(samples)],
         )
+        while notes.raised("be-busy"):  # as with a long validation
+            time.sleep(0.05)
         if notes.raised(f"leave-{name}"):
             break
 except headrace.HeadraceError as error:

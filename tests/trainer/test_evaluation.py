@@ -1,5 +1,6 @@
 """An exam leaves the replica as it was, whatever the user's function does."""
 
+import random
 import time
 
 import numpy as np
@@ -53,6 +54,21 @@ def test_buffers_and_gradients_that_it_touches_are_put_back(model):
     assert int(model[1].num_batches_tracked) == 0 and not model[1].running_mean.any()
     assert all(parameter.grad is None for parameter in model.parameters())
     assert not model[2].training
+
+
+def test_training_draws_the_same_random_numbers_with_an_exam_as_without(model):
+    def seed():
+        for seeder in (random.seed, np.random.seed, torch.manual_seed):
+            seeder(7)
+
+    def draw(_=None):
+        return random.random() + np.random.random() + torch.rand(()).item()
+
+    seed()
+    without = draw()
+    seed()
+    assert len(sit(model, draw)) == 1
+    assert draw() == without
 
 
 def test_an_exam_for_another_version_is_not_taken(model):

@@ -21,6 +21,7 @@ from headrace.cli.supervisor import Child, Supervisor
 from headrace.core.errors import HeadraceError
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
+from headrace.wire.settled import check_settled
 
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 
@@ -154,7 +155,8 @@ class LocalRun:
                 run["keepers"] = exits.enter_context(free_keepers(self._keepers))
             simulation = {"ranks": self._ranks, **self._settings.get("simulation", {})}
             create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
-        config = Run.open(self.directory).config
+        check_settled(opened := Run.open(self.directory))
+        config = opened.config
         if 0 < config.simulation.ranks < self._ranks:
             raise HeadraceError(
                 f"Set simulation.ranks to {self._ranks} in {self.directory}/run.toml, or start fewer ranks."

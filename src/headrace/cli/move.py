@@ -18,16 +18,21 @@ from headrace.core.config import RunSettings, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import replace_durably
 from headrace.keeper.etcd.addresses import peer_addresses
-from headrace.keeper.etcd.move import move_members
+from headrace.keeper.etcd.move import move_members, moving_mark
 from headrace.keeper.etcd.roll_call import standing_on_disk
 from headrace.wire.locks import locked
 from headrace.wire.run import Run
 
-FORMER_FILE = "former-keepers.json"
+FORMER_FILE, BEGUN_FILE = "former-keepers.json", "begun"
 
 
 def has_begun(run: Run) -> bool:
     return any(standing_on_disk(run, index).has_history for index in range(len(run.config.run.keepers)))
+
+
+def note_begun(run: Run) -> None:
+    """Outside the keepers' directories, which a purge of old files may leave there, and empty."""
+    _write(run.directory / BEGUN_FILE, b"")
 
 
 def former_keepers(run: Run) -> dict[str, int]:
@@ -51,7 +56,8 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
     with ExitStack() as exits:
         for index in range(max(count, len(keepers))):
             exits.enter_context(locked(run.keeper_lock(index), "stop its keeper first", patience_s))
-        begun = has_begun(run)
+        if begun := has_begun(run):
+            note_begun(run)
         if begun and len(keepers) != count:
             raise HeadraceError(f"This run began with {count} keeper(s): give as many.")
         former = former_keepers(run) if begun else {}
@@ -61,8 +67,13 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         _write(run.directory / FORMER_FILE, json.dumps(former).encode())
         known = {peer_addresses(_at(run, [address]))[0]: index for address, index in former.items()}
         here = _at(run, exits.enter_context(free_keepers(len(keepers))))
+        marks = [moving_mark(run, index) for index in range(len(keepers))]
+        for mark in marks:
+            _write(mark, b"")
         move_members(here, known, peer_addresses(moved))
         _write(run.directory / "run.toml", text)
+        for mark in marks:
+            mark.unlink()
 
 
 def _check_in_sight(run: Run) -> None:
@@ -72,6 +83,11 @@ def _check_in_sight(run: Run) -> None:
     if (run.directory / FORMER_FILE).exists() and len(missing) > count // 2:
         raise HeadraceError(
             f"The directories of keepers {missing} are not in {run.directory}: put them back, "
+            "or start a new run."
+        )
+    if (run.directory / BEGUN_FILE).exists() and not has_begun(run):
+        raise HeadraceError(
+            f"The keepers' directories in {run.directory} have been emptied: put their files back, "
             "or start a new run."
         )
 

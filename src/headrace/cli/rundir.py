@@ -15,6 +15,7 @@ from headrace.wire.run import create_secret
 
 Settings = Mapping[str, Mapping[str, Any]]
 
+LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "seed": "Keys the lottery that decides which samples go first.",
@@ -43,7 +44,7 @@ NOTES = {
 
 def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
     """Makes the directory if need be, and keeps other launchers out of it during the block."""
-    return locked(directory / "launcher.lock", "stop that run, or choose another path", patience_s)
+    return locked(directory / LAUNCHER_LOCK, "stop that run, or choose another path", patience_s)
 
 
 def create_run(directory: Path, settings: Settings) -> None:

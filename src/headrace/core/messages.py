@@ -407,6 +407,7 @@ class Stop(Message):
     """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
 
     patience_s: Annotated[float, Meta(ge=0)]
+    drain: bool = True  # if not, training ends now, and the patience is only for a busy trainer's snapshot
 
 
 class Answer(Message):

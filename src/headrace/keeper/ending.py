@@ -35,6 +35,7 @@ class Ending:
         self.last_samples = False
         self._began_at = self._asked_at = clock()
         self._empty_beats = 0
+        self._drain = True
         rounds.frozen = scribe.books.phase in (Phase.CLOSING, Phase.CLOSED)
 
     @property
@@ -47,12 +48,13 @@ class Ending:
         still_since = max(self._rounds.decided_at, self._asked_at)
         return patience_s is not None and self._clock() - still_since > patience_s
 
-    def stop(self, patience_s: float) -> None:
+    def stop(self, patience_s: float, drain: bool) -> None:
         books = self._scribe.books
         if books.stop_patience_s is None or patience_s < books.stop_patience_s:
             books.stop_patience_s, self._asked_at = patience_s, self._clock()
         if books.phase is Phase.RUNNING:
             self.change_phase(Phase.DRAINING)
+        self._drain &= drain
 
     def change_phase(self, phase: Phase) -> None:
         log.info("The run is %s", phase)
@@ -69,7 +71,7 @@ class Ending:
             if ranks and books.count_ranks()[1] >= ranks and not self._feeders.open_ranks:
                 self.change_phase(Phase.DRAINING)
         elif books.phase is Phase.DRAINING:
-            self._rounds.frozen |= self._has_drained() or self.out_of_patience
+            self._rounds.frozen |= self._has_drained() or self.out_of_patience or not self._drain
             if self._rounds.frozen and self._checkpoints.saved:
                 self.change_phase(Phase.CLOSING)
         elif books.phase is Phase.CLOSING and not any(account.live for account in books.accounts.values()):

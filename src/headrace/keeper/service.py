@@ -4,12 +4,14 @@ from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import FileDisk
 from headrace.keeper.etcd.gateway import Gateway
 from headrace.keeper.etcd.member import Member
+from headrace.keeper.etcd.move import check_not_moved
 from headrace.keeper.feeders import FANOUT
 from headrace.keeper.keeper import Keeper
 from headrace.wire.host import RealHost
 from headrace.wire.locks import locked
 from headrace.wire.logs import start_logging
 from headrace.wire.run import Run, node_name
+from headrace.wire.settled import settle
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
@@ -22,6 +24,8 @@ def run_keeper(run: Run, index: int, resume: bool) -> None:
     start_logging("keeper", f"{index}@{node_name()}")
     # On a shared file system, this keeper's earlier self may still be running on another machine.
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
+        check_not_moved(run, index)
+        settle(run, index)
         _serve(run, index, resume)
 
 

@@ -104,7 +104,7 @@ class Term:
         else:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
-                self._ending.stop(message.patience_s)
+                self._ending.stop(message.patience_s, message.drain)
             # A keeper that has been replaced without knowing it must not answer from the past.
             self.scribe.confirm(lambda: self._answer(link, isinstance(message, Ask) and message.chronicle))
 

@@ -17,6 +17,7 @@ from headrace.core.records import Commit, FileRef, Head, Segment
 from headrace.ledger.keepers import Replies, ask
 from headrace.wire.blocking import Connection
 from headrace.wire.run import Run
+from headrace.wire.settled import check_settled
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0
@@ -67,6 +68,7 @@ class Source:
 
     @staticmethod
     def with_records(run: Run) -> "Source":
+        check_settled(run)
         source = Source(run, await_keepers(run))
         if source.head is None:
             raise HeadraceError(

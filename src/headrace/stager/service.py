@@ -10,6 +10,7 @@ from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import start_logging
 from headrace.wire.memory import Arena
 from headrace.wire.run import Run, node_name
+from headrace.wire.settled import check_settled
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
 
 def run_stager(run: Run, node: str | None, host: str | None) -> None:
     start_logging("stager", node_name(node))
+    check_settled(run)
     if serve(run, node, host):
         # The ledger has written off its samples. A new image of the process is the surest way to forget
         # them, and leaves the old memory untouched for trainers that are still reading it.

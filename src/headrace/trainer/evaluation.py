@@ -1,10 +1,16 @@
-"""The user's `evaluate`, run as PyTorch expects: in eval mode, and with no gradients recorded."""
+"""The user's `evaluate`, run as PyTorch expects: in eval mode, and with no gradients recorded.
+
+Whether a trainer gets an exam depends on timing, so it must leave no trace, not even in random numbers.
+"""
 
 import logging
-from collections.abc import Callable
+import random
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 from typing import Any
 
+import numpy as np
 import torch
 
 from headrace.core.config import TrainingSettings
@@ -33,7 +39,7 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
     modes = [(module, module.training) for module in model.modules()]
     try:
         model.eval()
-        with torch.no_grad():
+        with torch.no_grad(), _random_state_put_back(model):
             loss = evaluate(batch)
     finally:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so
@@ -43,3 +49,15 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
         return float(loss.detach() if isinstance(loss, torch.Tensor) else loss)
     except (TypeError, ValueError, RuntimeError):
         raise TypeError("Have `evaluate` return one number: the mean loss over its batch.") from None
+
+
+@contextmanager
+def _random_state_put_back(model: torch.nn.Module) -> Iterator[None]:
+    gpus = {parameter.device for parameter in model.parameters() if parameter.is_cuda}
+    python_state, numpy_state = random.getstate(), np.random.get_state(legacy=False)
+    try:
+        with torch.random.fork_rng(devices=list(gpus)):
+            yield
+    finally:
+        random.setstate(python_state)
+        np.random.set_state(numpy_state)

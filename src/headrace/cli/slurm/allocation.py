@@ -10,6 +10,7 @@ from headrace.core.errors import HeadraceError
 ANSWER_S = 120.0
 # The batch script's own counts, which srun would otherwise apply to each step.
 TASK_VARIABLES = ("NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE", "NTASKS_PER_GPU", "DISTRIBUTION")
+IS_LOCKED = 'flock --nonblock --conflict-exit-code=99 9 9>>"$1"; [ $? = 99 ]'
 
 
 class Allocation:
@@ -34,9 +35,8 @@ class Allocation:
             return float("inf")
 
     def address(self, node: str) -> str:
-        return self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o").split()[
-            0
-        ]
+        by_partition = self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o")
+        return by_partition.split()[0]
 
     def srun(self, name: str, nodes: Sequence[str], tasks_per_node: int, *options: str) -> list[str]:
         """The start of a step's command. Steps share their nodes."""
@@ -53,12 +53,16 @@ class Allocation:
         ]
 
     def check_all_can_read(self, path: os.PathLike[str]) -> None:
-        try:
-            self._ask(*self.srun("check", self.nodes, 1, "--mpi=none"), "test", "-r", os.fspath(path))
-        except HeadraceError as error:
-            raise HeadraceError(
-                f"Not every node can read {path}: put the run on a file system that they share.\n{error}"
-            ) from None
+        problem = f"Not every node can read {path}: put the run on a file system that they share."
+        self._check_on_each_node(problem, "test", "-r", os.fspath(path))
+
+    def check_all_see_lock(self, path: os.PathLike[str]) -> None:
+        """The caller holds it."""
+        problem = (
+            f"The lock on {path} does not hold between nodes, so a keeper of an earlier job could go on "
+            "writing beside this job's: use another file system, or pass --no-locks."
+        )
+        self._check_on_each_node(problem, "sh", "-c", IS_LOCKED, "sh", os.fspath(path))
 
     def requeue(self) -> None:
         """Slurm answers by ending this job's processes."""
@@ -66,6 +70,12 @@ class Allocation:
 
     def cancel(self) -> None:
         self._ask("scancel", self.id)
+
+    def _check_on_each_node(self, problem: str, *argv: str) -> None:
+        try:
+            self._ask(*self.srun("check", self.nodes, 1, "--mpi=none"), *argv)
+        except HeadraceError as error:
+            raise HeadraceError(f"{problem}\n{error}") from None
 
     def _field(self, code: str) -> str:
         # In a job array, the first job's id names all of them.

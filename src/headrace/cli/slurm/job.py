@@ -1,7 +1,10 @@
 """The batch script's process: it places the roles, restarts the simulation, and decides how the job ends.
 
 Every start is the same, be it the first, a requeue or a new sbatch: move the keepers to this job's nodes and
-resume. Nothing depends on how the job before ended, so a clean end only saves the work since the last commit.
+resume. No promise depends on how the job before ended: a clean end only saves the work since the last commit.
+
+A run is closed for a pause just as it is for good, and a job can die in the middle of either. So one that
+means a pause leaves a mark, and the next, once it has seen that closing through, begins again.
 """
 
 import logging
@@ -12,29 +15,30 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from headrace.cli.move import former_keepers, has_begun, move_keepers
+from headrace.cli.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import claim_directory
+from headrace.cli.rundir import LAUNCHER_LOCK, claim_directory
 from headrace.cli.slurm.allocation import Allocation
+from headrace.cli.slurm.closing import Closing
 from headrace.cli.slurm.node import Brief
 from headrace.cli.slurm.placement import place
-from headrace.cli.slurm.steps import Nodes, Simulation
+from headrace.cli.slurm.steps import TICK_S, Nodes, Simulation
 from headrace.cli.supervisor import Supervisor
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.ledger.client import GIVE_UP_S
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import heads_on_disk
 from headrace.wire.run import Run
+from headrace.wire.settled import check_settled
 
 log = logging.getLogger(__name__)
 
-TICK_S = 0.5
 ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
 LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
 ROLES_START_S = 120.0
-LONGEST_ENDING_S = 600.0
 HANDOVER_S = 3.0  # for feeders to report the ranks' ends
+STOP_PATIENCE_S = 30.0
+PAUSE_FILE = "pausing"
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,7 @@ class Options:
     drain_s: float
     restarts: int
     requeues: int
+    no_locks: bool
 
 
 class Interrupted(Exception):
@@ -72,21 +77,31 @@ def run_job(directory: Path, options: Options) -> None:
         exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = Supervisor()
         exits.callback(supervisor.close)
-        job = Job(Run.open(directory), options, allocation, supervisor, warnings)
-        try:
-            job.see_through()
-        except Interrupted as why:
-            log.warning("%s", why)
-            job.wind_up()
-            if allocation.requeues >= options.requeues:
-                raise HeadraceError(
-                    f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
-                ) from None
-            log.info("Requeueing")
-            allocation.requeue()
-        except HeadraceError:
-            job.wind_up()
-            raise
+        while True:
+            job = Job(Run.open(directory), options, allocation, supervisor, warnings)
+            try:
+                job.see_through()
+            except Interrupted as why:
+                log.warning("%s", why)
+                job.wind_up()
+                if not job.is_over:
+                    _requeue(allocation, options.requeues)
+                return
+            except HeadraceError:
+                job.wind_up()
+                raise
+            if job.is_over:
+                return
+            log.info("That was the end of an earlier job's pause; going on")
+
+
+def _requeue(allocation: Allocation, most: int) -> None:
+    if allocation.requeues >= most:
+        raise HeadraceError(
+            f"The job has been requeued {allocation.requeues} time(s): submit it again to go on."
+        )
+    log.info("Requeueing")
+    allocation.requeue()
 
 
 class Job:
@@ -102,7 +117,10 @@ class Job:
         )
         if 0 < run.config.simulation.ranks < (ranks := placement.simulating * options.ranks_per_node):
             raise HeadraceError(f"Set simulation.ranks to {ranks} in run.toml, or start fewer ranks.")
+        check_settled(run)
         allocation.check_all_can_read(run.directory / "run.toml")
+        if len(allocation.nodes) > 1 and not options.no_locks:
+            allocation.check_all_see_lock(run.directory / LAUNCHER_LOCK)
         move_keepers(run, self._new_addresses(run), LOCKS_S)
         self._run = run = Run.open(run.directory)
         log.info(
@@ -117,17 +135,23 @@ class Job:
         self._simulation: Simulation | None = None
         self._status: dict[str, Any] = {}
         self._ask_slurm_at = 0.0
+        self._pause_mark = run.directory / PAUSE_FILE
+        self._opened = self._finished = False  # the run has been seen running; the simulation has finished
+
+    @property
+    def is_over(self) -> bool:
+        """The run has closed, and not for a pause."""
+        return self._closed and not self._pause_mark.exists()
 
     def see_through(self) -> None:
-        """Returns once the run has closed, after the simulation's end or `headrace stop`."""
+        """Returns once the run has closed."""
         self._await_roles()
-        finished = self._simulate()
+        self._simulate()
         stop_at = time.monotonic() + HANDOVER_S
         while not self._closed:
-            if self._warnings:  # all that is left is draining, which is not worth another job
-                return self.wind_up()
-            if finished and self._status and time.monotonic() > stop_at:
-                self._stop(patience_s=30)
+            self._heed_warning()
+            if self._finished and self._status and time.monotonic() > stop_at:
+                ask(self._run, Stop(STOP_PATIENCE_S), 1.0)
                 stop_at = time.monotonic() + HANDOVER_S
             self._watch()
         self._report()
@@ -135,28 +159,19 @@ class Job:
             self._simulation.end()
         while self._nodes.code is None and not self._warnings:  # trainers may go on to evaluate
             time.sleep(TICK_S)
+        if not self.is_over:
+            self._heed_warning()
 
     def wind_up(self) -> None:
         """Commits and closes, if the keepers still can, in the time that the job has left."""
-        began, span_s = time.monotonic(), min(self._allocation.seconds_left(), LONGEST_ENDING_S)
-        if simulation := self._simulation:
-            if self._options.warning:
-                simulation.signal(self._options.warning)
-                simulation.wait(0.4 * span_s)
-            simulation.end(min(0.1 * span_s, 10))
-        heard_at = time.monotonic()
-        drain_until = min(heard_at + self._options.drain_s, began + 0.6 * span_s)
-        while not self._closed and (now := time.monotonic()) < min(
-            began + 0.9 * span_s, heard_at + GIVE_UP_S
-        ):
-            if (status := live_status(self._run)) and not status.get("error"):
-                heard_at = now
-                # A patience of 0 gives up what is still unseen, and commits at once.
-                self._stop(patience_s=10 if now < drain_until else 0)
-            time.sleep(TICK_S)
+        closing = Closing(self._allocation.seconds_left())
+        # If all that is left is draining, after the simulation's end or a stop, that is worth no other job.
+        if not (self._finished or self._status.get("phase") in ("draining", "closing") or self._closed):
+            self._pause_mark.touch()
+        if self._simulation:
+            closing.end_simulation(self._simulation, self._options.warning)
+        closing.close(self._run, self._nodes, self._options.drain_s)
         self._report()
-        if self._closed:
-            self._nodes.wait(min(began + 0.9 * span_s - time.monotonic(), 10))
 
     @property
     def _closed(self) -> bool:
@@ -185,8 +200,8 @@ class Job:
         if not self._status and not self._warnings and not self._closed:
             raise HeadraceError(f"No keeper has taken charge: see {self._run.directory}/logs/keeper-0.log.")
 
-    def _simulate(self) -> bool:
-        """Until it has finished (True), or the run has been stopped from outside."""
+    def _simulate(self) -> None:
+        """Until it has finished, or the run has been stopped from outside."""
         failures, due = 0, True
         while not self._closed:
             if (ended := self._simulation) and ended.code is not None and not due:
@@ -195,25 +210,32 @@ class Job:
                 if set(ended.nodes) <= set(self._allocation.nodes):
                     if ended.code == 0:
                         log.info("The simulation has finished")
-                        return True
+                        self._finished = True
+                        return
                     if (failures := failures + 1) > self._options.restarts:
                         raise HeadraceError(ended.child.complaint())
                     log.warning("The simulation exited with %d", ended.code)
                 due = True
-            if self._warnings:
-                raise Interrupted("The time limit is near.")
+            self._heed_warning()
             if due and self._status.get("phase") == "running":
                 nodes, options = self._placement.simulation(self._allocation.nodes), self._options
                 step = self._supervisor, self._allocation, self._run
                 self._simulation = Simulation(*step, nodes, options.ranks_per_node, options.simulation)
                 due = False
             self._watch()
-        return False
+
+    def _heed_warning(self) -> None:
+        if self._warnings:
+            raise Interrupted("The time limit is near.")
 
     def _watch(self) -> None:
         """Lets a moment pass, and raises if the job cannot go on."""
         time.sleep(TICK_S)
         self._status = status = live_status(self._run)
+        if not self._opened and status.get("phase") == "running":
+            self._opened = True
+            note_begun(self._run)
+            self._pause_mark.unlink(missing_ok=True)
         nodes, placement = self._nodes, self._placement
         nodes.look()
         if status.get("error"):
@@ -240,9 +262,6 @@ class Job:
             self._simulation.end()
         if shortage := self._placement.shortage(living):
             raise Interrupted(shortage)
-
-    def _stop(self, patience_s: float) -> None:
-        ask(self._run, Stop(patience_s), 1.0)
 
     def _report(self) -> None:
         heads = heads_on_disk(self._run)

@@ -8,10 +8,10 @@ from contextlib import closing
 from pathlib import Path
 
 from headrace.cli.slurm.allocation import Allocation
-from headrace.cli.slurm.job import TICK_S, live_status
+from headrace.cli.slurm.job import live_status
 from headrace.cli.slurm.node import Brief
 from headrace.cli.slurm.placement import Placement
-from headrace.cli.slurm.steps import Nodes
+from headrace.cli.slurm.steps import TICK_S, Nodes
 from headrace.cli.supervisor import Supervisor
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run

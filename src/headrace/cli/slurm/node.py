@@ -50,7 +50,7 @@ class Brief(msgspec.Struct, frozen=True):
 
 
 def tend_node(directory: Path) -> None:
-    """Returns once the run has closed and the trainers have exited."""
+    """Returns once the run has closed and the trainers have exited, or Slurm has given up on this node."""
     brief = msgspec.json.decode((directory / BRIEF_FILE).read_bytes(), type=Brief)
     # A network file system may show the run.toml of before the keepers moved, for a while.
     while (run := Run.open(brief.run)).config.run.keepers != brief.keepers:
@@ -59,7 +59,7 @@ def tend_node(directory: Path) -> None:
         return
     children, supervisor = _children(run, brief, _this_node()), Supervisor()
     turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
-    deputy = Deputy(directory / BRIEF_FILE, brief.script_node, brief.may_requeue, turn, nodes)
+    deputy = Deputy(directory / BRIEF_FILE, _this_node(), brief.script_node, brief.may_requeue, turn, nodes)
     look_at, noted = time.monotonic(), set[str]()
     try:
         supervisor.add(*children)
@@ -71,6 +71,8 @@ def tend_node(directory: Path) -> None:
             if time.monotonic() > look_at:
                 look_at = time.monotonic() + max(1.0, nodes / LOOKS_PER_S)
                 deputy.look()
+                if deputy.written_off:
+                    return
                 if brief.has_closed(run):  # a role that was restarting just then never hears of it
                     break
             time.sleep(TICK_S)

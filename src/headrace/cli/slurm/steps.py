@@ -19,6 +19,7 @@ from headrace.wire.run import Run
 log = logging.getLogger(__name__)
 
 STARTS_FILE = "simulation-starts"
+TICK_S = 0.5
 END_S = 30.0
 # srun cannot restart one task of a step, so a shell does, if it was a signal that ended it.
 AGAIN_IF_KILLED = 'while :; do "$@"; code=$?; [ $code -gt 128 ] || exit $code; sleep 1; done'

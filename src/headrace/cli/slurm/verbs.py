@@ -34,6 +34,12 @@ def slurm(
     ] = 30,
     restarts: Annotated[int, Option(min=0, help="How often to restart a simulation that fails.")] = 3,
     requeues: Annotated[int, Option(min=0, help="How often the job may requeue itself.")] = 20,
+    no_locks: Annotated[
+        bool,
+        Option(
+            "--no-locks", help="Do without locks between nodes: you see to it that no earlier job lives on."
+        ),
+    ] = False,
     join: Annotated[bool, Option("--join", help="Only add trainers, on every node of this job.")] = False,
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
@@ -62,6 +68,7 @@ def slurm(
         drain_s,
         restarts,
         requeues,
+        no_locks,
     )
     run_job(run_dir, options)
 

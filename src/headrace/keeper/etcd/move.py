@@ -3,7 +3,8 @@
 etcd keeps its members' addresses in its own log, and changes them only by a vote, for which the members must
 first find each other at the old ones. So they are all run here for a moment, behind a detour, and the change
 is an ordinary entry. No file is edited and no member is forced to lead, so whatever was committed stays so,
-and a move that is cut short can simply be made again.
+and a move that is cut short can simply be made again. It must be: a member that met its new address at the
+old one would take it for a stranger's, and ask for a second seat.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import shutil
 import time
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
@@ -25,6 +27,19 @@ from headrace.wire.run import Run
 
 PATIENCE_S = 60.0
 LAGGARD_S = 3.0
+
+
+def moving_mark(run: Run, index: int) -> Path:
+    """It is there while etcd and run.toml may disagree."""
+    return run.keeper_directory(index) / "moving"
+
+
+def check_not_moved(run: Run, index: int) -> None:
+    """For a keeper that has just taken its lock."""
+    if moving_mark(run, index).exists():
+        raise HeadraceError("A move of this run's keepers was cut short: run `headrace move` again.")
+    if Run.open(run.directory).config.run.keepers != run.config.run.keepers:
+        raise HeadraceError("The keepers have just moved: start this one at its new address.")
 
 
 def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Address]) -> None:
