@@ -85,6 +85,27 @@ Found by reading the cutting, the compiled clients and the bridge, and by follow
 | A bridge reserved for its first step alone, so waiting pairs, late kinds and more particles met fresh memory | Reading | It reserves again as the need grows |
 | The guide's program for "C and C++" did not compile as C++ | Following it | A test builds and runs it as both, with pkg-config and with CMake |
 
+## Review of Slurm, moves and held-out samples
+
+Found by reading. The tests are in `tests/slurm/`, `tests/etcd/test_move.py`, `tests/system/test_held_out.py` and
+`tests/trainer/test_evaluation.py`.
+
+| Bug | Fix |
+|---|---|
+| **A time limit undid all since the last periodic commit if the trainer was busy validating,** with minutes to spare. A patience of 0 was the only way to end draining, and also ended the wait for that trainer | `Stop` says the two apart. The wait lasts for 80% of the time left. |
+| **A job killed while draining for its time limit made the next one a success that simulated nothing:** it finished that closing, and exited | A pause leaves a mark, and the next job begins again after the closing |
+| A run that was draining after `headrace stop` was requeued at the time limit, and resumed | Only a pause is requeued |
+| With `squeue` silent, the job waited two minutes for it, and then took itself to have ten left | It waits 10 s, and takes itself to have two minutes |
+| **A node that Slurm had given up on, but that still ran, took the requeued job for its own and requeued it,** while its keeper held the lock | It finds itself outside the job, and ends |
+| Locks that hold only on one node went unnoticed, so a surviving keeper could have shared its directory with a new one | Each job of several nodes tries the lock from all of them |
+| Keepers' directories that had been emptied but not removed, as by a purge of scratch space, **began the run again from fresh weights** | A mark outside them says that it had begun |
+| Keepers started at their old addresses after a move that was cut short | They refuse, until it is made again |
+| **Another `held_out_share` or `seed` was accepted on resuming,** so a held-out step that was put again could be trained on, and an export named the wrong samples | Keepers note both. Keepers, stagers, launchers and readers refuse a change, where a keeper's directory is in sight. |
+| An `evaluate` that drew random numbers shifted those of training | The global states are put back |
+
+`.ci/run` was run on a minimal Debian 12 from `debootstrap`, up to `make`: it installed 352 packages in about a minute,
+asked nothing, and left no process.
+
 ## Found by the observer on real processes, or on separate machines
 
 | Bug | Fix |

@@ -2,7 +2,8 @@
 
 All of this was run on Debian's Slurm 22.05.8 and etcd 3.4.23, on one busy 32-core machine. Each of up to eight nodes was
 a set of namespaces with its own address, host name and `slurmd` (`tests/slurm/site.py`). No real cluster, parallel file
-system or GPU was tried, and jobs ran as root.
+system or GPU was tried. The tests' jobs run as root. The script was also run once as written by the user `nobody`, through
+a warning, a requeue and an audit: with 50,736 samples unseen, the requeue came 33 s after the signal.
 
 ## Moving etcd
 
@@ -35,7 +36,9 @@ Hosts can change places between jobs, so each job takes ports that the run has n
 - **With `--no-kill`, a job outlives its batch script.** We had expected a requeue when the first node failed. Slurm left
   the job running, with its steps and with nobody in charge. Now the other nodes notice, ask Slurm, and requeue it.
 - Draining took as long as it was allowed. With full buffers, the first version trained on for more than two minutes
-  after the time limit's signal. `--drain-s` now bounds it.
+  after the time limit's signal. `--drain-s` now bounds it, and the test of the time limit runs with its default and with
+  default buffers.
+- A requeued job is warned anew, at Slurm's next look at time limits, which it takes every 30 s.
 
 ## The shape of a job
 

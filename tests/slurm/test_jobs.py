@@ -156,6 +156,7 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
         user.kill("node1", victim)
         user.see_training("trainer-node1-0")
 
+    user.stage_little()  # for the next job: this one's stagers have read the default
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
     until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")

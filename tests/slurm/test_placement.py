@@ -1,6 +1,6 @@
 import pytest
 
-from headrace.cli.slurm.allocation import parse_duration
+from headrace.cli.slurm.allocation import Allocation, parse_duration
 from headrace.cli.slurm.placement import place
 from headrace.core.errors import HeadraceError
 
@@ -21,3 +21,9 @@ def test_a_job_with_no_node_left_for_the_simulation_is_refused():
 
 def test_the_time_left_is_read_in_each_of_its_forms():
     assert [parse_duration(text) for text in ("4:05", "1:00:00", "2-00:00:01")] == [245, 3600, 172801]
+
+
+def test_a_job_that_cannot_ask_slurm_takes_its_time_to_be_short(monkeypatch, tmp_path):
+    for name, value in {"SLURM_JOB_NODELIST": "", "SLURM_JOB_ID": "1", "PATH": str(tmp_path)}.items():
+        monkeypatch.setenv(name, value)
+    assert Allocation().seconds_left() < 300

@@ -48,7 +48,6 @@ class History:
         self.commits = [entry for entry in fold.timeline if isinstance(entry, records.Commit)]
         self.committed = self.commits[-1].file.number if self.commits else -1
         self.latest = self.entries[-1].decision.version if self.entries else -1
-
         self._scores = fold.scores
 
         self.surviving: set[int] = set()

@@ -8,6 +8,7 @@ from contextlib import suppress
 from headrace.core.errors import HeadraceError
 
 ANSWER_S = 120.0
+HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
 # The batch script's own counts, which srun would otherwise apply to each step.
 TASK_VARIABLES = ("NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE", "NTASKS_PER_GPU", "DISTRIBUTION")
 IS_LOCKED = 'flock --nonblock --conflict-exit-code=99 9 9>>"$1"; [ $? = 99 ]'
@@ -29,9 +30,12 @@ class Allocation:
         return self.nodes
 
     def seconds_left(self) -> float:
+        """It is asked when time is short, so a Slurm that is slow must not use that up."""
         try:
-            return parse_duration(self._field("%L"))
-        except (HeadraceError, ValueError):
+            return parse_duration(self._field("%L", HURRIED_ANSWER_S))
+        except HeadraceError:
+            return GUESSED_LEFT_S
+        except ValueError:  # such as UNLIMITED
             return float("inf")
 
     def address(self, node: str) -> str:
@@ -77,14 +81,15 @@ class Allocation:
         except HeadraceError as error:
             raise HeadraceError(f"{problem}\n{error}") from None
 
-    def _field(self, code: str) -> str:
+    def _field(self, code: str, timeout_s: float = ANSWER_S) -> str:
         # In a job array, the first job's id names all of them.
-        lines = self._ask("squeue", "--noheader", f"--jobs={self.id}", f"--format=%A {code}").splitlines()
+        argv = "squeue", "--noheader", f"--jobs={self.id}", f"--format=%A {code}"
+        lines = self._ask(*argv, timeout_s=timeout_s).splitlines()
         return next((line.partition(" ")[2] for line in lines if line.startswith(f"{self.id} ")), "")
 
-    def _ask(self, *argv: str) -> str:
+    def _ask(self, *argv: str, timeout_s: float = ANSWER_S) -> str:
         try:
-            done = subprocess.run(argv, env=self.env, capture_output=True, text=True, timeout=ANSWER_S)
+            done = subprocess.run(argv, env=self.env, capture_output=True, text=True, timeout=timeout_s)
         except (OSError, subprocess.TimeoutExpired) as error:
             raise HeadraceError(f"`{argv[0]}` did not answer ({error}): check Slurm.") from None
         if done.returncode:

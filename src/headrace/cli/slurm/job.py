@@ -41,7 +41,7 @@ STOP_PATIENCE_S = 30.0
 PAUSE_FILE = "pausing"
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, kw_only=True)
 class Options:
     """verbs.py describes them."""
 
@@ -104,6 +104,12 @@ def _requeue(allocation: Allocation, most: int) -> None:
     allocation.requeue()
 
 
+def _count_keepers(run: Run, allocation: Allocation) -> int:
+    if has_begun(run):
+        return len(run.config.run.keepers)
+    return 3 if len(allocation.nodes) >= 3 else 1
+
+
 class Job:
     def __init__(
         self, run: Run, options: Options, allocation: Allocation, supervisor: Supervisor, warnings: list[int]
@@ -111,16 +117,10 @@ class Job:
         """Starts everything but the simulation. `warnings` grows when the time limit is near."""
         self._options, self._allocation, self._supervisor = options, allocation, supervisor
         self._warnings = warnings
-        keepers = len(run.config.run.keepers) if has_begun(run) else 3 if len(allocation.nodes) >= 3 else 1
         self._placement = placement = place(
-            allocation.nodes, keepers, options.trainer_nodes, options.spare_nodes
+            allocation.nodes, _count_keepers(run, allocation), options.trainer_nodes, options.spare_nodes
         )
-        if 0 < run.config.simulation.ranks < (ranks := placement.simulating * options.ranks_per_node):
-            raise HeadraceError(f"Set simulation.ranks to {ranks} in run.toml, or start fewer ranks.")
-        check_settled(run)
-        allocation.check_all_can_read(run.directory / "run.toml")
-        if len(allocation.nodes) > 1 and not options.no_locks:
-            allocation.check_all_see_lock(run.directory / LAUNCHER_LOCK)
+        self._check_can_start(run)
         move_keepers(run, self._new_addresses(run), LOCKS_S)
         self._run = run = Run.open(run.directory)
         log.info(
@@ -177,6 +177,15 @@ class Job:
     def _closed(self) -> bool:
         return self._nodes.brief.has_closed(self._run)
 
+    def _check_can_start(self, run: Run) -> None:
+        allocation, options = self._allocation, self._options
+        if 0 < run.config.simulation.ranks < (ranks := self._placement.simulating * options.ranks_per_node):
+            raise HeadraceError(f"Set simulation.ranks to {ranks} in run.toml, or start fewer ranks.")
+        check_settled(run)
+        allocation.check_all_can_read(run.directory / "run.toml")
+        if len(allocation.nodes) > 1 and not options.no_locks:
+            allocation.check_all_see_lock(run.directory / LAUNCHER_LOCK)
+
     def _new_addresses(self, run: Run) -> list[str]:
         """With ports that the run has never used, so that no address was ever another keeper's."""
         pattern, used = self._options.address, {a.rpartition(":")[2] for a in former_keepers(run)}
@@ -218,11 +227,15 @@ class Job:
                 due = True
             self._heed_warning()
             if due and self._status.get("phase") == "running":
-                nodes, options = self._placement.simulation(self._allocation.nodes), self._options
-                step = self._supervisor, self._allocation, self._run
-                self._simulation = Simulation(*step, nodes, options.ranks_per_node, options.simulation)
-                due = False
+                self._simulation, due = self._start_simulation(), False
             self._watch()
+
+    def _start_simulation(self) -> Simulation:
+        allocation, options = self._allocation, self._options
+        nodes = self._placement.simulation(allocation.nodes)
+        return Simulation(
+            self._supervisor, allocation, self._run, nodes, options.ranks_per_node, options.simulation
+        )
 
     def _heed_warning(self) -> None:
         if self._warnings:

@@ -57,18 +57,18 @@ def slurm(
     if join:
         return join_job(run_dir, command_of(training), trainers_per_node)
     options = Options(
-        [*shlex.split(srun), *command_of(simulation)],
-        command_of(training),
-        ranks_per_node,
-        trainer_nodes,
-        trainers_per_node,
-        spare_nodes,
-        address,
-        signal.Signals[f"SIG{warn}"] if warn else None,
-        drain_s,
-        restarts,
-        requeues,
-        no_locks,
+        simulation=[*shlex.split(srun), *command_of(simulation)],
+        training=command_of(training),
+        ranks_per_node=ranks_per_node,
+        trainer_nodes=trainer_nodes,
+        trainers_per_node=trainers_per_node,
+        spare_nodes=spare_nodes,
+        address=address,
+        warning=signal.Signals[f"SIG{warn}"] if warn else None,
+        drain_s=drain_s,
+        restarts=restarts,
+        requeues=requeues,
+        no_locks=no_locks,
     )
     run_job(run_dir, options)
 
