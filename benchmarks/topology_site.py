@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from collections import Counter, defaultdict
 from contextlib import suppress
@@ -16,6 +15,7 @@ import psutil
 
 from benchmarks.harness.drive import ROOT
 from benchmarks.harness.records import Desk
+from benchmarks.harness.watcher import Sweeper
 from benchmarks.topology_roles import MAX_SHARED_FILES, members, owners_path
 from headrace.core.messages import Ask
 from headrace.ledger.keepers import ask
@@ -122,7 +122,7 @@ def cpu_s(pid: int) -> float:
     return 0.0
 
 
-class SocketWatch:
+class SocketWatch(Sweeper):
     """The most sockets that any one keeper, etcd, stager, trainer, feeder or rank had, in each phase.
 
     To sweep a thousand processes ten times a second, it reads the descriptors' kinds only where there are
@@ -130,22 +130,11 @@ class SocketWatch:
     """
 
     def __init__(self, desk: Desk, site: Site) -> None:
+        super().__init__(self._watch)
         self.phase = "start"
         self.peaks: defaultdict[str, Counter[str]] = defaultdict(Counter)
         self.sweeps = 0
-        self._desk, self._site, self._done = desk, site, threading.Event()
-        self._thread = threading.Thread(target=self._watch, name="sockets")
-
-    def __enter__(self) -> Self:
-        self._thread.start()
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        died = not self._thread.is_alive()
-        self._done.set()
-        self._thread.join()
-        if died:
-            raise RuntimeError("The watcher died, so the peaks are unknown.")
+        self._desk, self._site = desk, site
 
     def _watch(self) -> None:
         while not self._done.wait(SWEEP_EVERY_S):
