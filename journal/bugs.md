@@ -24,6 +24,7 @@ Found by `tests/hostile/`, or by reading the code in order to write it. See [hos
 |---|---|---|
 | No version for 7.3 s when a keeper was killed while another rejoined from an empty disk. The roll call counted the running learner towards its bare majority, so the voter that was needed waited 6 s. | The observer (chaos seed 7) | Learners rank last in the roll call; see [etcd.md](etcd.md) |
 | etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
+| One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection must match; `tests/etcd/test_doorman.py` |
 | A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
 | A feeder, stager or trainer that was frozen or cut off while the run closed waited for ever, without a word | Reading | It ends if a keeper's directory shows the close, and else logs what it waits for |
 | A keeper killed before it had reopened a closed run was restarted without `--resume` | Reading | The launcher passes it until the disk shows that close undone |
@@ -131,6 +132,8 @@ The simulator had missed the cuts because it asked for progress only after heali
   which the cut begins. Fetching slice by slice was not built: if the cut splits every row, neither side has them all.
 - **Training through such a cut is slow:** gaps of up to 6 s, and a third of the versions.
 - **Three tests in `tests/system/` ran out of their 120 s** at 3a1136e, while other work held the load at 80 to 150 on 32
-  cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores, and
-  did not prove that. Nothing in them was changed, and they passed at 19306d4 without that load.
+  cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores.
+  Two did so again at 7f16a42, under a load near 100, and etcd logged no slow sync. With 15 busy loops beside
+  one of them on 4 cores, the kernel counted 20 to 30 times as much waiting for a core as running, in every role. Nothing in these
+  tests was changed.
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.

@@ -66,8 +66,11 @@ class Doorman:
 
     def _clear(self, process: int) -> None:
         connections = list(self._connections(process))
-        its_own = {connection.here for connection in connections}  # its JSON gateway calls its own port
-        callers = [c for c in connections if c.here[1] in self._patience_s and c.there not in its_own]
+        # Its JSON gateway calls its own port. Both ends must match: calls to other places share source ports.
+        its_own = {(c.there, c.here) for c in connections}
+        callers = [
+            c for c in connections if c.here[1] in self._patience_s and (c.here, c.there) not in its_own
+        ]
         for caller in callers:
             crowded_out = len(callers) > CROWD and not caller.sent_bytes
             patience_s = CROWDED_PATIENCE_S if crowded_out else self._patience_s[caller.here[1]]
