@@ -1,10 +1,12 @@
 """Whether a long run stays flat: memory, descriptors and directories, read from the operating system.
 
-The first third of a run is for buffers to fill. The last third is held against what came before: a process
-by its median, since faults make spikes, and a directory by its peak, since files come and go in a sawtooth.
+The first third of a run is for buffers to fill. The last third's median is held against the middle third's,
+since faults make spikes. Checkpoints must also never take twice their usual room. Other directories go by
+their peaks, since etcd's log is a slow sawtooth.
 """
 
 import contextlib
+import re
 import statistics
 from collections import defaultdict
 from collections.abc import Iterator
@@ -67,12 +69,30 @@ class Levels:
 
     def compare(self) -> Iterator[Level]:
         third_s = max(points[-1][0] for points in self.series.values()) / 3
-        for (name, gauge), points in sorted(self.series.items()):
-            since_s, summary = (0, max) if gauge == "disk MiB" else (third_s, statistics.median)
+        for (name, gauge), points in sorted(self._by_duty().items()):
+            sawtooth = gauge == "disk MiB" and not name.endswith("checkpoint")
+            since_s, summary = (0, max) if sawtooth else (third_s, statistics.median)
             before = [value for at_s, value in points if since_s <= at_s < 2 * third_s]
             after = [value for at_s, value in points if at_s >= 2 * third_s]
             if before and after:
                 yield Level(name, gauge, summary(before), summary(after))
+                if name.endswith("checkpoint"):
+                    peak = max(value for _, value in points)
+                    yield Level(f"{name}, half of its peak", gauge, summary(before), peak / 2)
+
+    def _by_duty(self) -> dict[tuple[str, str], list[tuple[float, float]]]:
+        """The keeper in charge has more links, and they take turns. So theirs are compared busiest first."""
+        series, moments = defaultdict(list), defaultdict(list)
+        for (name, gauge), points in self.series.items():
+            if name.startswith("keeper") and gauge == "descriptors":
+                for at_s, value in points:
+                    moments[re.sub(r"-\d+", "", name), at_s].append(value)
+            else:
+                series[name, gauge] = points
+        for (role, at_s), values in moments.items():
+            for place, value in enumerate(sorted(values, reverse=True), start=1):
+                series[f"{role}, busiest-{place}", "descriptors"].append((at_s, value))
+        return series
 
 
 def _size(directory: Path) -> float:

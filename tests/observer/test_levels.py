@@ -20,6 +20,10 @@ for line in sys.stdin:
 """
 
 
+def grown(levels: Levels) -> set[tuple[str, str]]:
+    return {(level.name, level.gauge) for level in levels.compare() if not level.flat}
+
+
 @pytest.mark.parametrize("order", ["leak", "tidy"])
 def test_only_a_leak_is_growth(tmp_path, order):
     checkpoints, segments = tmp_path / "keeper-0/checkpoint", tmp_path / "keeper-0/segment"
@@ -36,6 +40,21 @@ def test_only_a_leak_is_growth(tmp_path, order):
             (checkpoints / str(second if order == "leak" else second % 2)).write_bytes(b"x" * (1 << 20))
             (segments / str(second)).write_bytes(b"x" * (1 << 20))
             levels.sample({"stager-0": process.pid}, second)
-    grown = {(level.name, level.gauge) for level in levels.compare() if not level.flat}
     leaks = {("stager-0", "memory MiB"), ("stager-0", "descriptors"), ("keeper-0/checkpoint", "disk MiB")}
-    assert grown == (leaks if order == "leak" else set())
+    assert grown(levels) == (leaks if order == "leak" else set())
+
+
+@pytest.mark.parametrize(
+    ("standby", "spike", "found"),
+    [
+        (21, 4.2, set()),
+        (26, 4.2, {("keeper, busiest-2", "descriptors")}),
+        (21, 9.8, {("keeper-0/checkpoint, half of its peak", "disk MiB")}),
+    ],
+)
+def test_a_change_of_keeper_or_a_passing_file_hides_no_growth(tmp_path, standby, spike, found):
+    levels = Levels(tmp_path)
+    levels.series["keeper-0", "descriptors"] = list(enumerate([28] * 6 + [standby] * 4))
+    levels.series["keeper-1", "descriptors"] = list(enumerate([21] * 6 + [28] * 4))
+    levels.series["keeper-0/checkpoint", "disk MiB"] = list(enumerate([2.8] * 9 + [spike]))
+    assert grown(levels) == found
