@@ -57,6 +57,33 @@ The block's checksum is still one call, as for samples that are not cut.
 A first put into fresh memory cannot be rescued. `declare` knows no sizes and is not exempt from the bound, and faulting each piece in with one
 `madvise` hardly helped: 173 and 192 ms for 256 MB, against 184 and 232. So every guide's program now calls `reserve`.
 
+## Which particle is which
+
+Pairs were first made row by row, and a step was dropped if its size differed. In fbpic's moving window, 47 of 399 steps were dropped so,
+and 19 had the same size but other electrons, with nothing to say so. A warning in the guide protects only those who read it. So a pair without
+tiles must now declare `match`: a field of ids, or `"@row"`. There is no default.
+
+**A particle with no later row is marked, not left out.** The rank counts a step's samples before the later step exists, and its receipt and
+the ledger are ranges of those. Leaving particles out could empty a sample, and would hide from the trainer which ones left. An id that occurs
+twice in either step is marked too, since any choice would be a guess.
+
+**A hash table, not a sort.** One `argsort` of 30 million shuffled ids took 3.5 s and cannot be interrupted; 5 s of silence loses a feeder.
+The table is filled and read 16,384 ids at a time, with the pair's first block. One run each, in wall time at a load of about 16, with an id
+and six `float32` a particle:
+
+| Particles | Matching, s | With all the cutting, s | Longest call, ms |
+|---|---|---|---|
+| 1 million, shuffled | 0.16 | 0.26 | 2.3 |
+| 30 million, in the same order | 6.0 | 6.8 | 6.5 |
+| 30 million, shuffled | 6.9 | 11.0 | 8.2 |
+| 30 million, `"@row"` | | 0.42 | 0.4 |
+
+On a running system, 30 million shuffled particles were put in 37 ms; all 7,325 bunches were used, and no target was wrong.
+fbpic now loses only its last step.
+
+The price: a feeder matches only about 5 million particles a second, however few bunches are kept, and its other lots wait meanwhile. It takes 17 to 25
+bytes a particle for one pair at a time, and keeps 4 until the pair is sent. Particles that change rank are not found: that would need an exchange among feeders.
+
 ## `python -m benchmarks cutting`
 
 256 MB, two runs; each figure is a median of five steps. The plain copy is `np.copyto` into a resident array of the same order.
