@@ -36,7 +36,8 @@ It is each trainer's own instead, and is divided out before the offer. The vote,
 
 An overflow is routine, and falls on the samples with the largest gradients, so dropping them as `non_finite` would bias the
 model. They are tried again. A sample that is bad at any scale then halves the scale at each try, so at 2^-8 it is given up and
-the scale goes back. The test gives every trainer another scale, and marks each gradient: the mean that each optimizer sees
+the scale goes back. The tries are of the same batch, in a row: while the samples went back to the buffer instead, good
+batches in between were trained on at scales down to 2^-8. The test gives every trainer another scale, and marks each gradient: the mean that each optimizer sees
 matches the ledger's contributions, by samples, to 1e-5.
 
 ## Pinning

@@ -91,6 +91,18 @@ def test_replicas_stay_identical_through_kills_a_pause_and_a_resumption(rig, tmp
     assert {digest(torch.load(file))} == {move.weights for move in moves if move.version == ledger.committed}
 
 
+def test_a_hopeless_sample_drags_down_the_scale_of_no_other_batch(rig):
+    with launch(rig, "cpu", "float16", "--hopeless-one-in=100") as run:
+        run.add_trainer(0, "a")
+        until(lambda: sum(step.status == "refused" for step in rig.notes.read("step")) >= 3)
+        rig.see_training("a")
+        ledger = rig.finish(run)
+    steps = rig.notes.read("step")
+    assert {step.scale for step in steps if step.status == "applied"} == {2.0}
+    refused = {tuple(sample) for step in steps if step.status == "refused" for sample in step.fresh}
+    assert ledger.totals()["dropped"]["non_finite"] == len(refused)
+
+
 def test_a_trainer_on_a_cpu_is_refused_by_a_run_on_gpus(rig, gpu):
     with launch(rig, "cuda", "float32") as run:
         run.add_trainer(0, "first")

@@ -22,6 +22,7 @@ parser.add_argument("precision", choices=["float32", "bfloat16", "float16"])
 parser.add_argument("--batch", type=int, default=16)
 parser.add_argument("--width", type=int, default=256)
 parser.add_argument("--compute-s", type=float, default=0.0)
+parser.add_argument("--hopeless-one-in", type=int, help="samples whose loss is finite, and gradient NaN")
 options = parser.parse_args()
 notes, name = options.notes, os.environ["HEADRACE_NAME"]
 device, dtype = "cpu" if name == "cpu" else options.device, getattr(torch, options.precision)
@@ -63,6 +64,10 @@ def is_intact(samples):
     return samples["x"].cpu().numpy().tobytes() == b"".join(sample.tobytes() for sample in put)
 
 
+def is_hopeless(samples):
+    return not ((samples.index + 7 * samples.step + 50) % options.hopeless_one_in).all()
+
+
 optimizer.register_step_pre_hook(
     lambda *_: notes.write("update", version=trainer.version + 1, marks=model.marks.grad.tolist())
 )
@@ -73,6 +78,8 @@ try:
         x = torch.cat([samples["x"] for samples in kinds])
         with torch.autocast(device, dtype, enabled=dtype != torch.float32):
             loss = nn.functional.mse_loss(model(x), x[:, 0])
+        if options.hopeless_one_in and any(is_hopeless(samples) for samples in kinds):
+            loss = loss + (0 * model.marks[0]).sqrt()
         scaler.scale(loss + model.marks[0] + mark * model.marks[1]).backward()
         notes.write("offer", id=trainer.id, number=number, mark=mark, size=len(batch))
         scale = scaler.get_scale()
@@ -86,6 +93,7 @@ try:
             number=outcome.number,
             version=outcome.version,
             status=outcome.status,
+            scale=scale,
             overflowed=scaler.get_scale() < scale,
             size=len(batch),
             fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],

@@ -293,7 +293,7 @@ class Deal(Message):
 
 class Begin(Message):
     batch: int
-    base: int
+    base: int  # -1 if the trainer has put the batch aside, to begin it again
 
 
 class Offer(Message):

@@ -81,6 +81,7 @@ class Follower(Generic[BatchT]):
         self._asked = False
         self._next: tuple[Deal, BatchT] | None = None
         self._current: Deal | None = None  # None too if its stager has gone
+        self._again: Deal | None = None  # forgone, and to be begun before the next
         self._began_at = self._compute_s = self._apply_s = 0.0
         self._offers = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
@@ -106,13 +107,16 @@ class Follower(Generic[BatchT]):
         It may come in the middle of any other call, so the replica is not taken on trust either.
         """
         self._send, self._memory = lambda *_: None, NOTHING
-        self._next, self._current, self._unchecked = None, None, True
+        self._next, self._current, self._again, self._unchecked = None, None, None, True
 
     def want(self, size: int) -> None:
         """Keep one batch of this size on its way; with 0, none."""
         if size != self._size and self._next:
             self._send(Abandon(self._next[0].batch, "unused"))
             self._next = None
+        if size != self._size and self._again:
+            self._send(Abandon(self._again.batch, "unused"))
+            self._again = None
         self._size = size
         if size and not self._asked and not self._next:
             self._asked = True
@@ -121,14 +125,18 @@ class Follower(Generic[BatchT]):
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
         if (
-            not self._next
+            not (self._again or self._next)
             or not self._sound
             or (self._offers and self._outcome is None)  # its step was interrupted
             or self.version < self._newest
             or self._now() < self.sit_out_until
         ):
             return None
-        (self._current, batch), self._next = self._next, None
+        if self._again:  # copied afresh, as the loop may have changed the first copy
+            self._current, batch, self._again = self._again, self._copy_batch(self._again, self._memory), None
+        else:
+            assert self._next
+            (self._current, batch), self._next = self._next, None
         self._send(Begin(self._current.batch, self.version))
         self.want(self._size)  # dealt while we compute, and copied while the sum is under way
         if self._examiner and (request := self._examiner.request(self.version, self._size)):
@@ -154,10 +162,13 @@ class Follower(Generic[BatchT]):
         self._replica.discard()
 
     def forgo(self) -> None:
-        """In place of an offer: this gradient is of no use, but its samples are worth another try."""
+        """In place of an offer: this gradient is of no use, but the same batch is worth another try."""
         self._offers += 1
         self._outcome = Outcome("missed", self._offers)
-        self.abandon("unused")
+        self._again, self._current = self._current, None
+        if self._again:
+            self._send(Begin(self._again.batch, -1))
+        self._replica.discard()
 
     def abandon(self, why: Literal["skipped", "unused"]) -> None:
         if self._current:

@@ -2,10 +2,11 @@
 
 The scale is each trainer's own, and no part of a version or a checkpoint. It is divided out before a
 gradient is offered, so trainers with different scales are weighted alike. A gradient that overflowed is
-not offered: the scale backs off and the samples are tried again, while the others' round goes on.
+not offered: the scale backs off and the same batch is tried again, while the others' round goes on.
 
-Samples whose gradient is not finite at any scale must not be tried for ever. They drive the scale down
-to `LEAST_SCALE` and are then refused like any others, and the scale goes back to the best that has worked.
+A batch whose gradient is not finite at any scale must not be tried for ever. It drives the scale down to
+`LEAST_SCALE` and is then refused like any other, and the scale goes back to the best that has worked. The
+tries come one after another, so that no good batch is computed at a scale at which it would underflow.
 """
 
 import math
