@@ -124,6 +124,21 @@ asked nothing, and left no process.
 
 The simulator had missed the cuts because it asked for progress only after healing.
 
+## Watching, and loss scaling
+
+| Bug | Found by | Fix |
+|---|---|---|
+| `status` folded a ledger of any size whenever no keeper answered | Reading | Only the end of a large one is read; see [watching.md](watching.md) |
+| With the keepers paused, `status` said that nothing was used and 69% rolled back | Pausing them | Silence is not taken for a crash |
+| A change of keeper was a red alarm, with the advice to start the keepers | A live run of 256 trainers | `handover`, for 15 s |
+| Just after it, the worst block was 0 ms, and the advice to start the simulation | The same | The chronicle has the worst block; feeders get 5 s to be heard |
+| With steps of 20 s, the verdict was first "Wasting samples" and then "no bottleneck", with half of the samples piling up | The same | It waits for two steps |
+| "The last three steps" were never more than 10 minutes | Reading | Looks are kept further apart |
+| On a machine with only the secret, a finished run turned into "Not started" as its keepers exited. So did a wrong secret, frozen keepers and a missing `head.json`. | Using it | The last view is kept; each of the others has its own message |
+| A terminal that is not UTF-8 got a traceback, and a trainer's name could steer one that is | Using it; reading | Such characters are replaced |
+| Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
+| **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
+
 ## Seen, and not fixed
 
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was

@@ -58,6 +58,20 @@ Wrong guesses:
 - One minus the share shed overstates the trainers needed while full buffers are run down: it asked for 2,000 where about
   240 would do. What was used is now the floor.
 
+## A run that is down
+
+Folding takes 0.1 to 0.3 s and 14 MB of memory for each MB of ledger, and the target writes 51 GB an hour. `status` folded it
+all whenever no keeper answered in time, even in a live run, and on the keeper's own machine if that is where it was asked.
+
+| Option | Against it |
+|---|---|
+| The totals in the last chronicle | Up to 10 s old, and without what is dropped as processes sign off |
+| A summary written at the close | A crashed run has none |
+| The books beside each chronicle, and the entries since entered in them (built) | 33 KB and a layout more every 10 s at 256 trainers |
+
+In a run of 256 trainers and 2,048 feeders that lost a group and changed its keeper, the books gave the same totals as the
+fold. Ledgers of up to 16 MB are still folded, since only a fold tells what was trained on, and finds what is missing.
+
 ## Cost
 
 | | |

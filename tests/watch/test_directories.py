@@ -1,11 +1,19 @@
 """Run directories that are missing, empty, unfinished or damaged."""
 
+import socket
+from contextlib import ExitStack
+from urllib.parse import urlsplit
+from urllib.request import urlopen
+
+import psutil
 import pytest
 
 import headrace
 from headrace.core.records import Phase, Remembered
+from headrace.ledger import reading
 from headrace.watch.metrics import exposition
 from headrace.watch.overview import Watcher
+from headrace.watch.server import MOST_REQUESTS
 from headrace.wire.run import Run
 from tests.ledger.book import Book, span
 from tests.watch.rig import command, dashboard
@@ -42,6 +50,39 @@ def test_a_chronicle_that_makes_no_sense_is_passed_over(directory):
     book = Book().add(Remembered(b"junk")).update(span(0, 6)).commit().turn(Phase.CLOSED)
     book.store(directory / "keeper-0", time=1.0)
     assert headrace.overview(directory)["curves"]["training"] == [[1, 0.25]]
+
+
+def test_books_that_make_no_sense_are_passed_over(directory, monkeypatch):
+    monkeypatch.setattr(reading, "SMALL_BYTES", 0)
+    book = Book().update(span(0, 6)).commit().add(Remembered(b"", {"books/figures": b"junk"}))
+    book.turn(Phase.CLOSED).store(directory / "keeper-0", time=1.0)
+    status = headrace.status(directory)
+    assert status["exact"] and status["samples"]["used"] == 6
+
+
+def test_a_ledger_without_its_head_is_not_a_run_that_has_not_begun(directory):
+    Book().store(directory / "keeper-0", time=1.0)
+    (directory / "keeper-0" / "head.json").unlink()
+    result = command("status", directory)
+    assert result.returncode == 2 and "no keeper-N/head.json" in result.stderr
+
+
+def test_a_terminal_that_is_not_utf_8_gets_the_words(directory, monkeypatch):
+    Book().update(span(0, 3)).update(span(3, 6)).commit().turn(Phase.CLOSED).store(
+        directory / "keeper-0", 1.0
+    )
+    monkeypatch.setenv("PYTHONIOENCODING", "ascii")
+    result = command("status", directory)
+    assert result.returncode == 0 and "6 used" in result.stdout
+
+
+def test_strangers_who_hold_connections_open_cost_the_dashboard_little(directory):
+    with dashboard(directory) as (server, url), ExitStack() as strangers:
+        address = ("127.0.0.1", urlsplit(url).port)
+        links = [strangers.enter_context(socket.create_connection(address)) for _ in range(4 * MOST_REQUESTS)]
+        assert b"<title>Headrace" in urlopen(url).read()
+        links[2 * MOST_REQUESTS].recv(1)  # returns once that one has been hung up on
+        assert MOST_REQUESTS / 2 < psutil.Process(server.pid).num_threads() < 3 * MOST_REQUESTS
 
 
 def test_samples_that_vanished_are_the_verdict(directory):

@@ -4,14 +4,18 @@ import threading
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 from rich.console import Console
 
 from headrace.core.chronicle import Chronicle, Gone, Node, Stretch
+from headrace.core.config import parse_config
 from headrace.core.records import Decision, Evaluated, Page, Version
 from headrace.core.vitals import TrainerVitals, Vitals
+from headrace.ledger.keepers import Replies
 from headrace.watch.overview import Watcher, compose
 from headrace.watch.server import Dashboard
 from headrace.watch.terminal import render
+from headrace.watch.verdict import out_of_touch
 from headrace.wire.run import Run
 from tests.watch.rig import command
 
@@ -19,7 +23,7 @@ RANKS, STEPS, VERSIONS, TRAINERS, GROUP = 32768, 2000, 100_000, 512, 16
 WORST = (1234, 431.0, 20_000)  # step, milliseconds, rank
 AMISS = {37: "silent", 200: "slow", 301: "catching_up", 302: "catching_up"}
 GONE = range(400, 416)
-HOSTILE_NAME = "<img src=x onerror=alert(1)>"
+HOSTILE_NAME = "<img src=x onerror=alert(1)>\x1b[2J"
 
 
 @pytest.fixture(scope="module")
@@ -73,7 +77,14 @@ def chronicle():
 def watcher(tmp_path, chronicle):
     samples = {"offered": 9 * 10**10, "staged": 3 * 10**10, "used": 29 * 10**9, "held_out": 9 * 10**8}
     samples |= {"in_flight": 10**8, "unaccounted": 0, "dropped": {"keep_rate": 6 * 10**10}}
-    status = {"live": True, "phase": "running", "keeper": 0, "ranks": RANKS, "samples": samples}
+    status = {
+        "live": True,
+        "exact": False,
+        "phase": "running",
+        "keeper": 0,
+        "ranks": RANKS,
+        "samples": samples,
+    }
     status |= {"version": VERSIONS, "committed": VERSIONS - 90, "loss": 0.013, "held_out_loss": 0.017}
 
     class Frozen(Watcher):
@@ -86,7 +97,7 @@ def watcher(tmp_path, chronicle):
 
 def test_the_chronicle_stays_small_and_keeps_the_worst_block_and_the_outage(chronicle, watcher):
     assert len(chronicle.pack()) < 256 << 10
-    assert Chronicle.recall([chronicle.remember()]) == chronicle
+    assert Chronicle.recall([chronicle.remember({})]) == chronicle
     seen = watcher.look()
     assert list(WORST) in seen["blocks"]["points"]
     cover = seen["map"]
@@ -108,6 +119,39 @@ def test_512_trainers_fit_a_terminal(watcher):
     assert len(marks) == TRAINERS and len(rows) == 8 and len(text.splitlines()) < 50
     assert {n for n, mark in enumerate(marks) if mark != "●"} == {*AMISS, *GONE}
     assert "trainer-37 on gpu0037: silent for 3 s" in text
+
+
+def test_a_name_cannot_steer_the_terminal(watcher):
+    seen = watcher.look()
+    seen["grid"] = [[cell for group in seen["grid"] for cell in group if cell["name"] == HOSTILE_NAME]]
+    console = Console(width=80, record=True, markup=False)
+    console.print(render(seen, 80))
+    assert "alert(1)>?[2J" in console.export_text()
+
+
+@pytest.mark.parametrize(("step_s", "seconds"), [(0.0, 6.0), (20.0, 25.0)])
+def test_a_burst_or_two_of_long_steps_says_nothing_of_the_bottleneck(watcher, chronicle, step_s, seconds):
+    lately = Stretch(seconds, {"offered": 300, "used": 60}, {"computing": 8.0})
+    scene = replace(chronicle.scene, step_s=step_s, lately=lately)
+    assert (
+        compose(watcher.run, watcher.look(), replace(chronicle, scene=scene), 1.0)["verdict"]["code"]
+        == "measuring"
+    )
+
+
+@pytest.mark.parametrize(("seconds", "code"), [(1.0, "measuring"), (10.0, "no_ranks")])
+def test_a_new_keeper_does_not_miss_ranks_that_it_has_yet_to_hear_of(watcher, chronicle, seconds, code):
+    story = replace(chronicle, scene=replace(chronicle.scene, lately=Stretch(seconds)))
+    assert compose(watcher.run, watcher.look() | {"ranks": 0}, story, 1.0)["verdict"]["code"] == code
+
+
+@pytest.mark.parametrize(
+    ("alive", "age_s", "code"), [([1, 2], 3, "handover"), ([1, 2], 60, "no_keeper"), ([1], 3, "no_keeper")]
+)
+def test_a_change_of_keeper_is_no_alarm_unless_it_lasts_or_cannot_succeed(watcher, alive, age_s, code):
+    config = parse_config(b'[run]\nkeepers = ["a:1", "b:1", "c:1"]', "run.toml")
+    seen, run = watcher.look() | {"age_s": age_s, "error": None}, Run(watcher.run.directory, config, b"")
+    assert out_of_touch(seen, Replies(None, alive), run)["code"] == code
 
 
 @pytest.mark.parametrize(("width", "scheme"), [(1440, "light"), (1100, "dark"), (420, "light")])

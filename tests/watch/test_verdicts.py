@@ -107,6 +107,6 @@ CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchangi
 def test_what_is_hard_to_bring_about_is_told_from_a_scene_made_by_hand(tmp_path, amiss, level, words):
     samples = {"offered": 100, "used": 100, "unaccounted": 0}
     status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 1, "loss": 0.5}
-    chronicle = Chronicle(scene=replace(Scene(lately=CALM, overall=CALM), **amiss))
-    verdict = compose(Run(tmp_path, Config(), b""), status, chronicle, 1.0)["verdict"]
+    chronicle = Chronicle(scene=replace(Scene(lately=CALM, overall=CALM, step_s=0.2), **amiss))
+    verdict = compose(Run(tmp_path, Config(), b""), status | {"exact": False}, chronicle, 1.0)["verdict"]
     assert verdict["level"] == level and words in verdict["sentence"]

@@ -1,5 +1,6 @@
 """The `headrace` command. Each verb imports what it needs when it runs, so that roles start fast."""
 
+import io
 import shlex
 import signal
 import socket
@@ -34,6 +35,7 @@ Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
 ]
 Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
+Exact = Annotated[bool, Option("--exact", help="Read all the ledger of a run that is down, however large.")]
 ROLES = "One role each, for separate machines"
 
 
@@ -158,6 +160,7 @@ def status(
     run_dir: RunDir,
     watch: Watch = False,
     as_json: Annotated[bool, Option("--json", help="For programs; with --watch, a line a second.")] = False,
+    exact: Exact = False,
 ) -> None:
     """Show how a run is doing, or how it ended."""
     import msgspec
@@ -166,7 +169,7 @@ def status(
     from headrace.watch.overview import Watcher
     from headrace.watch.terminal import render
 
-    watcher, console = Watcher(Run.open(run_dir)), _console()
+    watcher, console = Watcher(Run.open(run_dir), exact), _console()
     if as_json:
         for seen in watcher.follow() if watch else [watcher.look()]:
             print(msgspec.json.encode(seen).decode(), flush=True)
@@ -183,13 +186,14 @@ def dashboard(
     token: Annotated[
         str | None, Option(envvar="HEADRACE_TOKEN", help="By default it follows from the run's secret.")
     ] = None,
+    exact: Exact = False,
 ) -> None:
     """Serve the same as a web page, and as Prometheus metrics."""
     from headrace.watch.overview import Watcher
     from headrace.watch.server import Dashboard
 
     _exit_on_sigterm()
-    with Dashboard(Watcher(Run.open(run_dir)), port, token) as server:
+    with Dashboard(Watcher(Run.open(run_dir), exact), port, token) as server:
         port = server.server_port
         print(f"Open {server.url}", flush=True)
         print(f"From another machine, first: ssh -N -L {port}:127.0.0.1:{port} {socket.gethostname()}")
@@ -202,13 +206,14 @@ def tensorboard(
     run_dir: RunDir,
     logdir: Annotated[Path | None, Option(help="RUN_DIR/tensorboard by default.")] = None,
     watch: Watch = False,
+    exact: Exact = False,
 ) -> None:
     """Write the losses and the run's other figures as scalars for TensorBoard."""
     from headrace.watch.scalars import write_scalars
 
     logdir = logdir or run_dir / "tensorboard"
     _exit_on_sigterm()
-    write_scalars(Run.open(run_dir), logdir, watch)
+    write_scalars(Run.open(run_dir), logdir, watch, exact)
     print(f"Wrote the scalars: see them with `tensorboard --logdir {logdir}`.")
 
 
@@ -323,6 +328,8 @@ def bridge(
 def _console() -> "Console":
     from rich.console import Console
 
+    if isinstance(sys.stdout, io.TextIOWrapper):  # a terminal that is not UTF-8 loses only the charts
+        sys.stdout.reconfigure(errors="replace")
     # Names and logs are the user's text, in which brackets are no markup.
     return Console(markup=False, highlight=False, emoji=False, soft_wrap=not sys.stdout.isatty())
 

@@ -20,12 +20,19 @@ from headrace.core.vitals import Activity, TrainerVitals, Vitals
 BLOCK_BINS, CURVE_BINS, MAP_COLUMNS, MAP_ROWS = 1024, 512, 128, 32
 MOST_RESTORES = 32
 
+Blocked = tuple[float, int, int]  # how long a rank was blocked: milliseconds, step, rank
+NOT_BLOCKED: Blocked = (0.0, 0, 0)
+
 
 class Blocks(Struct, array_like=True):
     """The longest that any rank was blocked, by step."""
 
     width: int = 1
-    bins: dict[int, tuple[float, int, int]] = field(default_factory=dict)  # milliseconds, step, rank
+    bins: dict[int, Blocked] = field(default_factory=dict)
+
+    @property
+    def worst(self) -> Blocked:
+        return max(self.bins.values(), default=NOT_BLOCKED)
 
     def add(self, blocked_ms: float, step: int, rank: int) -> None:
         self._keep_worst((blocked_ms, step, rank))
@@ -34,7 +41,7 @@ class Blocks(Struct, array_like=True):
             for block in before.values():
                 self._keep_worst(block)
 
-    def _keep_worst(self, block: tuple[float, int, int]) -> None:
+    def _keep_worst(self, block: Blocked) -> None:
         key = block[1] // self.width
         self.bins[key] = max(block, self.bins.get(key, block))
 
@@ -119,7 +126,7 @@ class Stretch(Struct, array_like=True):
     counts: dict[str, int] = field(default_factory=dict)  # as Books.counts, with "versions"
     spent_s: dict[Activity, float] = field(default_factory=dict)  # by all trainers together
     transit_s: float = 0.0  # the usual time from a put to a stager
-    blocked: tuple[float, int, int] = (0.0, 0, 0)  # the worst: milliseconds, step, rank
+    blocked: Blocked = NOT_BLOCKED  # the worst
 
 
 class Scene(Struct):
@@ -162,8 +169,8 @@ class Chronicle(Struct):
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)
 
-    def remember(self) -> Remembered:
-        return Remembered(zlib.compress(self.pack(), 1))
+    def remember(self, books: dict[str, bytes]) -> Remembered:
+        return Remembered(zlib.compress(self.pack(), 1), books)
 
     @staticmethod
     def unpack(packed: bytes) -> "Chronicle":

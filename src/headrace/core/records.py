@@ -274,6 +274,7 @@ class Remembered(Record):
     """For watchers, and no evidence of anything: see chronicle.py."""
 
     chronicle: bytes
+    books: dict[str, bytes] = {}  # the keeper's, packed, with everything before this entry in them
 
 
 Entry = Page | Joined | Lost | Receipts | Version | Commit | PhaseChange | Remembered

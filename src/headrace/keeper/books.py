@@ -9,6 +9,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Mapping
+from typing import Any
 
 from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
@@ -75,6 +76,25 @@ class Books(Struct):
         enough = 0.8 * max((score.samples for score in self.scores.values()), default=0)
         whole = [version for version, score in self.scores.items() if score.samples >= enough]
         return self.scores[max(whole)] if whole else None
+
+    @property
+    def unaccounted(self) -> int:
+        """Samples that processes still held when they signed off."""
+        return sum(max(0, account.holding) for account in self.accounts.values() if account.signed_off)
+
+    def figures(self) -> dict[str, Any]:
+        """The running totals, under the keys of `headrace.status`."""
+        counts, score = self.counts, self.score
+        dropped = {key.partition("/")[2]: n for key, n in counts.items() if key.startswith("dropped/") and n}
+        samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
+        in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
+        return {
+            "exact": False,
+            "held_out_loss": score.loss if score else None,
+            "held_out_version": score.version if score else -1,
+            "samples": samples | {"in_flight": max(0, in_flight), "dropped": dropped},
+            "skipped_steps": counts.get("skipped_steps", 0),
+        }
 
     def count_ranks(self) -> tuple[int, int]:
         """How many have ever opened, and how many of those have finished."""

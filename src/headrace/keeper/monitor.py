@@ -5,37 +5,28 @@ nothing for it. A watcher's question costs one encoding of the chronicle.
 """
 
 import statistics
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 
-from headrace.core.chronicle import Chronicle, Gone, Loss, Node, Scene, Stretch
+from headrace.core.chronicle import NOT_BLOCKED, Chronicle, Gone, Loss, Node, Scene
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
 from headrace.core.records import Entry, FileRef, Lost, Page, Phase, PhaseChange, Remembered, Segment
-from headrace.core.vitals import Activity, Vitals
+from headrace.core.vitals import Vitals
 from headrace.keeper.feeders import Feeders
+from headrace.keeper.lately import Lately, Look
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 from headrace.keeper.vault import Vault
 
 LOOK_EVERY_S = 0.5
-LATELY_S, LATELY_STEPS, MOST_LOOKS = 10.0, 3, 1200
 REMEMBER_EVERY_S, REMEMBER_EVERY_SEGMENTS = 10.0, 20
 LONGEST_RECALL_SEGMENTS, LONGEST_RECALL_S = 1000, 30.0
 FIND_KEEPER_S = 5.0
 MOST_GONE, MOST_LOSSES = 1024, 64
-
-
-class Look(NamedTuple):
-    at: float
-    counts: dict[str, int]
-    spent_s: dict[Activity, float]
-    transit_s: float
-    blocked: tuple[float, int, int]
 
 
 class Monitor:
@@ -54,8 +45,8 @@ class Monitor:
         self._chronicle: Chronicle | None = None  # until it has been recalled
         self._vitals: dict[int, Vitals] = {}  # heard since the last look
         self._feeder_names: dict[int, str] = {}
-        self._looks: deque[Look] = deque(maxlen=MOST_LOOKS)
-        self._blocked = (0.0, 0, 0)  # the worst since the last look
+        self._lately = Lately()
+        self._blocked = NOT_BLOCKED  # the worst since the last look
         self._began_at = self._saved_at = self._remembered_at = clock()
         self._remembered_in, self._remembered_phase = scribe.books.segments, scribe.books.phase
         self._recall(scribe.head.segment, [])
@@ -67,7 +58,7 @@ class Monitor:
 
     def pack(self) -> bytes:
         """Empty in the first moments of a term."""
-        return self._chronicle.pack() if self._chronicle and self._looks else b""
+        return self._chronicle.pack() if self._chronicle and self._lately.last else b""
 
     def tick(self) -> None:
         chronicle, scribe, now = self._chronicle, self._scribe, self._clock()
@@ -82,15 +73,19 @@ class Monitor:
                 chronicle.scene.nodes, chronicle.scene.gone = {}, {}  # resumed, with trainers of its own
             elif isinstance(entry, Page) and entry.puts:
                 self._blocked = max(self._blocked, *((ms, step, rank) for rank, step, _, _, ms in entry.puts))
-        if not self._looks or now >= self._looks[-1].at + max(LOOK_EVERY_S, self._feeders.every_s):
+        last = self._lately.last
+        if last is None or now >= last.at + max(LOOK_EVERY_S, self._feeders.every_s):
             self._look(chronicle, now)
-        books = scribe.books
+        self._remember(chronicle, now)
+
+    def _remember(self, chronicle: Chronicle, now: float) -> None:
+        books = self._scribe.books
         due = now > self._remembered_at + REMEMBER_EVERY_S
         due &= books.segments >= self._remembered_in + REMEMBER_EVERY_SEGMENTS
         if (due or books.phase is not self._remembered_phase) and not books.closed:
             self._remembered_at, self._remembered_in = now, books.segments
             self._remembered_phase = books.phase
-            scribe.enter(chronicle.remember())
+            self._scribe.enter(chronicle.remember(books.pack()))
 
     def _recall(self, file: FileRef | None, segments: list[Segment]) -> None:
         """Walks back to the last segment that has the chronicle. Training does not wait for this."""
@@ -100,7 +95,10 @@ class Monitor:
                 return self._host.after(LOOK_EVERY_S, lambda: self._recall(file, segments))
             if data is None or self._scribe.stopped:
                 return self._recall(None, segments)
-            segment = msgspec.msgpack.decode(data.data, type=Segment)
+            try:
+                segment = msgspec.msgpack.decode(data.data, type=Segment)
+            except msgspec.DecodeError:  # of another release; a chart is no reason to stop a keeper
+                return self._recall(None, segments)
             found = any(isinstance(entry, Remembered) for entry in segment.entries)
             self._recall(None if found else segment.previous, [segment, *segments])
 
@@ -132,7 +130,7 @@ class Monitor:
         opened, finished = books.count_ranks()
         missing = opened - finished - self._feeders.open_ranks
         scene.missing_ranks = max(0, missing) if now > self._began_at + FIND_KEEPER_S else 0
-        scene.unaccounted = sum(max(0, a.holding) for a in books.accounts.values() if a.signed_off)
+        scene.unaccounted = books.unaccounted
         commit = self._scribe.head.commit
         if commit is None or commit.file.number == self._rounds.version:
             self._saved_at = now
@@ -169,10 +167,10 @@ class Monitor:
 
     def _measure(self, scene: Scene, heard: list[Vitals], now: float) -> None:
         """Sums up the last few steps or seconds, and the run so far."""
-        books, looks, overall = self._scribe.books, self._looks, scene.overall
+        books, last, overall = self._scribe.books, self._lately.last, scene.overall
         transit_s = statistics.median([v.transit_s for v in heard if v.transit_s] or [0.0])
-        if looks and looks[-1].counts.get("offered") and self._feeders.open_ranks:
-            elapsed_s = now - looks[-1].at
+        if last and last.counts.get("offered") and self._feeders.open_ranks:
+            elapsed_s = now - last.at
             overall.seconds += elapsed_s
             for vitals in heard:
                 for activity, seconds in vitals.spent_s.items():
@@ -184,15 +182,5 @@ class Monitor:
                 )
         counts = books.counts | {"versions": self._rounds.version}
         overall.counts = counts
-        looks.append(Look(now, counts, dict(overall.spent_s), transit_s, self._blocked))
-        self._blocked = (0.0, 0, 0)
-        while len(looks) > 2 and now - looks[1].at >= max(LATELY_S, LATELY_STEPS * scene.step_s):
-            looks.popleft()
-        first = looks[0]
-        scene.lately = Stretch(
-            now - first.at,
-            {key: count - first.counts.get(key, 0) for key, count in counts.items()},
-            {key: seconds - first.spent_s.get(key, 0.0) for key, seconds in overall.spent_s.items()},
-            statistics.median([look.transit_s for look in looks if look.transit_s] or [0.0]),
-            max(look.blocked for look in looks),
-        )
+        look = Look(now, counts, dict(overall.spent_s), transit_s, self._blocked)
+        scene.lately, self._blocked = self._lately.add(look, scene.step_s), NOT_BLOCKED

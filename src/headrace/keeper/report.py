@@ -13,10 +13,7 @@ def describe(
     scribe: Scribe, roster: Roster, rounds: Rounds, orders: Orders, feeders: Feeders
 ) -> dict[str, Any]:
     assert scribe.published is not None
-    counts, head, commit = scribe.books.counts, scribe.head, scribe.published.head.commit
-    dropped = {key.partition("/")[2]: n for key, n in counts.items() if key.startswith("dropped/") and n}
-    offered, used = counts.get("offered", 0), counts.get("used", 0)
-    held_out, score = counts.get("held_out", 0), scribe.books.score
+    head, commit = scribe.head, scribe.published.head.commit
     owners = rounds.routes.owners if rounds.routes else set()
 
     def stager(member: int) -> dict[str, Any]:
@@ -35,17 +32,7 @@ def describe(
         "version": rounds.version,
         "committed": commit.file.number if commit else -1,
         "loss": head.decision.loss if head.decision and head.decision.restores is None else None,
-        "held_out_loss": score.loss if score else None,
-        "held_out_version": score.version if score else -1,
-        "samples": {
-            "offered": offered,
-            "staged": counts.get("staged", 0),
-            "used": used,
-            "held_out": held_out,
-            "in_flight": max(0, offered - used - held_out - sum(dropped.values())),
-            "dropped": dropped,
-        },
-        "skipped_steps": counts.get("skipped_steps", 0),
+        **scribe.books.figures(),
         "max_block_ms": feeders.blocked_ms,
         "keeper": head.keeper,
         "keep_rate": feeders.throttle.rate,

@@ -8,7 +8,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import Head, Phase
 from headrace.ledger.keepers import ask
-from headrace.ledger.ledger import Ledger
+from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source, heads_on_disk
 from headrace.wire.run import Run
 
@@ -17,32 +17,13 @@ POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
 
 
-def status(run_dir: str | os.PathLike[str] | None = None) -> dict[str, Any]:
+def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
     """docs/api.md lists the keys. A run that has not started yet reads as one with no records."""
     run = Run.open(run_dir)
     replies = ask(run, Ask(), REPLY_S)
     if replies.answer:
         return {**replies.answer.status, "live": True}
-    source = Source(run, replies)
-    ledger = Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
-    return status_from_ledger(ledger, source.head or Head()) | {"error": replies.error or None}
-
-
-def status_from_ledger(ledger: Ledger, head: Head) -> dict[str, Any]:
-    losses = [version.loss for version in ledger.versions() if version.loss is not None]
-    scores = [score for score in ledger.held_out_losses() if score.survives]
-    return {
-        "live": False,
-        "phase": head.phase.value,
-        "version": head.decision.version if head.decision else -1,
-        "committed": ledger.committed,
-        "loss": losses[-1] if losses else None,
-        "held_out_loss": scores[-1].loss if scores else None,
-        "held_out_version": scores[-1].version if scores else -1,
-        "samples": ledger.totals(),
-        "skipped_steps": sum(skip.steps for skip in ledger.skipped_steps()),
-        "max_block_ms": ledger.max_block_ms(),
-    }
+    return read_records(run, Source(run, replies), exact).status | {"error": replies.error or None}
 
 
 def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, wait: bool = True) -> None:
@@ -56,7 +37,7 @@ def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, 
     while True:
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
-        answer, alive, error = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
+        answer, alive, error, *_ = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.head, time.monotonic()
             told_in_term = heard.term if tell else told_in_term

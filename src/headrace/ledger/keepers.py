@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from headrace.core.messages import Answer, Message, Unavailable
 from headrace.wire.blocking import Connection
+from headrace.wire.handshake import Refused
 from headrace.wire.run import Run
 
 
@@ -14,38 +15,45 @@ class Replies(NamedTuple):
     answer: Answer | None  # the active keeper's
     alive: list[int]  # keepers that replied at all, the active one first
     error: str = ""  # why none can take charge, if one of them knows
+    silent: bool = False  # one neither replied nor hung up, so it may be frozen or out of reach, and not dead
+    refusal: str = ""  # why something that listens at a keeper's address is no keeper of this run
 
 
 def ask(run: Run, question: Message, timeout_s: float) -> Replies:
     """All are asked at once, so a frozen keeper costs time only if none is active."""
-    replies: SimpleQueue[tuple[int, Message | None]] = SimpleQueue()
+    replies: SimpleQueue[tuple[int, Message | OSError]] = SimpleQueue()
 
     def ask_one(index: int, address: str) -> None:
-        reply = None
+        reply: Message | OSError = TimeoutError()
         try:
             with Connection(run, address, timeout_s) as connection:
                 connection.send(question)
-                reply = connection.receive(timeout_s)
-        except OSError:
-            pass  # down, which is a reply too
+                if received := connection.receive(timeout_s):
+                    reply = received[0]
+        except OSError as failure:  # down, which is a reply too
+            reply = failure
         finally:
-            replies.put((index, reply[0] if reply else None))
+            replies.put((index, reply))
 
     keepers = run.config.run.keepers
     for index, address in enumerate(keepers):
         threading.Thread(target=ask_one, args=(index, address), daemon=True).start()
     deadline = time.monotonic() + timeout_s
     alive: list[int] = []
-    error = ""
+    error, silent, refusal = "", False, ""
     for _ in keepers:
         try:
             index, reply = replies.get(timeout=max(0.0, deadline - time.monotonic()))
         except Empty:
+            silent = True
             break
         if isinstance(reply, Answer):
             return Replies(reply, [index, *alive])
-        if reply is not None:
+        if not isinstance(reply, OSError):
             alive.append(index)
+        silent |= isinstance(reply, TimeoutError)
+        if isinstance(reply, Refused):
+            refusal = f"Refused {keepers[index]}: {reply}"
         if isinstance(reply, Unavailable):
             error = error or reply.error
-    return Replies(None, alive, error)
+    return Replies(None, alive, error, silent, refusal)

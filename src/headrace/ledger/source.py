@@ -59,7 +59,7 @@ def await_keepers(run: Run) -> Replies:
 class Source:
     def __init__(self, run: Run, replies: Replies) -> None:
         self._run = run
-        self.down = not replies.alive
+        self.down, self.silent = not replies.alive, replies.silent
         heads = [replies.answer.head] if replies.answer else heads_on_disk(run)
         self.head = max(heads, key=lambda head: head.serial, default=None)
         everyone = range(len(run.config.run.keepers))
@@ -79,8 +79,12 @@ class Source:
 
     def segments(self) -> list[Segment]:
         """Oldest first."""
+        return [segment for _, segment in self.backwards()][::-1]
+
+    def backwards(self) -> Iterator[tuple[FileRef, Segment]]:
+        """Newest first, for as long as they are asked for."""
         with closing(self):
-            return [segment for _, segment in self._backwards()][::-1]
+            yield from self._backwards()
 
     def stream(self) -> Iterator[tuple[FileRef, Segment]]:
         """Oldest first, one at a time. Each is read twice, because the chain is linked from its end."""

@@ -16,7 +16,7 @@ HUNGRY = 0.25  # of the trainers' time
 MOSTLY = 0.6  # of the trainers' time
 STRAGGLER = 1.5  # times the median batch
 HEAVY_MODEL_BYTES = MB  # below this a round is all latency, and fewer bytes gain nothing
-LEAST_EVIDENCE_S = 2.0
+LEAST_EVIDENCE_S, LEAST_STEPS = 2.0, 2.0
 
 # With these the run loses samples that its trainers have time for.
 WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler")
@@ -36,7 +36,10 @@ def bottleneck(run: Situation) -> Finding | None:
     if shed > NOTICEABLE:  # while full buffers are run down, more is taken than kept
         return _why_busy(run, max(1 - shed, taken), f"{shed:.0%} of samples shed")
     # Samples are offered in bursts and taken steadily, so the two may differ by a step and mean nothing.
-    if not run.finished and taken < 0.9 - run.scene.step_s / max(run.scene.lately.seconds, 1e-3):
+    steps = run.scene.lately.seconds / run.scene.step_s if run.scene.step_s else 0.0
+    if not run.finished and steps < LEAST_STEPS:
+        return None
+    if not run.finished and taken < 0.9 - 1 / steps:
         return _why_busy(run, taken, f"buffers filling, with {taken:.0%} of samples trained on")
     return Finding("none", "", f"{_lost(shed)} and the trainers busy", "change nothing")
 

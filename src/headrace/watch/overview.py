@@ -1,6 +1,6 @@
 """Everything that a watcher is shown, as one dictionary. docs/watching.md lists the keys.
 
-A live run's comes from one answer of its keeper. Only a run that is down is read from its ledger, in the
+A live run's comes from one answer of its keeper. Only a run that is down is read from its records, in the
 watcher's own process, and then once.
 """
 
@@ -15,10 +15,9 @@ from headrace.core.chronicle import Chronicle, Coverage
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import FileRef, Head, Phase
-from headrace.ledger.client import status_from_ledger
 from headrace.ledger.keepers import Replies, ask
-from headrace.ledger.ledger import Ledger
-from headrace.ledger.source import ASK_S, ELECTION_S, Source
+from headrace.ledger.reading import Reading, read_records
+from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, heads_on_disk
 from headrace.watch import panels
 from headrace.watch.situation import Situation
 from headrace.watch.verdict import judge, out_of_touch, unreadable
@@ -30,33 +29,37 @@ EVERY_S = 1.0  # how often anything that follows a run looks at it
 REPLY_S = 1.5
 
 
-def overview(run_dir: str | os.PathLike[str] | None = None) -> Overview:
+def overview(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> Overview:
     """`status`, with the verdict and all that the dashboard draws."""
-    return Watcher(Run.open(run_dir)).look()
+    return Watcher(Run.open(run_dir), exact).look()
 
 
 class Watcher:
     """Looks at one run again and again. When the keepers fall silent, it keeps what it last saw."""
 
-    def __init__(self, run: Run) -> None:
-        self.run = run
-        self._live: Overview | None = None
-        self._read: tuple[FileRef | None, Overview] | None = None  # with the last segment read
+    def __init__(self, run: Run, exact: bool = False) -> None:
+        """With `exact`, it folds a ledger of any size."""
+        self.run, self._exact = run, exact
+        self._last: Overview = {}
+        self._read_to: FileRef | None = None  # the last segment, when the records were last read
 
     def look(self) -> Overview:
         """Raises HeadraceError if it comes to reading the records, and they are damaged."""
         replies = self._ask()
-        # Keepers linger after the close, but by then the ledger has the exact figures.
+        # Keepers linger after the close, but by then the records have more to tell.
         closed = replies.answer is not None and replies.answer.head.phase is Phase.CLOSED
         if not closed and (seen := self._take_answer(replies)):
             return seen
         source = Source(self.run, replies)
-        head = source.head or Head()
-        if self._live and head.phase is not Phase.CLOSED:
-            return self._aged(self._live | {"live": False, "stale": True, "error": replies.error or None})
-        if self._read is None or self._read[0] != head.segment:
-            self._live, self._read = None, (head.segment, self._read_records(source))
-        return self._aged(self._read[1] | {"error": replies.error or None})
+        if self._has_news(source.head):
+            try:
+                self._last = _compose_reading(self.run, read_records(self.run, source, self._exact))
+                self._read_to = source.head.segment if source.head else None
+            except MissingFile:
+                # With no disk in sight, files come from the keepers, which may exit before all are sent.
+                if heads_on_disk(self.run) or not self._take_answer(replies):
+                    raise
+        return self._aged(replies)
 
     def look_live(self) -> Overview | None:
         """Only if a keeper answers."""
@@ -83,12 +86,14 @@ class Watcher:
         status: dict[str, Any] = replies.answer.status | {"live": True}
         chronicle = Chronicle.unpack(replies.answer.chronicle)
         status["samples"]["unaccounted"] = chronicle.scene.unaccounted
-        self._live = compose(self.run, status, chronicle, time.time())
-        return self._live
+        # A keeper knows only of the feeders that have reported to it, and the chronicle of all.
+        status["max_block_ms"] = max(status["max_block_ms"], chronicle.blocks.worst[0])
+        self._last = compose(self.run, status, chronicle, time.time())
+        return self._last
 
     def _ask(self) -> Replies:
         """With nothing to show meanwhile, it sits out an election."""
-        first = self._live is None and self._read is None
+        first = not self._last
         deadline = time.monotonic() + (ELECTION_S if first else 0.0)
         while True:
             replies = ask(self.run, Ask(chronicle=True), ASK_S if first else REPLY_S)
@@ -97,29 +102,34 @@ class Watcher:
                 return replies
             time.sleep(0.1)
 
-    def _aged(self, seen: Overview) -> Overview:
-        age_s = max(0.0, time.time() - seen["as_of"])
-        if seen["phase"] == "closed":
-            return seen | {"age_s": age_s}
-        return seen | {"age_s": age_s, "verdict": out_of_touch(seen, age_s, self.run)}
+    def _has_news(self, head: Head | None) -> bool:
+        """Whether the records could say more than what was last seen."""
+        if not self._last:
+            return True
+        if head is None:
+            return False
+        return head.phase is Phase.CLOSED if self._last["live"] else head.segment != self._read_to
 
-    def _read_records(self, source: Source) -> Overview:
-        segments = source.segments()
-        ledger = Ledger(segments, self.run.config, source.checkpoint, down=source.down)
-        chronicle = Chronicle.recall([entry for segment in segments for entry in segment.entries])
-        status = status_from_ledger(ledger, source.head or Head())
-        # The ledger knows better than the running totals, and knows what was used as well as what was kept.
-        scene, samples = chronicle.scene, status["samples"]
-        exact = {f"dropped/{reason}": count for reason, count in samples["dropped"].items()}
-        counts = {key: n for key, n in scene.overall.counts.items() if not key.startswith("dropped/")}
-        counts |= exact | {key: count for key, count in samples.items() if key != "dropped"}
-        scene.lately = replace(
-            scene.overall, counts=counts, blocked=max(chronicle.blocks.bins.values(), default=(0.0, 0, 0))
-        )
+    def _aged(self, replies: Replies) -> Overview:
+        """What was last seen, now that no keeper is in charge."""
+        age_s, closed = max(0.0, time.time() - self._last["as_of"]), self._last["phase"] == "closed"
+        seen = self._last | {"live": False, "stale": not closed, "age_s": age_s}
+        seen["error"] = replies.error or None
+        return seen if closed else seen | {"verdict": out_of_touch(seen, replies, self.run)}
+
+
+def _compose_reading(run: Run, reading: Reading) -> Overview:
+    """The verdict is on the whole run, by the final totals. A folded ledger also knows what was used."""
+    status, chronicle, as_of, ledger = reading
+    scene, samples = chronicle.scene, dict(status["samples"])
+    counts = {key: n for key, n in scene.overall.counts.items() if not key.startswith("dropped/")}
+    counts |= {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items()} | samples
+    scene.lately = replace(scene.overall, counts=counts, blocked=chronicle.blocks.worst)
+    if ledger:
         chronicle.coverage = Coverage()
         for lot, used in ledger.used_by_lot().items():
             chronicle.coverage.add(lot.step, lot.rank, lot.count, used)
-        return compose(self.run, status, chronicle, segments[-1].time if segments else 0.0)
+    return compose(run, status, chronicle, as_of)
 
 
 def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float) -> Overview:
@@ -138,7 +148,7 @@ def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float
         "trainer_states": panels.count_states(grid),
         "time_shares": situation.time_shares,
         "rates": panels.rates(scene.lately),
-        "map": panels.coverage(chronicle.coverage, "kept" if live else "used"),
+        "map": panels.coverage(chronicle.coverage, "used" if status["exact"] else "kept"),
         "buffers": panels.buffers(scene, run.config),
         "sockets": {role: {"now": now, "peak": peak} for role, (now, peak) in scene.sockets.items()},
     }

@@ -13,13 +13,13 @@ from headrace.wire.run import Run
 SUFFIX = ".headrace"
 
 
-def write_scalars(run: Run, directory: Path, watch: bool) -> None:
-    watcher = Watcher(run)
+def write_scalars(run: Run, directory: Path, watch: bool, exact: bool) -> None:
+    watcher = Watcher(run, exact)
     first = watcher.look()
     if not first["as_of"] and not watch:
         raise HeadraceError(first["verdict"]["sentence"])
     with closing(Scalars(directory)) as scalars:
-        if first["as_of"] and not first["live"]:
+        if first["as_of"] and first["exact"]:
             scalars.add_ledger(Ledger.open(run.directory))
         for seen in watcher.follow() if watch else [first]:
             scalars.add_overview(seen)

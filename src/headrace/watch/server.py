@@ -6,11 +6,14 @@ The keeper is asked at most once a second however many are watching, and not at 
 
 import contextlib
 import hmac
+import socket
 import threading
 import time
+from collections import deque
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
+from typing import Any
 from urllib.parse import parse_qs, quote
 
 import msgspec
@@ -20,6 +23,7 @@ from headrace.watch.metrics import exposition
 from headrace.watch.overview import EVERY_S, Overview, Watcher
 
 HOST = "127.0.0.1"
+MOST_REQUESTS = 64
 POLICY = (
     "default-src 'none'; connect-src 'self'; img-src data:; "
     "style-src 'unsafe-inline'; script-src 'unsafe-inline'"
@@ -29,6 +33,8 @@ REFUSAL = b"Open the address that `headrace dashboard` printed: it has the token
 
 
 class Dashboard(ThreadingHTTPServer):
+    request_queue_size = MOST_REQUESTS
+
     def __init__(self, watcher: Watcher, port: int, token: str | None = None) -> None:
         """By default the token follows from the run's secret, so it outlasts a restart of the dashboard."""
         self.token = token or watcher.run.key("dashboard").hex()[:32]
@@ -36,6 +42,7 @@ class Dashboard(ThreadingHTTPServer):
         self._watcher, self._looking = watcher, threading.Lock()
         self._seen: Overview = {}
         self._seen_at = float("-inf")
+        self._requests: deque[socket.socket] = deque()  # the latest, whether or not they are still open
         try:
             super().__init__((HOST, port), _Request)
         except OSError as error:
@@ -46,6 +53,14 @@ class Dashboard(ThreadingHTTPServer):
     @property
     def url(self) -> str:
         return f"http://{HOST}:{self.server_port}/?token={quote(self.token, safe='')}"
+
+    def process_request(self, request: Any, client_address: Any) -> None:
+        """Each has a thread before it has shown the token, so the oldest must make room for the newest."""
+        self._requests.append(request)
+        if len(self._requests) > MOST_REQUESTS:
+            with contextlib.suppress(OSError):
+                self._requests.popleft().shutdown(socket.SHUT_RD)  # one that has asked is still answered
+        super().process_request(request, client_address)
 
     def overview(self) -> Overview:
         with self._looking:

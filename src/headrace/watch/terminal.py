@@ -1,6 +1,7 @@
 """The overview in a terminal. Every state has a shape as well as a colour, so it reads in a log file too."""
 
 import math
+import re
 from collections.abc import Callable, Iterator, Sequence
 from statistics import fmean
 from typing import Any
@@ -22,13 +23,16 @@ MARKS = {
     "finished": ("●", "dim"),
 }
 BARS, SHADES = "▁▂▃▄▅▆▇█", "·░▒▓█"
+CONTROLS = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+TO_BE_EXACT = "--exact reads the whole ledger"
 LABEL_WIDTH = 12
 MOST_NAMED, MAP_ROWS = 4, 6
 
 
 def render(seen: Overview, width: int) -> RenderableType:
+    seen = _printable(seen)
     if not seen.get("as_of"):
-        return verdict(seen)
+        return _verdict(seen)
     room = max(20, width - LABEL_WIDTH)
     table = Table.grid(padding=(0, 1))
     table.add_column(style="bold", width=LABEL_WIDTH - 1, no_wrap=True)
@@ -43,10 +47,20 @@ def render(seen: Overview, width: int) -> RenderableType:
         "Sockets": _sockets(seen),
     }.items():
         table.add_row(label, Text("\n").join(lines), style="dim" if seen["stale"] else "")
-    return Group(verdict(seen), Text(""), table, _source(seen))
+    return Group(_verdict(seen), Text(""), table, _source(seen))
 
 
-def verdict(seen: Overview) -> Text:
+def line(seen: Overview) -> str:
+    """For a log."""
+    seen = _printable(seen)
+    if not seen.get("as_of") or seen["stale"]:
+        return str(seen["verdict"]["sentence"])
+    samples = seen["samples"]
+    used = f"used {samples['used']:,} of {samples['offered']:,}"
+    return f"{_versions(seen)}; {used}. {seen['verdict']['headline']}."
+
+
+def _verdict(seen: Overview) -> Text:
     found = seen["verdict"]
     text = Text(found["sentence"])
     text.stylize(f"bold {LEVELS[found['level']]}", 0, len(found["headline"]))
@@ -55,26 +69,27 @@ def verdict(seen: Overview) -> Text:
     return text
 
 
-def line(seen: Overview) -> str:
-    """For a log."""
-    if not seen.get("as_of") or seen["stale"]:
-        return str(seen["verdict"]["sentence"])
-    samples = seen["samples"]
-    used = f"used {samples['used']:,} of {samples['offered']:,}"
-    return f"{_versions(seen)}; {used}. {seen['verdict']['headline']}."
-
-
 def _source(seen: Overview) -> Text:
     if seen["stale"]:
         return Text(f"STALE: as it was {duration(seen['age_s'])} ago", "bold red")
     if seen["live"]:
         return Text(f"{seen['phase']}, with keeper {seen['keeper']} in charge", "dim")
-    return Text(f"closed {duration(seen['age_s'])} ago; read from the ledger", "dim")
+    whence = "read from the ledger" if seen["exact"] else f"the keeper's running totals: {TO_BE_EXACT}"
+    return Text(f"closed {duration(seen['age_s'])} ago; {whence}", "dim")
+
+
+def _printable(value: Any) -> Any:
+    """Names are the user's own text, which must not move the cursor."""
+    if isinstance(value, dict):
+        return {key: _printable(each) for key, each in value.items()}
+    if isinstance(value, list):
+        return [_printable(each) for each in value]
+    return CONTROLS.sub("?", value) if isinstance(value, str) else value
 
 
 def _blocks(seen: Overview, room: int) -> Iterator[Text]:
     limit_ms, points = seen["blocks"]["limit_ms"], seen["blocks"]["points"]
-    worst = Text(f"blocked for at most {seen['max_block_ms']:,.1f} ms a step, of {limit_ms} allowed")
+    worst = Text(f"worst block {seen['max_block_ms']:,.1f} ms, of {limit_ms} allowed")
     if not points:
         yield worst
         return
@@ -113,8 +128,9 @@ def _versions(seen: Overview) -> str:
 
 def _training(seen: Overview, room: int) -> Iterator[Text]:
     rates = seen["rates"]
-    pace = f"; {rates['used_bytes_s'] / 1e6:,.1f} MB/s in {rates['versions_s']:.1f} versions/s"
-    yield Text(_versions(seen) + (pace if rates["versions_s"] else ""))
+    yield Text(_versions(seen))
+    if rates["versions_s"]:
+        yield Text(f"{rates['used_bytes_s'] / 1e6:,.2f} MB/s in {rates['versions_s']:.1f} versions/s", "dim")
     for name, key, colour in (("training", "training", "blue"), ("held-out", "held_out", "magenta")):
         if len(points := seen["curves"][key]) > 1:
             losses = _squeeze([loss for _, loss in points], room - 34, fmean)
@@ -183,7 +199,7 @@ def _buffers(seen: Overview) -> Iterator[Text]:
 
 def _sockets(seen: Overview) -> Iterator[Text]:
     counts = [f"{role} {count['now']} (peak {count['peak']})" for role, count in seen["sockets"].items()]
-    yield Text("busiest " + ", ".join(counts) if counts else "not known")
+    yield Text(", ".join(counts) or "not known")
 
 
 def _squeeze(values: Sequence[Any], room: int, pool: Callable[[Any], Any]) -> list[Any]:

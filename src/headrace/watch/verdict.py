@@ -9,6 +9,7 @@ from statistics import median
 from typing import Any, Literal
 
 from headrace.core.records import Reason
+from headrace.ledger.keepers import Replies
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
 from headrace.watch.panels import BLOCK_LIMIT_MS, duration
 from headrace.watch.situation import Finding, Situation, few, plural
@@ -19,6 +20,8 @@ Verdict = dict[str, Any]
 
 RECENT_S = 60.0  # for so long, a loss is news
 STALLED_S = 5.0
+SETTLING_S = 5.0  # for so long, a new keeper may not have heard from the feeders
+HANDOVER_S = 15.0  # for so long, keepers with none in charge are no cause for alarm
 
 
 def judge(run: Situation) -> Verdict:
@@ -46,12 +49,17 @@ def judge(run: Situation) -> Verdict:
     return _verdict("warning" if wasteful or incidents else "ok", found, incidents, limit)
 
 
-def out_of_touch(seen: dict[str, Any], age_s: float, run: Run) -> Verdict:
+def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """For a run that has not closed, and has no keeper in charge."""
-    keepers = ", ".join(run.config.run.keepers)
-    old = f"these figures are {duration(age_s)} old"
+    keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
+    old = f"these figures are {duration(seen['age_s'])} old"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
+    if replies.refusal and not answering and not seen["as_of"]:
+        return unreadable(replies.refusal)
+    if replies.silent and not seen["as_of"]:
+        advice = "see that they are not frozen, and that this machine can reach them"
+        return _verdict("critical", Finding("no_keeper", "Out of touch", f"no answer from {keepers}", advice))
     if not seen["as_of"]:
         evidence = f"no keeper is in charge at {keepers}, and {run.directory} holds no records"
         advice = "start the run or, if it has ended, look on a keeper's machine"
@@ -59,15 +67,20 @@ def out_of_touch(seen: dict[str, Any], age_s: float, run: Run) -> Verdict:
     if seen["phase"] == "closing":
         advice = "look on a keeper's machine, and restart the keepers if it has not"
         return _verdict("waiting", Finding("no_keeper", "Probably closed", old, advice))
+    if 2 * answering > len(run.config.run.keepers) and seen["age_s"] < HANDOVER_S:
+        evidence = f"the keepers are choosing one to take charge, and {old}"
+        return _verdict("waiting", Finding("handover", "Changing keeper", evidence, "look again in a moment"))
     evidence = f"the run is unfinished, no keeper is in charge at {keepers}, and {old}"
     advice = "start the keepers again"
+    if answering or replies.silent:
+        advice = f"{answering} of {len(run.config.run.keepers)} answer, so restart any that is down or frozen"
     if seen["committed"] >= 0:
         advice += f", and training resumes from version {seen['committed']:,} or later"
     return _verdict("critical", Finding("no_keeper", "Out of touch", evidence, advice))
 
 
 def unreadable(problem: str) -> Verdict:
-    """For a view that stays open on damaged records."""
+    """From a message of the form "what is wrong: what to do"."""
     evidence, _, advice = problem.rstrip(".").rpartition(": ")
     return _verdict("critical", Finding("unreadable", "Unreadable", evidence, advice))
 
@@ -163,7 +176,7 @@ def _waiting(run: Situation) -> Finding | None:
         there = ", ".join(plural(status.get(f"{what}s", 0), what) for what in ("trainer", "feeder", "rank"))
         advice = "the first put starts the stream" if status.get("ranks") else "start the simulation"
         return Finding("starting", "Waiting for samples", there, advice)
-    if not status.get("ranks"):
+    if not status.get("ranks") and run.scene.lately.seconds > SETTLING_S:
         advice = "start the simulation again, or end the run with `headrace stop`"
         return Finding("no_ranks", "Waiting for samples", "no rank is running", advice)
     return None

@@ -60,7 +60,7 @@ function frame(box, [x0, x1], [y0, y1], log = false) {
     add("line", { x1: left, x2: right, y1: y(value), y2: y(value), stroke: "var(--rule)" });
     beside(y(value), text);
   };
-  const countAlong = () => linearTicks(x0, x1, width / 90, 1).forEach((tick) => below(x(tick), whole(tick)));
+  const countAlong = (first = x0, last = x1) => linearTicks(first, last, width / 90, 1).forEach((tick) => below(x(tick), whole(tick)));
   return { x, y, left, right, top, bottom, add, below, beside, rule, countAlong };
 }
 

@@ -56,7 +56,7 @@ function drawBlocks({ blocks: { points, limit_ms, steps_each }, max_block_ms }) 
   const gap = Math.max((last[0] - first) / points.length, 1);
   const plot = frame($("#blocks .chart"), [first - gap, last[0] + gap], [low, high], log);
   (log ? logTicks(low, high) : linearTicks(low, high, 4)).forEach((ms) => plot.rule(ms, ms < 1000 ? `${digits(ms)} ms` : `${digits(ms / 1000)} s`));
-  plot.countAlong();
+  plot.countAlong(first, last[0]);
   const room = plot.x(gap) - plot.x(0), width = room > 4 ? Math.min(18, 0.75 * room) : Math.max(1, room);
   for (const [step, ms, rank] of points) {
     const top = plot.y(Math.max(ms, 1.2 * low));
@@ -71,7 +71,7 @@ function drawBlocks({ blocks: { points, limit_ms, steps_each }, max_block_ms }) 
   plot.add("text", { x: plot.right, y: y - 5, "text-anchor": "end", style: "fill: var(--critical); font-weight: 650" }, `${limit_ms} ms limit`);
 }
 
-function drawLedger({ samples, rates, live }) {
+function drawLedger({ samples, rates, exact, phase }) {
   const drops = Object.entries(samples.dropped).filter(([, n]) => n).sort((a, b) => b[1] - a[1]);
   const rows = [
     ["used", "used", "", samples.used],
@@ -81,10 +81,10 @@ function drawLedger({ samples, rates, live }) {
     samples.open && ["waste", "open", "records never left their node", samples.open],
     [samples.unaccounted ? "critical" : "rule", "unaccounted", "", samples.unaccounted],
   ].filter(Boolean);
-  put("#ledger h2 small", live ? "running totals" : "from the ledger");
+  put("#ledger h2 small", exact ? "from the ledger" : "the keeper's running totals");
   put("#ledger .figures",
     figure(count(samples.offered), "offered"), figure(count(samples.staged), "staged"),
-    figure(bytesRate(rates.used_bytes_s), live ? "used, lately" : "used, on average"));
+    figure(bytesRate(rates.used_bytes_s), phase === "closed" ? "used, on average" : "used"));
   put("#ledger .stack", rows.map(([colour, , , n]) => slab(colour, n)));
   put("#ledger table", rows.map(([colour, name, note, n]) =>
     html("tr", { class: name === "unaccounted" && n ? "bad" : "" },
