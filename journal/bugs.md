@@ -141,6 +141,8 @@ The simulator had missed the cuts because it asked for progress only after heali
 
 ## Seen, and not fixed
 
+- A finished run's average rates divide all that was used by the time in which ranks were putting, so a long drain makes
+  them too high. And its worst block was 173 ms where the live run had shown 269 ms, probably for opening or closing.
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
   their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in

@@ -70,7 +70,8 @@ all whenever no keeper answered in time, even in a live run, and on the keeper's
 | The books beside each chronicle, and the entries since entered in them (built) | 33 KB and a layout more every 10 s at 256 trainers |
 
 In a run of 256 trainers and 2,048 feeders that lost a group and changed its keeper, the books gave the same totals as the
-fold. Ledgers of up to 16 MB are still folded, since only a fold tells what was trained on, and finds what is missing.
+fold: `status` took 0.6 s on its 19 MB, and 2.7 s with `--exact` (the books were put into that ledger afterwards, by
+replaying it). Ledgers of up to 16 MB are still folded, since only a fold tells what was trained on, and finds what is missing.
 
 ## Cost
 
