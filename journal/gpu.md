@@ -47,7 +47,8 @@ sparse file as large as RAM. Registering each vector would be paid again in ever
 are registered once, when first used.
 
 A copy that a GPU has begun may outlive its process. So a stager leaves a departed trainer's vectors unused for two seconds.
-That is a precaution: the fault was reasoned out, not seen, and no test provokes it.
+That is a precaution: the fault was reasoned out, not seen. A simulated run plays the late copy, and fails both if the vectors
+are freed at once and if they never are.
 
 ## A CPU and a GPU in one run
 

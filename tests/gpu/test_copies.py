@@ -105,12 +105,14 @@ def test_every_kind_of_field_reaches_the_gpu(gpu):
         assert pick(batch).device == gpu and torch.equal(pick(batch).cpu(), pick(plain))
 
 
-def test_later_batches_never_overwrite_one_that_the_gpu_has_yet_to_read(gpu):
+def test_other_batches_never_overwrite_one_that_the_gpu_has_yet_to_read(gpu):
     count, device = 1 << 22, Gpu(gpu)
     memory, schema = np.empty(count, np.uint8), encode_schema([("x", np.dtype("u1"), (), False)])
     deal = Deal(1, [Part(Span(Lot(0, 1, 0, "k", count), 0, count), True, [(0, count)])], {"k": schema}, 0)
     load, sums = torch.randn(8192, 8192, device=gpu), []
     for value in range(20):
+        memory[:] = 255
+        Batch(deal, memory, SEED, device.placement())  # dropped in mid-copy, as when its stager dies
         memory[:] = value
         x = Batch(deal, memory, SEED, device.placement())["x"]
         load @ load  # so that the sum is queued long before it runs

@@ -6,6 +6,7 @@ import torch
 from torch import optim
 
 from headrace.trainer.cuda.gpu import Gpu
+from headrace.trainer.evaluation import score
 from headrace.trainer.replica import TorchReplica
 from tests.trainer.test_replica import Zoo, make, mlp
 
@@ -85,3 +86,12 @@ def test_a_loop_inside_autocast_uses_the_new_weights(device):
         inside = model(x)
     with torch.autocast(device.type, torch.bfloat16):
         assert torch.equal(model(x), inside)
+
+
+def test_an_exam_leaves_the_devices_random_numbers_as_they_were(device):
+    def draw(_=None):
+        return torch.rand((), device=device)
+
+    model = mlp().to(device)
+    torch.manual_seed(7)
+    assert score(model, draw, None) == draw().item() != draw().item()

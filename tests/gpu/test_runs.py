@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 
+import numpy as np
 import pytest
 import torch
 
@@ -101,6 +102,25 @@ def test_a_hopeless_sample_drags_down_the_scale_of_no_other_batch(rig):
     assert {step.scale for step in steps if step.status == "applied"} == {2.0}
     refused = {tuple(sample) for step in steps if step.status == "refused" for sample in step.fresh}
     assert ledger.totals()["dropped"]["non_finite"] == len(refused)
+
+
+def test_held_out_samples_are_scored_where_the_model_is_and_leave_the_replicas_alike(rig, device):
+    with launch(rig, device.type, "float16", "--evaluate", held_out_share=0.3, evaluate_every=3) as run:
+        for stager, name in enumerate(["a", "far-away"]):
+            run.add_trainer(stager, name)
+        rig.see_training("a", "far-away")
+        until(lambda: len({exam.version for exam in rig.notes.read("exam")}) >= 10, "for ten exams")
+        ledger = rig.finish(run)
+    check_weighting(rig, ledger)
+    assert "diverged" not in {event.what for event in ledger.trainer_events()}
+    exams = rig.notes.read("exam")
+    assert [exam for exam in exams if exam.wrong or exam.learning] == []
+    assert {tuple(sample) for exam in exams for sample in exam.ids} <= set(samples(ledger, "held_out"))
+    scores = ledger.held_out_losses()[:-3]  # one that a lagging trainer gives after the close is not recorded
+    assert len(scores) >= 5
+    for score in scores:
+        losses, sizes = zip(*((e.loss, len(e.ids)) for e in exams if e.version == score.version), strict=True)
+        assert (score.loss, score.samples) == (pytest.approx(np.average(losses, weights=sizes)), sum(sizes))
 
 
 def test_a_trainer_on_a_cpu_is_refused_by_a_run_on_gpus(rig, gpu):

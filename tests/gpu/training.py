@@ -23,6 +23,7 @@ parser.add_argument("--batch", type=int, default=16)
 parser.add_argument("--width", type=int, default=256)
 parser.add_argument("--compute-s", type=float, default=0.0)
 parser.add_argument("--hopeless-one-in", type=int, help="samples whose loss is finite, and gradient NaN")
+parser.add_argument("--evaluate", action="store_true")
 options = parser.parse_args()
 notes, name = options.notes, os.environ["HEADRACE_NAME"]
 device, dtype = "cpu" if name == "cpu" else options.device, getattr(torch, options.precision)
@@ -68,16 +69,34 @@ def is_hopeless(samples):
     return not ((samples.index + 7 * samples.step + 50) % options.hopeless_one_in).all()
 
 
+def loss_of(batch):
+    x = torch.cat([samples["x"] for samples in batch.kinds.values()])
+    with torch.autocast(device, dtype, enabled=dtype != torch.float32):
+        return nn.functional.mse_loss(model(x), x[:, 0])
+
+
+def evaluate(batch):
+    loss, kinds = loss_of(batch), batch.kinds.values()
+    notes.write(
+        "exam",
+        version=trainer.version,
+        loss=float(loss),
+        ids=[sample for samples in kinds for sample in samples.ids],
+        wrong=[samples.kind for samples in kinds if not is_intact(samples)],
+        learning=model.training or loss.requires_grad,
+    )
+    return loss
+
+
 optimizer.register_step_pre_hook(
     lambda *_: notes.write("update", version=trainer.version + 1, marks=model.marks.grad.tolist())
 )
-trainer = headrace.Trainer(model, optimizer, scaler=scaler, on_version=on_version)
+trainer = headrace.Trainer(
+    model, optimizer, scaler=scaler, on_version=on_version, evaluate=evaluate if options.evaluate else None
+)
 try:
     for number, batch in enumerate(trainer.batches(options.batch + 8 * len(name)), 1):
-        kinds, mark = batch.kinds.values(), random.random()
-        x = torch.cat([samples["x"] for samples in kinds])
-        with torch.autocast(device, dtype, enabled=dtype != torch.float32):
-            loss = nn.functional.mse_loss(model(x), x[:, 0])
+        kinds, mark, loss = batch.kinds.values(), random.random(), loss_of(batch)
         if options.hopeless_one_in and any(is_hopeless(samples) for samples in kinds):
             loss = loss + (0 * model.marks[0]).sqrt()
         scaler.scale(loss + model.marks[0] + mark * model.marks[1]).backward()
