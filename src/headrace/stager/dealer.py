@@ -17,8 +17,8 @@ from headrace.core.messages import Block, Message, Taken
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import MAX_COUNT, Span
 from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.exam_pool import ExamPool
 from headrace.stager.gate import Gate
-from headrace.stager.reserve import Reserve
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -143,7 +143,7 @@ class Dealer:
     def __init__(self, view: View, on_samples: Callable[[], None]) -> None:
         self._view, self._on_samples = view, on_samples
         self.buffer = ReplayBuffer(view.config, view.host.random, self._drop)
-        self.reserve = Reserve(view)
+        self.exam_pool = ExamPool(view)
         self.gate = Gate(view, self._on_gate_open)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._outlets: dict[int, Outlet] = {}
@@ -264,7 +264,7 @@ class Dealer:
     def _keep(self, arrival: Arrival) -> None:
         block, diary = arrival.block, self._view.diary
         diary.write(Held(block.span, block.hop, self._view.me))
-        if not self.reserve.claim(block.span, arrival.columns):
+        if not self.exam_pool.claim(block.span, arrival.columns):
             diary.counts["holding"] += len(block.span)
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born)
         arrival.inlet.take()

@@ -6,7 +6,7 @@ from headrace.core.messages import Deal, Exam, Score, WantExam
 from headrace.core.records import Evaluated
 from headrace.core.tickets import MAX_COUNT
 from headrace.stager.buffer import ReplayBuffer
-from headrace.stager.reserve import Reserve
+from headrace.stager.exam_pool import ExamPool
 from headrace.stager.seat import Seat, lay_out
 from headrace.stager.view import View
 
@@ -14,8 +14,8 @@ NO_BATCH = 0  # batches count from 1, so no offer can name an exam
 
 
 class Exams:
-    def __init__(self, view: View, buffer: ReplayBuffer, reserve: Reserve) -> None:
-        self._view, self._buffer, self._reserve = view, buffer, reserve
+    def __init__(self, view: View, buffer: ReplayBuffer, pool: ExamPool) -> None:
+        self._view, self._buffer, self._pool = view, buffer, pool
 
     def on_message(self, seat: Seat, message: WantExam | Score) -> None:
         """A trainer reads an exam only at its version, so either message frees the one that it had."""
@@ -29,7 +29,7 @@ class Exams:
             return
         if isinstance(message, WantExam):
             # A slow trainer's batches have been shrunk to fit the rounds, and so is its exam.
-            if draws := self._reserve.draw(seat.fitted(min(message.size, MAX_COUNT))):
+            if draws := self._pool.draw(seat.fitted(min(message.size, MAX_COUNT))):
                 seat.exam = message.version, draws
                 parts, schemas = lay_out(draws, view.memory, self._buffer.schemas)
                 seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas, gradient=0)))

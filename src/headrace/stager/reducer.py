@@ -14,7 +14,7 @@ from headrace.core.layout import Routes
 from headrace.core.messages import ATTEMPT_BITS, Slice
 from headrace.core.records import Decision
 from headrace.stager.attempt import Attempt, Inputs
-from headrace.stager.mesh import Mesh
+from headrace.stager.gradient_links import GradientLinks
 from headrace.stager.sums import Vector
 from headrace.stager.view import View
 
@@ -29,7 +29,7 @@ class Reducer:
     ) -> None:
         """`report` sends a status at once."""
         self._view, self._on_update, self._report = view, on_update, report
-        self.mesh = Mesh(view, self._place, self._on_slice, self._on_broken)
+        self.links = GradientLinks(view, self._place, self._on_slice, self._on_broken)
         self.pieces = 0
         self._progress_at = 0.0
         self._base = -1
@@ -109,7 +109,7 @@ class Reducer:
     def _send(self, peer: int, message: Slice, values: Vector) -> None:
         self._sent.setdefault(message.attempt, []).append((peer, message, values))
         if peer not in self._broken:
-            self.mesh.send(peer, message, values)
+            self.links.send(peer, message, values)
 
     def _send_soon(self, peer: int, message: Slice, values: Vector) -> None:
         """Once the slices that have arrived already are dealt with."""
@@ -136,7 +136,7 @@ class Reducer:
         for sent in self._sent.values():
             for to, message, values in sent:
                 if to == peer:
-                    self.mesh.send(peer, message, values)
+                    self.links.send(peer, message, values)
 
     def _attempt(self, number: int, base: int) -> Attempt | None:
         """None if that attempt is of no more use."""

@@ -44,7 +44,7 @@ class Stager(Receiver):
             view,
             self._dealer.buffer,
             self._dealer.gate,
-            Exams(view, self._dealer.buffer, self._dealer.reserve),
+            Exams(view, self._dealer.buffer, self._dealer.exam_pool),
             self._offers,
             self._log,
             lambda *saved: self._donor.on_saved(*saved),
@@ -68,7 +68,7 @@ class Stager(Receiver):
             case "samples":
                 self._dealer.accept(link)
             case "gradients":
-                self._reducer.mesh.accept(link, message.sender)
+                self._reducer.links.accept(link, message.sender)
             case "catch_up":
                 link.receiver = self._donor
             case "orders":
@@ -111,7 +111,7 @@ class Stager(Receiver):
         view.host.after(TICK_S, self._tick)
         self._warm()
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
-        self._reducer.mesh.tick()
+        self._reducer.links.tick()
         self.trainers.tick()
         if not view.closing:
             self._dealer.tick(idle=not self.trainers.active())

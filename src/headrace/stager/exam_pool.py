@@ -18,7 +18,7 @@ from headrace.stager.view import View
 MOST_PARTS = 64  # of an exam; each costs a little Python at both ends
 
 
-class Reserve:
+class ExamPool:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
         self._shelf = Shelf(view.config.staging.held_out_mb * MB, lambda stock: stock.luck)

@@ -17,7 +17,7 @@ STALE_S = 0.8
 MAX_BACKLOG_MODELS = 4
 
 
-class Mesh(Receiver):
+class GradientLinks(Receiver):
     def __init__(
         self,
         view: View,

@@ -9,7 +9,7 @@ from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
 from headrace.core.diary import Diary
 from headrace.core.tickets import Lot, Span
-from headrace.stager.reserve import Reserve
+from headrace.stager.exam_pool import ExamPool
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (1024,), False)])
 
@@ -18,34 +18,34 @@ def filled(steps, held_out_mb, size_of=lambda step: 9):
     config = Config(
         staging=StagingSettings(held_out_mb=held_out_mb), training=TrainingSettings(held_out_share=0.5)
     )
-    reserve = Reserve(SimpleNamespace(config=config, diary=Diary(1), host=SimpleNamespace(random=Random(0))))
+    pool = ExamPool(SimpleNamespace(config=config, diary=Diary(1), host=SimpleNamespace(random=Random(0))))
     for step in range(steps):
         count = size_of(step)
         span = Span(Lot(0, 1, step, "a", count), 0, count)
-        reserve.claim(span, Columns(SCHEMA, count, np.zeros(1024 * count, np.uint8)))
-    return reserve
+        pool.claim(span, Columns(SCHEMA, count, np.zeros(1024 * count, np.uint8)))
+    return pool
 
 
-def exam(reserve, size):
-    return [(draw.span.lot, ticket) for draw in reserve.draw(size) for ticket in range(draw.lo, draw.hi)]
+def exam(pool, size):
+    return [(draw.span.lot, ticket) for draw in pool.draw(size) for ticket in range(draw.lo, draw.hi)]
 
 
 def test_it_stays_within_its_room_and_spans_the_whole_run():
-    reserve = filled(20_000, held_out_mb=4)
-    lots = {lot for _ in range(200) for lot, _ in exam(reserve, 64)}
+    pool = filled(20_000, held_out_mb=4)
+    lots = {lot for _ in range(200) for lot, _ in exam(pool, 64)}
     assert 3 * MB < 9 * 1024 * len(lots) <= 4 * MB
     quarters = np.bincount([lot.step // 5000 for lot in lots])
     assert quarters / len(lots) == pytest.approx([0.25] * 4, abs=0.07)
 
 
 def test_an_exam_is_full_repeats_nothing_and_favours_no_size_of_block():
-    reserve = filled(40, held_out_mb=4, size_of=lambda step: 1 + 30 * (step % 3))
+    pool = filled(40, held_out_mb=4, size_of=lambda step: 1 + 30 * (step % 3))
     times = Counter()
     for _ in range(2000):
-        taken = exam(reserve, 50)
+        taken = exam(pool, 50)
         assert len(set(taken)) == len(taken) == 50
         times.update(taken)
-    everything = exam(reserve, 10_000)
+    everything = exam(pool, 10_000)
     assert sorted(everything, key=str) == sorted(times, key=str)
     assert list(times.values()) == pytest.approx([2000 * 50 / len(everything)] * len(times), rel=0.35)
 
