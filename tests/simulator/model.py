@@ -42,7 +42,7 @@ def digest_of(data: Any) -> int:
 
 
 class Replica:
-    """Implements trainer.ports.Replica, as gradient descent with momentum."""
+    """Implements trainer.interfaces.Replica, as gradient descent with momentum."""
 
     def __init__(self, truth: "Truth", trainer: int, seed: int) -> None:
         self.spec, self._truth, self._trainer = truth.spec, truth, trainer

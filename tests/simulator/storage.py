@@ -1,4 +1,4 @@
-"""The keepers' store and disks: linearizable and atomic, as keeper/ports.py says, and no kinder than that."""
+"""The keepers' store and disks: linearizable and atomic, as keeper/interfaces.py says, and no kinder than that."""
 
 from collections.abc import Callable
 from typing import Any
@@ -7,7 +7,7 @@ import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import FileRef, Head
-from headrace.keeper.ports import HEAD_KEY, Contents
+from headrace.keeper.interfaces import HEAD_KEY, Contents
 from tests.simulator.network import Network
 from tests.simulator.world import Action, Process
 
@@ -44,7 +44,7 @@ class Consensus:
 
 
 class Store:
-    """Implements keeper.ports.Store."""
+    """Implements keeper.interfaces.Store."""
 
     leader: int | None = None
 
@@ -99,7 +99,7 @@ class Platter:
 
 
 class Disk:
-    """Implements keeper.ports.Disk, in lanes as the real one. Work cut short by a crash may have landed."""
+    """Implements keeper.interfaces.Disk, in lanes as the real one. Work cut short by a crash may have landed."""
 
     def __init__(self, platter: Platter, process: Process, on_removal: Action) -> None:
         self._platter, self._process, self._on_removal = platter, process, on_removal

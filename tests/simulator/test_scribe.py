@@ -3,8 +3,8 @@
 import msgspec
 
 from headrace.core.records import Decision, Head, Version
+from headrace.keeper.interfaces import HEAD_KEY
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import HEAD_KEY
 from headrace.keeper.scribe import Scribe
 from headrace.keeper.vault import Vault
 from tests.simulator.network import Network

@@ -238,7 +238,7 @@ def export(
     ] = None,
 ) -> None:
     """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
-    from headrace.cli.export import write_weights
+    from headrace.cli.weights import write_weights
 
     ledger, output = headrace.Ledger.open(run_dir), output or run_dir / "model.pt"
     write_weights(ledger.state_dict(), output)

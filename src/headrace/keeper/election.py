@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from headrace.core.host import Host
 from headrace.core.records import Head
+from headrace.keeper.interfaces import HEAD_KEY, Contents, Store
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import HEAD_KEY, Contents, Store
 from headrace.keeper.scribe import Swap
 
 log = logging.getLogger(__name__)

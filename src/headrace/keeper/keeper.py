@@ -9,8 +9,8 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile
 from headrace.core.records import Phase
 from headrace.keeper.election import Election
+from headrace.keeper.interfaces import Contents, Disk, Store
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import Contents, Disk, Store
 from headrace.keeper.repair import Repair
 from headrace.keeper.term import TICK_S, Term, turn_away
 from headrace.keeper.vault import Vault

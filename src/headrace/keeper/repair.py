@@ -12,8 +12,8 @@ from pyroaring import BitMap
 from headrace.core.columns import Bytes
 from headrace.core.host import Host
 from headrace.core.records import FileRef
+from headrace.keeper.interfaces import Disk
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import Disk
 from headrace.keeper.vault import Vault
 
 log = logging.getLogger(__name__)

@@ -35,8 +35,8 @@ from headrace.core.records import (
     Version,
 )
 from headrace.keeper.books import Books
+from headrace.keeper.interfaces import HEAD_KEY, Contents, Store
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import HEAD_KEY, Contents, Store
 from headrace.keeper.vault import Vault
 
 log = logging.getLogger(__name__)

@@ -12,11 +12,11 @@ from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.election import UNHEARD_SILENCE_S
 from headrace.keeper.ending import Ending
 from headrace.keeper.feeders import Feeders
+from headrace.keeper.interfaces import Contents, Store
 from headrace.keeper.monitor import Monitor
 from headrace.keeper.orders import Orders
 from headrace.keeper.pace import Pace
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import Contents, Store
 from headrace.keeper.repair import Repair
 from headrace.keeper.report import describe
 from headrace.keeper.roster import Roster

@@ -9,8 +9,8 @@ from headrace.core.files import Assembly, Download, send_file, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, Stored, Unavailable, WantFile
 from headrace.core.records import FileRef
+from headrace.keeper.interfaces import Disk
 from headrace.keeper.peers import Peers
-from headrace.keeper.ports import Disk
 
 RETRY_S = 0.1
 MAX_FILE_BYTES = 1 << 37

@@ -34,7 +34,7 @@ from headrace.core.messages import (
     WantSnapshot,
 )
 from headrace.trainer.examiner import Examiner
-from headrace.trainer.ports import Replica
+from headrace.trainer.interfaces import Replica
 
 BatchT = TypeVar("BatchT")
 MAX_CHANGES_IN_A_ROW = 5

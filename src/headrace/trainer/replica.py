@@ -1,4 +1,4 @@
-"""A PyTorch model, optimizer and scheduler as one replica of a version (see `ports.Replica`).
+"""A PyTorch model, optimizer and scheduler as one replica of a version (see `interfaces.Replica`).
 
 The vector is the gradients (`gradients.py`), then each buffer's change (`buffers.py`). Replicas run
 the optimizer themselves, so the constructor first proves that it is a function of the saved state and

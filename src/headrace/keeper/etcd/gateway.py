@@ -15,7 +15,7 @@ from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.membership import parse_seats
 from headrace.keeper.etcd.pool import Answer, Call, Pool
 from headrace.keeper.etcd.tls import write_credentials
-from headrace.keeper.ports import HEAD_KEY, Contents
+from headrace.keeper.interfaces import HEAD_KEY, Contents
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run
 
