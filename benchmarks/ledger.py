@@ -36,8 +36,6 @@ from benchmarks.ledger_writers import (
 )
 from benchmarks.topology_roles import die_with_parent
 from benchmarks.topology_site import cpu_s, live_status
-from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import create_run
 from headrace.core import records
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Message, Pages
@@ -46,6 +44,8 @@ from headrace.keeper.etcd.gateway import Gateway
 from headrace.keeper.etcd.member import Member
 from headrace.keeper.keeper import Keeper
 from headrace.keeper.service import MAX_LINKS
+from headrace.launch.ports import free_keepers
+from headrace.launch.rundir import create_run
 from headrace.ledger.fold import Fold
 from headrace.wire.host import RealHost
 from headrace.wire.logs import start_logging

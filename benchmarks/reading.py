@@ -20,12 +20,12 @@ import msgspec
 import headrace
 from benchmarks.harness.drive import ROOT
 from benchmarks.ledger_writers import LOT_SAMPLES, RANKS_A_NODE, ROUNDS_A_STEP, STEP_S, Traffic
-from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import create_run
 from headrace.core import records
 from headrace.core.columns import checksum
 from headrace.core.records import Held
 from headrace.core.tickets import Span
+from headrace.launch.ports import free_keepers
+from headrace.launch.rundir import create_run
 from headrace.ledger.export.selection import Selection
 from headrace.wire.run import Run
 

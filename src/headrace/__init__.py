@@ -7,10 +7,10 @@ from importlib import import_module
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
-    from headrace.cli.launch import LocalRun
     from headrace.core.errors import HeadraceError
     from headrace.core.ragged import Ragged
     from headrace.core.tickets import SampleId
+    from headrace.launch.local import LocalRun
     from headrace.ledger.client import status, stop
     from headrace.ledger.ledger import Ledger
     from headrace.producer.producer import Producer
@@ -33,7 +33,7 @@ __all__ = [
 _HOMES = {
     "HeadraceError": "core.errors",
     "Ledger": "ledger.ledger",
-    "LocalRun": "cli.launch",
+    "LocalRun": "launch.local",
     "Producer": "producer.producer",
     "Ragged": "core.ragged",
     "SampleId": "core.tickets",

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.cli.plan import Job, Network, predict
-from headrace.cli.rundir import create_run
 from headrace.core.config import Config, parse_config
+from headrace.launch.rundir import create_run
 
 SMALL = Job(64, 1, 6.3e6, 2.0, 65536, 8, 1_000_000, 128, 0.5)
 TARGET = Job(4096, 8, 1.46e9, 20.0, 65536, 512, 1_000_000, 128, 0.05)

@@ -5,8 +5,8 @@ import msgspec
 import pytest
 
 import headrace
-from headrace.cli.rundir import NOTES, render
 from headrace.core.config import Config, parse_config
+from headrace.launch.rundir import NOTES, render
 
 KEYS = [key for section in msgspec.to_builtins(Config()).values() for key in section]
 

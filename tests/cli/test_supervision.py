@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 import headrace
-from headrace.cli.supervisor import LOG_LIMIT_BYTES
+from headrace.launch.supervisor import LOG_LIMIT_BYTES
 from headrace.wire.run import Run
 
 SLEEP = ["sleep", "300"]

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.cli.rundir import render
 from headrace.core.config import MB, parse_config
 from headrace.core.tickets import Lot, Lottery
+from headrace.launch.rundir import render
 from headrace.producer.reader import RingReader
 from tests.clients.native import NativeProducer
 

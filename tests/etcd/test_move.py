@@ -7,9 +7,9 @@ import sys
 import pytest
 
 from headrace.cli.move import move_keepers
-from headrace.cli.rundir import render
 from headrace.core.errors import HeadraceError
 from headrace.keeper.etcd.membership import Peer
+from headrace.launch.rundir import render
 from headrace.wire.locks import locked
 from headrace.wire.run import Run
 

@@ -14,9 +14,9 @@ import safetensors.torch
 import torch
 
 from headrace import HeadraceError, Ledger
-from headrace.cli.rundir import render
 from headrace.core.config import Config
 from headrace.core.records import Page, Segment
+from headrace.launch.rundir import render
 from headrace.wire import snapshot
 from headrace.wire.run import Run, create_secret
 

@@ -12,7 +12,6 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from headrace import HeadraceError, Ledger
-from headrace.cli.ports import free_keepers
 from headrace.core.records import (
     Doubted,
     Dropped,
@@ -29,6 +28,7 @@ from headrace.core.records import (
     Unrecorded,
 )
 from headrace.core.tickets import MAX_COUNT, Lot
+from headrace.launch.ports import free_keepers
 from headrace.ledger.export import exporter, tables
 from headrace.ledger.export.selection import Selection
 from headrace.wire.run import Run, create_secret

@@ -13,12 +13,12 @@ import torch
 
 import headrace
 from headrace import HeadraceError, Ledger
-from headrace.cli.ports import free_keepers
 from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
 from headrace.core.records import FileRef, Page, Phase, Segment, pack_rows, unpack_rows
+from headrace.launch.ports import free_keepers
 from headrace.ledger import client
 from headrace.ledger.source import decode_segment
 from headrace.trainer.replica import TorchReplica

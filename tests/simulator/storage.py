@@ -1,4 +1,4 @@
-"""The keepers' store and disks: linearizable and atomic, as keeper/interfaces.py says, and no kinder than that."""
+"""The keepers' store and disks: linearizable and atomic, as keeper/interfaces.py says, and no kinder."""
 
 from collections.abc import Callable
 from typing import Any
@@ -99,7 +99,7 @@ class Platter:
 
 
 class Disk:
-    """Implements keeper.interfaces.Disk, in lanes as the real one. Work cut short by a crash may have landed."""
+    """A keeper.interfaces.Disk, in lanes as the real one. Work cut short by a crash may have landed."""
 
     def __init__(self, platter: Platter, process: Process, on_removal: Action) -> None:
         self._platter, self._process, self._on_removal = platter, process, on_removal

@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 import headrace
-from headrace.cli.ports import free_keepers
+from headrace.launch.ports import free_keepers
 from tests.system.rig import HEADRACE, Rig, until
 
 needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="needs Open MPI")

@@ -1,1 +1,1 @@
-"""The `headrace` command and its launcher."""
+"""The `headrace` command: its verbs, the Slurm launcher and the demo."""

@@ -7,7 +7,7 @@ from contextlib import contextmanager
 from rich.console import Console
 from rich.live import Live
 
-from headrace.cli.launch import LocalRun
+from headrace.launch.local import LocalRun
 from headrace.watch import terminal
 from headrace.watch.overview import Overview, Watcher
 from headrace.wire.run import Run

@@ -53,8 +53,8 @@ def init(
     keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="1, 3 or 5 addresses.")] = "127.0.0.1:7400",
 ) -> None:
     """Write run.toml, with every setting explained, the run's secret, and a batch script for Slurm."""
-    from headrace.cli.rundir import claim_directory, create_run
     from headrace.cli.slurm.script import write_script
+    from headrace.launch.rundir import claim_directory, create_run
 
     with claim_directory(run_dir):
         if (run_dir / "run.toml").exists():

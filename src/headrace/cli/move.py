@@ -13,13 +13,13 @@ from pathlib import Path
 import msgspec
 import tomlkit
 
-from headrace.cli.ports import free_keepers
 from headrace.core.config import RunSettings, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import replace_durably
 from headrace.keeper.etcd.addresses import peer_addresses
 from headrace.keeper.etcd.move import move_members, moving_mark
 from headrace.keeper.etcd.roll_call import standing_on_disk
+from headrace.launch.ports import free_keepers
 from headrace.wire.locks import locked
 from headrace.wire.run import Run
 

@@ -16,16 +16,16 @@ from pathlib import Path
 from typing import Any
 
 from headrace.cli.move import former_keepers, has_begun, move_keepers, note_begun
-from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import LAUNCHER_LOCK, claim_directory
 from headrace.cli.slurm.allocation import Allocation
 from headrace.cli.slurm.closing import Closing
 from headrace.cli.slurm.node import Brief
 from headrace.cli.slurm.placement import place
 from headrace.cli.slurm.steps import TICK_S, Nodes, Simulation
-from headrace.cli.supervisor import Supervisor
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
+from headrace.launch.ports import free_keepers
+from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory
+from headrace.launch.supervisor import Supervisor
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import heads_on_disk
 from headrace.wire.run import Run

@@ -12,8 +12,8 @@ from headrace.cli.slurm.job import live_status
 from headrace.cli.slurm.node import Brief
 from headrace.cli.slurm.placement import Placement
 from headrace.cli.slurm.steps import TICK_S, Nodes
-from headrace.cli.supervisor import Supervisor
 from headrace.core.errors import HeadraceError
+from headrace.launch.supervisor import Supervisor
 from headrace.wire.run import Run
 
 log = logging.getLogger(__name__)

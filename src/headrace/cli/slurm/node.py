@@ -11,12 +11,12 @@ from pathlib import Path
 
 import msgspec
 
-from headrace.cli.aftermath import see_out
-from headrace.cli.children import Children
 from headrace.cli.slurm.deputy import Deputy
 from headrace.cli.slurm.placement import Placement
-from headrace.cli.supervisor import Child, Supervisor
 from headrace.core.records import FileRef
+from headrace.launch.aftermath import see_out
+from headrace.launch.children import Children
+from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 

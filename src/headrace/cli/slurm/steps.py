@@ -13,7 +13,7 @@ import msgspec
 
 from headrace.cli.slurm.allocation import Allocation
 from headrace.cli.slurm.node import BRIEF_FILE, FAILED, Brief
-from headrace.cli.supervisor import Child, Supervisor
+from headrace.launch.supervisor import Child, Supervisor
 from headrace.wire.run import Run
 
 log = logging.getLogger(__name__)

@@ -43,9 +43,9 @@ def slurm(
     join: Annotated[bool, Option("--join", help="Only add trainers, on every node of this job.")] = False,
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
-    from headrace.cli.children import command_of
     from headrace.cli.slurm.job import Options, run_job
     from headrace.cli.slurm.join import join_job
+    from headrace.launch.children import command_of
 
     if warn not in ("", "USR1", "USR2"):
         raise HeadraceError("Give --warn as USR1 or USR2: srun passes on no other signal.")

@@ -10,8 +10,8 @@ import os
 import time
 from pathlib import Path
 
-import headrace
-from headrace.cli.supervisor import Child, Supervisor
+from headrace.launch.supervisor import Child, Supervisor
+from headrace.ledger.ledger import Ledger
 
 GRACE_S = 3.0
 IDLE_S = 20.0  # one that took part but missed the news, say while frozen, shows only by doing nothing
@@ -32,7 +32,7 @@ def see_out(supervisor: Supervisor, directory: Path) -> None:
     supervisor.stop_restarting()
     if not (left := left_after(GRACE_S)):
         return
-    ledger = headrace.Ledger.open(directory)
+    ledger = Ledger.open(directory)
     for child in left:
         if not _did_its_part(child, ledger):
             supervisor.end(child)
@@ -44,7 +44,7 @@ def see_out(supervisor: Supervisor, directory: Path) -> None:
         left = left_after(0.1)
 
 
-def _did_its_part(child: Child, ledger: "headrace.Ledger") -> bool:
+def _did_its_part(child: Child, ledger: Ledger) -> bool:
     if child.is_role:
         return False
     if "HEADRACE_RANK" in child.env:

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from headrace.cli import tether
+from headrace.launch import tether
 
 TICK_S = 0.05
 LOG_LIMIT_BYTES = 4 << 20  # NAME.log, and as much again in NAME.log.1

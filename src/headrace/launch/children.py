@@ -8,9 +8,9 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from headrace.cli.supervisor import Child
 from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef
+from headrace.launch.supervisor import Child
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 

@@ -12,13 +12,13 @@ from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
 
-import headrace
-from headrace.cli.aftermath import see_out
-from headrace.cli.children import Children, command_of
-from headrace.cli.ports import free_keepers
-from headrace.cli.rundir import Settings, claim_directory, create_run
-from headrace.cli.supervisor import Child, Supervisor
 from headrace.core.errors import HeadraceError
+from headrace.launch.aftermath import see_out
+from headrace.launch.children import Children, command_of
+from headrace.launch.ports import free_keepers
+from headrace.launch.rundir import Settings, claim_directory, create_run
+from headrace.launch.supervisor import Child, Supervisor
+from headrace.ledger import client
 from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
@@ -142,7 +142,7 @@ class LocalRun:
     def status(self) -> dict[str, Any]:
         """As `headrace.status`, but empty while there is nothing to tell."""
         try:
-            return headrace.status(self.directory)
+            return client.status(self.directory)
         except (HeadraceError, OSError):
             return {}
 
@@ -200,7 +200,7 @@ class LocalRun:
                 stuck_since = None
             elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:
                 with contextlib.suppress(HeadraceError, OSError):
-                    headrace.stop(self.directory, wait=False)
+                    client.stop(self.directory, wait=False)
                 stuck_since = None
         if self._keeper_finished():
             self._supervisor.stop_restarting()
