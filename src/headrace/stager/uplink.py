@@ -10,7 +10,7 @@ from headrace.core.host import Link, Receiver
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Dismiss, Expelled, Knock, Message, NewLayout, Order, Pages, Status
 from headrace.core.vitals import Vitals
-from headrace.stager.head import MAX_BACKLOG_BYTES, Head
+from headrace.stager.group_head import MAX_BACKLOG_BYTES, GroupHead
 from headrace.stager.view import View
 
 SILENCE_S = 1.0
@@ -29,20 +29,20 @@ class Uplink(Receiver):
     ) -> None:
         """`on_end` is told whether the stager was expelled, or else found the run closed."""
         self._view, self._member, self._on_order, self._on_end = view, member, on_order, on_end
-        self._heads: list[Head] = []  # our own duty as a head, for each keeper that has dialled us
+        self._heads: list[GroupHead] = []  # our own duty as a head, for each keeper that has dialled us
         self._layouts: dict[Link, Layout | None] = {}  # the last from each head, if it has us in it
         self._used_at: dict[Link, float] = {}
         self._senders: dict[Link, int] = {}
         self._beats: dict[Link, int] = {}  # of the last order that came on each
         self._answered = (0, 0)  # the last term and beat
-        self._quickest: Link | Head | None = None
-        self._page_links: set[Link | Head] = set()  # the ways by which pages have gone
+        self._quickest: Link | GroupHead | None = None
+        self._page_links: set[Link | GroupHead] = set()  # the ways by which pages have gone
         self._knocks: dict[Link, float] = {}
         self._knock_at, self._knock_gap_s = 0.0, 0.05
         self._keeper = view.host.random.randrange(len(view.config.run.keepers))
 
     def accept_keeper(self, link: Link) -> None:
-        head: Head = Head(self._view, link, lambda order, layout: self._obey(head, order, layout))
+        head: GroupHead = GroupHead(self._view, link, lambda order, layout: self._obey(head, order, layout))
         self._heads.append(head)
 
     def accept_head(self, link: Link, sender: int) -> None:
@@ -72,8 +72,8 @@ class Uplink(Receiver):
         if way and ((pages := diary.pages_to_send(self._view.clock())) or vitals):
             if pages:
                 self._page_links.add(way)
-            send = way.pass_up if isinstance(way, Head) else way.send
-            if isinstance(way, Head) or way.backlog < MAX_BACKLOG_BYTES:
+            send = way.pass_up if isinstance(way, GroupHead) else way.send
+            if isinstance(way, GroupHead) or way.backlog < MAX_BACKLOG_BYTES:
                 send(Pages(diary.writer, diary.durable, pages, vitals))
 
     def tick(self, has_trainers: bool) -> None:
@@ -116,14 +116,14 @@ class Uplink(Receiver):
             table.pop(link, None)
         self._lose_way(link)
 
-    def _lose_way(self, way: Link | Head) -> None:
+    def _lose_way(self, way: Link | GroupHead) -> None:
         if way in self._page_links:
             self._page_links.remove(way)
             self._view.diary.resend(self._view.clock())
         if way is self._quickest:
             self._quickest = None
 
-    def _obey(self, way: Link | Head, order: Order, layout: Layout) -> None:
+    def _obey(self, way: Link | GroupHead, order: Order, layout: Layout) -> None:
         view, before = self._view, self._view.order
         if before and (order.term, order.serial) <= (before.term, before.serial):
             return

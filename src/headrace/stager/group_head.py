@@ -17,7 +17,7 @@ MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next m
 REDIAL_S = 0.1
 
 
-class Head(Receiver):
+class GroupHead(Receiver):
     def __init__(self, view: View, keeper: Link, obey: Callable[[Order, Layout], None]) -> None:
         self._view, self.keeper, self._obey = view, keeper, obey
         self.order: Order | None = None
