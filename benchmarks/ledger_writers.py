@@ -19,10 +19,10 @@ from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Bulletin, FeederReport, Message, Pages
 from headrace.core.records import Bundle, Contribution, Held, Offered, Page, pack_spans
 from headrace.core.tickets import Lot, Span
-from headrace.producer.custody import block_samples
-from headrace.producer.sender import TURN_BYTES
-from headrace.producer.shares import reach
-from headrace.producer.uplink import FANOUT, Uplink
+from headrace.feeder.custody import block_samples
+from headrace.feeder.sender import TURN_BYTES
+from headrace.feeder.shares import reach
+from headrace.feeder.uplink import FANOUT, Uplink
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run
 

@@ -37,8 +37,8 @@ from benchmarks.harness.records import (
 )
 from benchmarks.harness.samples import Source, Verifier, make_keys
 from headrace import Producer
+from headrace.feeder.service import FeederService
 from headrace.keeper.service import run_keeper
-from headrace.producer.service import FeederService
 from headrace.stager.service import serve
 from headrace.wire.host import RealHost
 from headrace.wire.logs import start_logging

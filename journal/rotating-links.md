@@ -12,12 +12,12 @@ design (4,096 to 512, uneven load; the worst trainer's distance from a perfect m
 
 ## How it rotates
 
-- **Which group.** Each is owed its share of the backlog, plus a bounded credit (`producer/shares.py`). A link is fed
+- **Which group.** Each is owed its share of the backlog, plus a bounded credit (`feeder/shares.py`). A link is fed
   until its group is owed nothing. Sending to whichever link has room would give a small burst entirely to the first dial
   that is answered.
 - **Which lot.** Taking ranks in turn falls into step with taking groups in turn: with 8 ranks and 4 groups, each rank
   always meets the same group. It also ends the light ranks before the last groups' turn. Lots are instead drawn in
-  proportion to their remaining blocks, by a golden-ratio sequence for each group (`producer/backlog.py`). Both
+  proportion to their remaining blocks, by a golden-ratio sequence for each group (`feeder/backlog.py`). Both
   alternatives were rejected on paper, not run.
 - **A stager that stops answering** keeps its link, which no longer counts as active. Closing it would put up to 4 MB in
   doubt for every 2 s pause, since a block that may have arrived is never sent elsewhere.

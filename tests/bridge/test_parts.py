@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 from headrace.bridge.contact import claim_name
 from headrace.bridge.room import Room
 from headrace.bridge.share import Share
-from headrace.producer.reader import RingReader
+from headrace.feeder.reader import RingReader
 from headrace.producer.ring import Geometry, RelayedEntry
 from headrace.producer.writer import RingWriter
 

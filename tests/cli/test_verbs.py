@@ -68,7 +68,7 @@ def test_a_mistake_gets_one_sentence_that_names_the_fix(tmp_path, words, fix):
 
 
 def test_roles_load_neither_pytorch_nor_rich():
-    roles = ", ".join(f"headrace.{role}.service" for role in ("producer", "stager", "keeper"))
+    roles = ", ".join(f"headrace.{role}.service" for role in ("feeder", "stager", "keeper"))
     code = f"import sys, headrace.cli.main, {roles}; print(*sys.modules)"
     assert not {"torch", "rich"} & set(
         subprocess.check_output([sys.executable, "-c", code], text=True).split()

@@ -8,8 +8,8 @@ import pytest
 from headrace import HeadraceError
 from headrace.core.config import MB, parse_config
 from headrace.core.tickets import Lot, Lottery
+from headrace.feeder.reader import RingReader
 from headrace.launch.rundir import render
-from headrace.producer.reader import RingReader
 from tests.clients.native import NativeProducer
 
 KINDS = ["plain", "a.b", 'φ "😀"', "c\\d"]

@@ -11,12 +11,12 @@ from headrace.core.config import Config, DropSettings
 from headrace.core.diary import Diary
 from headrace.core.records import Dropped, unpack_rows
 from headrace.core.tickets import Lottery
-from headrace.producer.backlog import Backlog
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.reader import RingReader
+from headrace.feeder.source import Source
 from headrace.producer.declaration import declare
 from headrace.producer.rank import Rank
-from headrace.producer.reader import RingReader
 from headrace.producer.ring import Geometry
-from headrace.producer.source import Source
 
 MB = 1 << 20
 

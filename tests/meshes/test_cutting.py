@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 
 from headrace import Ragged
 from headrace.core.records import Offered
-from headrace.producer import cutter, slabs
+from headrace.feeder import cutter, slabs
 from tests.meshes import reference
 from tests.meshes.bench import MB, Bench, exact, expected
 

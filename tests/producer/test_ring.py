@@ -9,13 +9,13 @@ import pytest
 from headrace.core.config import Config, DropSettings
 from headrace.core.diary import Diary
 from headrace.core.records import Dropped, Held, Offered, RankClosed, Reason, Unrecorded, unpack_rows
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.custody import block_samples
+from headrace.feeder.demand import Demand
+from headrace.feeder.reader import RingReader
+from headrace.feeder.source import Source
 from headrace.producer import ring
-from headrace.producer.backlog import Backlog
-from headrace.producer.custody import block_samples
-from headrace.producer.demand import Demand
 from headrace.producer.rank import Rank
-from headrace.producer.reader import RingReader
-from headrace.producer.source import Source
 
 MB = 1 << 20
 

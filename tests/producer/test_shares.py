@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from headrace.producer.shares import Shares
+from headrace.feeder.shares import Shares
 
 APPETITES = {group: 1.0 + group % 2 for group in range(32)}
 

@@ -22,8 +22,9 @@ from headrace.core.config import (
     StagingSettings,
     TrainingSettings,
 )
+from headrace.feeder import custody, sender, shares, uplink
 from headrace.keeper import feeders, pace, scribe
-from headrace.producer import custody, rank, sender, shares, uplink
+from headrace.producer import rank
 from headrace.stager import dealer
 
 BLOCK_BYTES = 384  # the largest, about

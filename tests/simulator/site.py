@@ -8,10 +8,10 @@ from typing import Any
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message, Stop
+from headrace.feeder import uplink
+from headrace.feeder.feeder import Feeder
 from headrace.keeper import feeders
 from headrace.keeper.keeper import Keeper
-from headrace.producer import uplink
-from headrace.producer.feeder import Feeder
 from headrace.stager.stager import Stager
 from tests.simulator.memory import Memory
 from tests.simulator.meshes import MeshLoop

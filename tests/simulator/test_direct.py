@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.producer import sender
+from headrace.feeder import sender
 from headrace.stager.dealer import Dealer
 from tests.simulator.scenario import BLOCK_BYTES
 from tests.simulator.story import simulate

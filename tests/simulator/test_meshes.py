@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.producer.pairs import Copy, Pairs
+from headrace.feeder.pairs import Copy, Pairs
 from tests.simulator.scenario import CUTTING_FROM
 from tests.simulator.story import simulate
 

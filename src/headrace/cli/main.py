@@ -297,7 +297,7 @@ def move(
 @app.command(rich_help_panel=ROLES)
 def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
-    from headrace.producer.service import run_feeder
+    from headrace.feeder.service import run_feeder
 
     run_feeder(Run.open(run_dir), node, host)
 

@@ -12,12 +12,12 @@ from msgspec import Struct
 
 from headrace.core.config import MB, Config
 from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
+from headrace.feeder.sender import LINKS_A_STAGER
+from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
 from headrace.keeper.feeders import FANOUT as KEEPER_FANOUT
 from headrace.keeper.orders import HEADS
 from headrace.keeper.throttle import TARGET_FILL
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
-from headrace.producer.sender import LINKS_A_STAGER
-from headrace.producer.uplink import FANOUT as FEEDER_FANOUT
 from headrace.stager.service import MAX_FEEDER_LINKS
 from headrace.stager.updates import MAX_UPDATES
 

@@ -1,1 +1,1 @@
-"""The simulation side: the rank's library, its ring, and the feeder that drains it."""
+"""The library in a simulation's rank, and the ring that it shares with its feeder."""

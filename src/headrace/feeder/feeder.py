@@ -17,11 +17,11 @@ from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
 from headrace.core.messages import Bulletin, FeederReport
 from headrace.core.records import Phase, Reason
-from headrace.producer.backlog import Backlog
-from headrace.producer.reader import RingReader
-from headrace.producer.sender import Sender
-from headrace.producer.source import Source
-from headrace.producer.uplink import Uplink
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.reader import RingReader
+from headrace.feeder.sender import Sender
+from headrace.feeder.source import Source
+from headrace.feeder.uplink import Uplink
 
 LINGER_S = 0.2  # for the last bulletin to reach the children
 

@@ -11,7 +11,7 @@ from collections import deque
 from itertools import accumulate, islice
 
 from headrace.core.records import Reason
-from headrace.producer.custody import HeldLot, Parcel, block_samples
+from headrace.feeder.custody import HeldLot, Parcel, block_samples
 
 MIXED_LOTS = 64  # only the oldest compete, which bounds the work for each block
 

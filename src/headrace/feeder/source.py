@@ -24,12 +24,12 @@ from headrace.core.records import (
     Unrecorded,
 )
 from headrace.core.tickets import Lot, Span
-from headrace.producer.backlog import Backlog
-from headrace.producer.custody import Chunk, HeldLot
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.custody import Chunk, HeldLot
+from headrace.feeder.demand import Demand
+from headrace.feeder.pairs import Copy, Pairs
+from headrace.feeder.reader import Place, RingReader
 from headrace.producer.declaration import Recipe, read_recipe
-from headrace.producer.demand import Demand
-from headrace.producer.pairs import Copy, Pairs
-from headrace.producer.reader import Place, RingReader
 from headrace.producer.ring import (
     CUT_REASONS,
     NO_SLOT,

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from functools import partial
 
 from headrace.core.errors import HeadraceError
+from headrace.feeder.feeder import Feeder
+from headrace.feeder.reader import RingReader
+from headrace.feeder.source import Source
+from headrace.feeder.uplink import FANOUT
 from headrace.ledger.vigil import Vigil
-from headrace.producer.feeder import Feeder
 from headrace.producer.handover import find_rings, receive_ring, same_user, socket_address
-from headrace.producer.reader import RingReader
-from headrace.producer.source import Source
-from headrace.producer.uplink import FANOUT
 from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import Complaints, start_logging
 from headrace.wire.run import Run, node_name

@@ -13,9 +13,9 @@ from typing import NamedTuple
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 from headrace.core.tickets import Lot, Lottery
-from headrace.producer.backlog import Backlog
-from headrace.producer.custody import HeldLot
-from headrace.producer.cutter import Arrays, Cutter
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.custody import HeldLot
+from headrace.feeder.cutter import Arrays, Cutter
 from headrace.producer.declaration import Recipe
 from headrace.producer.ring import TallyEntry
 

@@ -13,10 +13,10 @@ import numpy as np
 
 from headrace.core.columns import LENGTH, Bytes
 from headrace.core.tickets import Lottery
+from headrace.feeder.matching import NO_ROW, later_rows
+from headrace.feeder.slabs import Reach, cut_out, take_rows
 from headrace.producer.declaration import MAX_NUMBER, Cut, Recipe
 from headrace.producer.gather import Array, Indices, as_raw
-from headrace.producer.matching import NO_ROW, later_rows
-from headrace.producer.slabs import Reach, cut_out, take_rows
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
 LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it

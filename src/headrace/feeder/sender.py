@@ -17,9 +17,9 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.host import AwakeClock, Host, Link, Receiver
 from headrace.core.layout import Layout, Member
 from headrace.core.messages import Block, Hello, Message, Taken
-from headrace.producer.backlog import Backlog
-from headrace.producer.custody import Parcel
-from headrace.producer.shares import Shares, reach
+from headrace.feeder.backlog import Backlog
+from headrace.feeder.custody import Parcel
+from headrace.feeder.shares import Shares, reach
 
 WINDOW_BYTES, WINDOW_BLOCKS = 4 << 20, 64
 TURN_BYTES = 32 << 20

@@ -12,8 +12,8 @@ from headrace.core.columns import Bytes, Columns
 from headrace.core.diary import Diary
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import Lot, Span
-from headrace.producer.cutter import Cutter
-from headrace.producer.reader import RingReader
+from headrace.feeder.cutter import Cutter
+from headrace.feeder.reader import RingReader
 from headrace.producer.ring import ChunkEntry
 
 MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
