@@ -1,0 +1,52 @@
+"""Keepers among themselves, and their clients."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta
+
+from headrace.core.messages.base import Cargo, Message
+from headrace.core.records import FileRef, Head
+
+
+class Pulse(Message):
+    keeper: int
+    active: bool
+    head: Head
+    noted: int  # the number of the last segment that the head on its disk names
+    deaf: bool = False  # it is active, and has heard from no stager with a trainer for a while
+
+
+class FileChunk(Cargo):
+    """Part of a file: an answer to WantFile, or a copy to store, answered by Stored when it is whole."""
+
+    file: FileRef
+    offset: int
+
+
+class Stored(Message):
+    file: FileRef
+
+
+class WantFile(Message):
+    """Any keeper answers, with the file's chunks in order or with Unavailable."""
+
+    file: FileRef
+
+
+class Ask(Message):
+    """The active keeper sends an Answer; the others, Unavailable."""
+
+    chronicle: bool = False
+
+
+class Stop(Message):
+    """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
+
+    patience_s: Annotated[float, Meta(ge=0)]
+    drain: bool = True  # if not, training ends now, and the patience is only for a busy trainer's snapshot
+
+
+class Answer(Message):
+    head: Head
+    status: dict[str, Any]  # docs/api.md lists the keys
+    chronicle: bytes = b""  # if it was asked for, and the keeper has it yet

@@ -1,0 +1,54 @@
+"""The relay tree: feeders under feeders under the active keeper."""
+
+from msgspec import Struct
+
+from headrace.core.bounds import Amount, Int31, Name, Natural, Process
+from headrace.core.messages.base import Message
+from headrace.core.records import Page, Phase
+
+
+class Adopt(Message):
+    """Answered by a first Bulletin, or by Redirect."""
+
+    feeder: int
+    address: Name  # where the feeder would take children of its own
+
+
+class Redirect(Message):
+    """Ask over there instead. An empty address means: try the next keeper."""
+
+    address: str
+
+
+class Bulletin(Message):
+    term: int
+    path: list[int]  # the feeders that it came through; one that finds itself there is in a loop
+    every_s: float  # how often to report, and to expect a bulletin
+    phase: Phase
+    keep_rate: float
+    layout: bytes | None  # a Layout in msgpack; None if it is the same as last time on this link
+    appetites: list[float]  # each group's share of the samples, in any unit
+    trainers: int
+    quiet: list[int]  # stagers not to send to
+    durable: dict[int, int]  # the last durable page of feeders under the receiver, itself included
+    feeders: Int31 = 0
+    block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
+
+
+class FeederReport(Struct, array_like=True):
+    feeder: Process
+    name: Name
+    durable: Natural  # its last page known to be durable
+    pages: list[Page]
+    # Bytes a second that its ranks would keep for each unit of keep rate, averaged over whole steps.
+    demand: Amount
+    step_s: Amount  # the usual time between its ranks' steps, or 0
+    open_ranks: Int31
+    drained: bool  # it has seen that the run is no longer RUNNING, and has nothing left to send
+    blocked_ms: float  # the longest that a step has ever blocked one of its ranks
+    burst_bytes: Amount = 0.0  # what its ranks offer in a step, or expect to
+    sockets: Int31 = 0
+
+
+class FeederReports(Message):
+    reports: list[FeederReport]

@@ -1,0 +1,131 @@
+"""Rounds: the active keeper, two heads in each group, and the group's members."""
+
+from msgspec import Struct
+
+from headrace.core.bounds import Amount
+from headrace.core.layout import Layout, Member, ModelSpec
+from headrace.core.messages.base import Cargo, Message
+from headrace.core.records import Bundle, Decision, FileRef, Page, Phase
+from headrace.core.vitals import Vitals
+
+
+class Knock(Message):
+    """From a stager that hears no orders. If it is welcome, orders follow by way of a head."""
+
+    member: Member
+    term: int  # of the last order that it had, or 0 if it has never been in a layout
+    has_trainers: bool = False
+
+
+class Expelled(Message):
+    """That id was declared lost: discard the unseen samples and knock under a new one."""
+
+    stager: int
+
+
+class NewLayout(Message):
+    layout: Layout
+
+
+ATTEMPT_BITS = 36  # an attempt's number is its keeper's term, followed by a count of this many bits
+
+
+class Plan(Struct, array_like=True):
+    """One attempt at summing a round, as far as one group needs to know."""
+
+    attempt: int
+    groups: list[int]  # those that contribute
+    samples: int  # what to divide the sum by
+    bundles: list[tuple[int, int]]  # this group's: (stager, bundle)
+
+
+class Order(Message):
+    """The state of the run, for one group. A Plan always goes with this epoch and these quiet members."""
+
+    term: int
+    serial: int
+    beat: int  # a stager answers each new beat with its status
+    beat_s: float
+    first_head: int  # the other head is a spare, and reports at leisure
+    error: str  # why training cannot go on
+    patience_s: float  # how long a healthy process may take to answer
+    epoch: int
+    phase: Phase
+    last_samples: bool  # no more are coming, so do not wait for a full batch
+    decision: Decision | None
+    state: int
+    committed: int
+    quiet: list[int]
+    plan: Plan | None
+    used: list[int]  # each member's bundles in the last version that had any of them
+    verdicts: dict[int, tuple[int, int]]  # for each orphan asked about: (offer, its version or 0)
+    durable: dict[int, int]
+    appetites: dict[int, float]  # where to deal samples: the members, or an outsider if none has a trainer
+    update_donors: dict[int, int]  # 0 if nobody has the update that the member lacks
+    snapshot_donors: dict[int, int]  # 0 means the checkpoint
+    checkpoint: FileRef | None
+    restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
+    hungry: tuple[int, ...] = ()  # those with an appetite whose trainers could take more samples
+    burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
+
+
+class Status(Message):
+    """A stager's state. The counts of trainers are for the round that builds on `version`."""
+
+    stager: int
+    term: int
+    beat: int
+    number: int  # counts its statuses
+    version: int
+    # Its trainers.
+    model: ModelSpec | None
+    trainers: int
+    active: int  # not stalled
+    blank: int  # in need of a snapshot
+    replicas: int  # active, and at this version or about to be
+    leaving: int  # the version that a departing trainer wants committed, or -1
+    votes: dict[int, int]  # digests of this version, and how many trainers hold each
+    working: int  # expected to offer, and not in a bundle yet
+    compute_s: float
+    plea_s: float  # how long a trainer that keeps missing rounds needs for this one
+    bundles: list[Bundle]
+    orphans: dict[int, int]  # trainers whose last offer went to a stager that died, and that offer
+    # Its part in the sum.
+    attempt: int
+    update: int  # the digest of that attempt's result, once it has all of it
+    share: int  # the part of that digest that its own slices make up, once it has those
+    pieces: int  # slices received, ever
+    waiting: tuple[int, list[int]]  # the earliest stage that lacks input, and from whom
+    # Its log of updates.
+    log: tuple[int, int]  # the newest unbroken run of versions, first and last
+    lacks: int  # a version that it must fetch, or 0
+    # Its samples.
+    unseen: int  # in its custody and not yet used
+    fill: float  # of the unseen buffer, at its fullest since the last beat; over 1 if it overflowed
+    appetite: float
+
+
+class Pages(Message):
+    writer: int
+    durable: int
+    pages: list[Page]
+    vitals: Vitals | None = None
+
+
+class GroupReport(Message):
+    statuses: list[Status]
+
+
+class Slice(Cargo):
+    """Stage 0 is a bundle's, for its owner; 1 a group's sum, for the root; 2 the mean, on its way back."""
+
+    stage: int
+    base: int
+    attempt: int  # 0 in stage 0, whose slices serve every attempt
+    source: int  # the bundle, or the group
+    lo: int
+    hi: int
+
+
+class Bye(Message):
+    """The sender will send nothing more on this link."""

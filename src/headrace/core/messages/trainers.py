@@ -1,0 +1,116 @@
+"""A stager and its trainers. Offsets are into the stager's shared memory."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from headrace.core.bounds import Name, Natural, Seconds
+from headrace.core.layout import ModelSpec
+from headrace.core.messages.base import Message
+from headrace.core.records import Decision
+from headrace.core.tickets import Span
+
+
+class Attach(Message):
+    trainer: int
+    name: Name
+    model: ModelSpec
+    version: int  # -1 if it holds none
+    state: int
+    orphaned_offer: int  # an offer whose verdict it never heard, or 0
+    furthest: int = -1  # the latest version that it has ever held
+
+
+class WantBatch(Message):
+    size: Natural
+
+
+class Part(Struct, array_like=True, gc=False):
+    span: Span
+    fresh: bool
+    extents: list[tuple[int, int]]  # (start, stop) of each column
+
+
+class Deal(Message):
+    batch: int
+    parts: list[Part]
+    schemas: dict[str, bytes]  # of every kind seen so far
+    gradient: int  # where to write this batch's gradient
+
+
+class Begin(Message):
+    batch: int
+    base: int  # -1 if the trainer has put the batch aside, to begin it again
+
+
+class Offer(Message):
+    batch: int
+    number: int
+    base: int
+    state: int
+    loss: float
+    compute_s: Seconds
+    loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied offer
+
+
+class Abandon(Message):
+    batch: int
+    why: Literal["non_finite", "skipped", "unused"]
+
+
+class WantExam(Message):
+    version: int
+    size: Natural
+
+
+class Exam(Message):
+    """Held-out samples, if there are any. The deal is no batch, and has no room for a gradient."""
+
+    version: int
+    deal: Deal
+
+
+class Score(Message):
+    version: int
+    loss: float
+
+
+class Verdict(Message):
+    number: int
+    version: int  # the version that the offer is in, or 0 for none
+
+
+class Update(Message):
+    decision: Decision
+    offset: int
+    newest: int  # the latest version decided
+    decided_at: float  # when the stager had that one
+
+
+class Reached(Message):
+    """What the replica holds: version -1 if it has gone wrong. Each Update, Snapshot and Keep gets one."""
+
+    version: int
+    state: int
+    answers: bool
+
+
+class Keep(Message):
+    """Answered as a Snapshot is: the state that the trainer holds already is this version's."""
+
+    version: int
+    state: int
+
+
+class Leave(Message):
+    """The trainer will go once the version that it holds is committed."""
+
+
+class Committed(Message):
+    version: int
+
+
+class Dismiss(Message):
+    """The stream has drained or, if there is an error, this trainer may not take part."""
+
+    error: str = ""
