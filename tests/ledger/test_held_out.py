@@ -1,9 +1,9 @@
 from msgspec.structs import replace
 
+from headrace.core.books import Books
 from headrace.core.config import Config, RunSettings, TrainingSettings
 from headrace.core.holdout import Holdout
 from headrace.core.records import Dropped, Evaluated, HeldOut, Lost, Reason, Segment
-from headrace.keeper.books import Books
 from headrace.ledger.ledger import Ledger
 from tests.ledger.book import LOT, NEIGHBOUR, SEED, STAGER, Book, span
 

@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from headrace.core.books import Books
 from headrace.core.columns import checksum
 from headrace.core.host import Host
 from headrace.core.layout import Layout
@@ -34,7 +35,6 @@ from headrace.core.records import (
     Segment,
     Version,
 )
-from headrace.keeper.books import Books
 from headrace.keeper.interfaces import HEAD_KEY, Contents, Store
 from headrace.keeper.peers import Peers
 from headrace.keeper.vault import Vault

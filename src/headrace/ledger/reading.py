@@ -11,11 +11,11 @@ from typing import Any, NamedTuple
 
 from msgspec import MsgspecError
 
+from headrace.core.books import Books
 from headrace.core.chronicle import Chronicle
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.records import Entry, Head, Remembered, Segment
-from headrace.keeper.books import Books
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
 from headrace.wire.run import Run

@@ -1,6 +1,6 @@
+from headrace.core.books import FIGURES_KEY, Books
 from headrace.core.layout import Layout, Member
 from headrace.core.records import Bundle, Contribution, Decision, Joined, Lost, Page, Version
-from headrace.keeper.books import FIGURES_KEY, Books
 
 
 def version(number, stager, trainer):
