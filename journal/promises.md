@@ -83,7 +83,8 @@ The machine was shared, and mostly busy. Each commit is that of `src/`.
 
 ### Chaos
 
-`python -m benchmarks chaos --seed N`, one run a seed, two at a time: seeds 100 to 103 at commit 30ff8e6, and the rest at 0ba08d0.
+`python -m benchmarks chaos --seed N`, one run a seed, two at a time: seeds 100 to 103 at commit 30ff8e6, 114 at 4cfc866,
+and the rest at 0ba08d0.
 
 | Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
 |---|---|---|---|---|---|---|---|---|---|
@@ -99,6 +100,7 @@ The machine was shared, and mostly busy. Each commit is that of `src/`.
 | 110 | both, bfloat16 | meshes, held-out | 29 | 0 | 0 | 79.4 | 3.58 | 2.615 | 97, 61 |
 | 112 | small, float32 | meshes, c, held-out | 28 | 0 | 0 | 10.1 | 2.89 | 1.322 | 86, 48 |
 | 113 | small, float32 | meshes, held-out | 28 | 0 | 0 | 3.9 | 3.2 | 1.063 | 94, 85 |
+| 114 | steps, float32 | meshes, held-out | 28 | 0 | 0 | 45.5 | 4.08 | 1.112 | 28, 31 |
 
 Seed 108 missed the target of 0.8 for healed goodput. On so busy a machine that figure shows little either way.
 
@@ -127,6 +129,7 @@ etcd's directory stayed at 122 MiB, and the checkpoints' at 4.1 MiB or less. The
    descriptors are now compared busiest first, since the one in charge has 7 more and they take turns.
 
 The full run passed under the first rule, and its readings pass under the last. The second trial's healed goodput was **0.74**.
+A third trial, under the last rule at 4cfc866, passed.
 
 ### Fourteen machines
 
