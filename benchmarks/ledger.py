@@ -238,7 +238,7 @@ def expect(traffic: Traffic, number: int) -> Counter[int]:
 
 
 def read_back(directory: Path, traffic: Traffic) -> dict[str, Any]:
-    paths = [directory / file.kind / file.name for file in list_files(directory) if file.kind == "segment"]
+    paths = [directory / file.kind / file.name for file in list_files(directory, "segment")]
     with FORK.Pool(min(WRITERS, os.cpu_count())) as pool:
         found = sum(pool.map(tally, paths, chunksize=1), Counter())
         expected = sum(pool.map(partial(expect, traffic), range(traffic.rounds)), Counter())

@@ -120,6 +120,7 @@ asked nothing, and left no process.
 | After a stager's restart, batches with nothing to replay were filled with fresh samples, beyond the declared share (found by the goodput benchmark's checks) | Such batches are short |
 | With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
 | The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
+| Every keeper listed every segment in memory, for 7 MB an hour (suspected in the soak, and found with `tracemalloc`) | Only checkpoints are listed |
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 
 The simulator had missed the cuts because it asked for progress only after healing.

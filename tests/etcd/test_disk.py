@@ -5,7 +5,7 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.records import FileRef, Head
-from headrace.keeper.disk import CHUNK_BYTES, TEMPORARY, FileDisk
+from headrace.keeper.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
 
 
 def new_file(kind="segment", number=1, nbytes=1000):
@@ -22,37 +22,47 @@ def disk(loop, tmp_path):
 def test_a_file_outlives_its_keeper_and_litter_does_not(loop, disk, tmp_path, nbytes):
     file, data = new_file("checkpoint", 7, nbytes)
     assert loop.call(disk.write, file, data)
-    assert disk.files() == [file]
+    assert disk.checkpoints() == [file]
     (tmp_path / "segment" / f"{file.name}{TEMPORARY}").write_bytes(b"half")
     (tmp_path / "segment" / "notes.txt").touch()
     again = FileDisk(tmp_path, loop.host)
-    assert again.files() == [file]
+    assert again.checkpoints() == [file]
     assert np.array_equal(loop.call(again.read, file), data)
     assert os.listdir(tmp_path / "segment") == ["notes.txt"]
 
 
-def test_wrong_data_is_refused(loop, disk):
-    file, _ = new_file()
-    assert loop.call(disk.write, file, new_file()[1]) is False
-    assert disk.files() == []
+def listed(disk, directory, kind):
+    """A keeper remembers its checkpoints, and none of its ever more segments."""
+    there = list_files(directory, kind)
+    assert disk.checkpoints() == (there if kind == "checkpoint" else [])
+    return there
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_wrong_data_is_refused(loop, disk, tmp_path, kind):
+    file, _ = new_file(kind)
+    assert loop.call(disk.write, file, new_file(kind)[1]) is False
+    assert listed(disk, tmp_path, kind) == []
     assert loop.call(disk.read, file) is None
 
 
-def test_a_damaged_copy_is_forgotten_and_can_be_repaired(loop, disk, tmp_path):
-    file, data = new_file()
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_damaged_copy_is_forgotten_and_can_be_repaired(loop, disk, tmp_path, kind):
+    file, data = new_file(kind)
     loop.call(disk.write, file, data)
-    (tmp_path / "segment" / file.name).write_bytes(bytes(1000))
+    (tmp_path / kind / file.name).write_bytes(bytes(1000))
     assert loop.call(disk.read, file) is None
-    assert disk.files() == []
+    assert listed(disk, tmp_path, kind) == []
     assert loop.call(disk.write, file, data)
     assert np.array_equal(loop.call(disk.read, file), data)
 
 
-def test_a_full_disk_fails_the_write_and_leaves_nothing(loop, disk, tmp_path):
-    file, data = new_file()
-    (tmp_path / "segment" / f"{file.name}{TEMPORARY}").symlink_to("/dev/full")
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_full_disk_fails_the_write_and_leaves_nothing(loop, disk, tmp_path, kind):
+    file, data = new_file(kind)
+    (tmp_path / kind / f"{file.name}{TEMPORARY}").symlink_to("/dev/full")
     assert loop.call(disk.write, file, data) is False
-    assert disk.files() == os.listdir(tmp_path / "segment") == []
+    assert listed(disk, tmp_path, kind) == os.listdir(tmp_path / kind) == []
 
 
 def test_a_stuck_checkpoint_holds_up_neither_segments_nor_notes(loop, disk, tmp_path):
@@ -67,13 +77,14 @@ def test_a_stuck_checkpoint_holds_up_neither_segments_nor_notes(loop, disk, tmp_
     loop.until(lambda: results)
 
 
-def test_a_removal_follows_the_write_before_it(loop, disk, tmp_path):
-    (first, data), (second, more) = new_file(number=1), new_file(number=2)
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_removal_follows_the_write_before_it(loop, disk, tmp_path, kind):
+    (first, data), (second, more) = new_file(kind, number=1), new_file(kind, number=2)
     disk.write(first, data, lambda _: None)
     disk.remove(first)
     loop.call(disk.write, second, more)
-    assert disk.files() == [second]
-    assert os.listdir(tmp_path / "segment") == [second.name]
+    assert listed(disk, tmp_path, kind) == [second]
+    assert os.listdir(tmp_path / kind) == [second.name]
 
 
 def test_the_last_note_stays(loop, disk, tmp_path):

@@ -11,5 +11,5 @@ def test_every_promise_holds_through_faults_and_a_crash_of_everything(tmp_path):
     result = chaos.main(["--seed=2", f"--directory={tmp_path / 'run'}", *size, *only])
     assert result["violations_by_promise"] == {}
     assert result["faults_fired"] == len(FAULTS) + 1
-    assert result["closed"] and result["restores"] >= 1
+    assert result["closed"] and result["restores"] >= 2  # version 0 is one
     assert result["offered_samples"] > 3 * result["used_samples"] > 0

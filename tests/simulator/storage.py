@@ -106,8 +106,8 @@ class Disk:
         self._noted = platter.head
         self._free_at: dict[str, float] = {}
 
-    def files(self) -> list[FileRef]:
-        return list(self._platter.files)
+    def checkpoints(self) -> list[FileRef]:
+        return [file for file in self._platter.files if file.kind == "checkpoint"]
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         def work() -> bool:

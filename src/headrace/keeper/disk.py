@@ -26,7 +26,8 @@ from headrace.wire.host import RealHost
 logger = logging.getLogger(__name__)
 
 HEAD_FILE = "head.json"
-KINDS: tuple[Literal["segment", "checkpoint"], ...] = ("segment", "checkpoint")
+Kind = Literal["segment", "checkpoint"]
+KINDS: tuple[Kind, ...] = ("segment", "checkpoint")
 NAME = re.compile(r"([0-9]{10,20})-([0-9a-f]{16})")
 TEMPORARY = ".partial"
 CHUNK_BYTES = 4 << 20
@@ -67,19 +68,20 @@ class FileDisk:
         # A keeper that was killed between a rename and its sync left a file that is not durable yet.
         for made in (*(directory / kind for kind in KINDS), directory, directory.parent):
             _sync_directory(made)
-        self._files = {self._path(file): file for file in list_files(directory)}
+        # Segments are only ever asked for by name. A list of them would grow for as long as the run lasts.
+        self._checkpoints = {self._path(file): file for file in list_files(directory, "checkpoint")}
         self._noted = read_head(directory)
 
-    def files(self) -> list[FileRef]:
-        return list(self._files.values())
+    def checkpoints(self) -> list[FileRef]:
+        return list(self._checkpoints.values())
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         path, queued = self._path(file), self._queued_bytes[file.kind]
 
         def written(succeeded: bool) -> None:
             self._queued_bytes[file.kind] -= data.nbytes
-            if succeeded:
-                self._files[path] = file
+            if succeeded and file.kind == "checkpoint":
+                self._checkpoints[path] = file
             done(succeeded)
 
         if queued and queued + data.nbytes > MAX_QUEUED_BYTES:
@@ -99,7 +101,7 @@ class FileDisk:
 
         def checked(gone: bool) -> None:
             if gone:
-                self._files.pop(path, None)
+                self._checkpoints.pop(path, None)
             done(None)
 
         self._lanes[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
@@ -114,8 +116,8 @@ class FileDisk:
                     path.unlink()
 
         def forget(_: None) -> None:
-            if self._files.get(path) == file:
-                del self._files[path]
+            if self._checkpoints.get(path) == file:
+                del self._checkpoints[path]
 
         forget(None)
         self._lanes[file.kind].add(unlink, forget)  # again, in case a write of it was still queued
@@ -147,14 +149,13 @@ class FileDisk:
         return self._directory / file.kind / file.name
 
 
-def list_files(directory: Path) -> list[FileRef]:
+def list_files(directory: Path, kind: Kind) -> list[FileRef]:
     files = []
-    for kind in KINDS:
-        for path in sorted((directory / kind).glob("*")):
-            if (match := NAME.fullmatch(path.name)) and path.is_file():
-                file = FileRef(kind, int(match[1]), int(match[2], 16), path.stat().st_size)
-                if file.name == path.name:
-                    files.append(file)
+    for path in sorted((directory / kind).glob("*")):
+        if (match := NAME.fullmatch(path.name)) and path.is_file():
+            file = FileRef(kind, int(match[1]), int(match[2], 16), path.stat().st_size)
+            if file.name == path.name:
+                files.append(file)
     return files
 
 

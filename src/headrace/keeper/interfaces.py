@@ -32,8 +32,8 @@ class Store(Protocol):
 class Disk(Protocol):
     """One keeper's directory. A file is there whole and synced, or not at all."""
 
-    def files(self) -> list[FileRef]:
-        """What is there, going by the names. Answers at once."""
+    def checkpoints(self) -> list[FileRef]:
+        """Those that are there, going by the names. Answers at once."""
 
     def write(self, file: FileRef, data: Bytes, done: Callable[[bool], None]) -> None:
         """False if the data does not match the digest, or the disk fails."""

@@ -92,6 +92,6 @@ class Repair:
     def _remove_old_checkpoints(self) -> None:
         """Only those behind the head on our own disk: a later one may be about to be committed."""
         if commit := self._peers.noted.commit:
-            for file in self._disk.files():
-                if file.kind == "checkpoint" and file.number <= commit.file.number and file != commit.file:
+            for file in self._disk.checkpoints():
+                if file.number <= commit.file.number and file != commit.file:
                     self._disk.remove(file)
