@@ -1,1 +1,1 @@
-"""Measurements of Headrace from outside, through its public API alone."""
+"""Measurements of Headrace. `python -m benchmarks` lists them, and docs/performance.md has their results."""

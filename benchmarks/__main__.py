@@ -1,23 +1,23 @@
-"""`python -m benchmarks NAME [ARGS]` runs `main(argv)` of benchmarks/NAME.py and prints the result."""
+"""`python -m benchmarks NAME [ARGS]` runs `main(argv)` of NAME.py or NAME/main.py, and prints the result."""
 
 import importlib
 import json
-import pkgutil
 import sys
+from pathlib import Path
 
-import benchmarks
 
-
-def names() -> list[str]:
-    """Each one-word module here is a benchmark. Packages and the other modules are their parts."""
-    modules = pkgutil.iter_modules(benchmarks.__path__)
-    return sorted(m.name for m in modules if not m.ispkg and "_" not in m.name)
+def modules() -> dict[str, str]:
+    """By benchmark. Files with an underscore in their name, and the other folders, are shared parts."""
+    here = Path(__file__).parent
+    files = {path.stem: path.stem for path in here.glob("*.py") if "_" not in path.stem}
+    return files | {path.parent.name: f"{path.parent.name}.main" for path in here.glob("*/main.py")}
 
 
 def main(argv: list[str]) -> None:
-    if not argv or argv[0] not in names():
-        sys.exit(f"Name a benchmark: python -m benchmarks {{{','.join(names())}}} [--help]")
-    result = importlib.import_module(f"benchmarks.{argv[0]}").main(argv[1:])
+    known = modules()
+    if not argv or argv[0] not in known:
+        sys.exit(f"Name a benchmark: python -m benchmarks {{{','.join(sorted(known))}}} [--help]")
+    result = importlib.import_module(f"benchmarks.{known[argv[0]]}").main(argv[1:])
     print(json.dumps(result), flush=True)
 
 

@@ -19,7 +19,7 @@ import msgspec
 
 import headrace
 from benchmarks.harness.drive import ROOT
-from benchmarks.ledger_writers import LOT_SAMPLES, RANKS_A_NODE, ROUNDS_A_STEP, STEP_S, Traffic
+from benchmarks.ledger.writers import LOT_SAMPLES, RANKS_A_NODE, ROUNDS_A_STEP, STEP_S, Traffic
 from headrace.core import records
 from headrace.core.columns import checksum
 from headrace.core.records import Held

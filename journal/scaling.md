@@ -7,7 +7,7 @@ a trainer's goodput holds up as machines are added. The aim: at 128 trainers, at
 
 ## What was run
 
-`benchmarks/scaling.py` with `workloads/scaling.toml`: 1 M parameters, 500 ms of compute, batches of 128 samples of
+`benchmarks/scaling/main.py` with `workloads/scaling.toml`: 1 M parameters, 500 ms of compute, batches of 128 samples of
 64 KB with half replayed, and 3x overload in a step every 2 s, for 44 s. Each trainer has 8 feeders, each a process with
 one rank of uneven load. Every run is judged by the goodput harness's checks. The raw figures are in
 `benchmarks/results/scaling.json`.

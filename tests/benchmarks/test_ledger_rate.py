@@ -1,4 +1,4 @@
-from benchmarks import ledger
+from benchmarks.ledger import main as ledger
 
 
 def test_every_row_and_receipt_reaches_the_disk(tmp_path):

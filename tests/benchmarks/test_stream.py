@@ -1,4 +1,4 @@
-from benchmarks import stream
+from benchmarks.stream import main as stream
 
 
 def test_a_small_stream_is_checked_against_its_ledger(tmp_path):

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.learning import train_online, worst_ratio
-from benchmarks.learning_offline import TILES, Stream, fit, shuffled, tied_to_space
-from benchmarks.learning_roles import Experiment
+from benchmarks.learning.main import train_online, worst_ratio
+from benchmarks.learning.offline import TILES, Stream, fit, shuffled, tied_to_space
+from benchmarks.learning.roles import Experiment
 from headrace.examples.turbulence.evaluate import score
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
 

@@ -31,7 +31,7 @@ from benchmarks.harness.model import digest
 from benchmarks.harness.records import Desk
 from benchmarks.harness.samples import make_keys
 from benchmarks.harness.workload import MB, Field, Kind, Simulation, Training, Workload
-from benchmarks.topology_site import Site, SocketWatch, live_status, role_of
+from benchmarks.topology.site import Site, SocketWatch, live_status, role_of
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import create_run
 

@@ -24,7 +24,7 @@ import numpy as np
 import psutil
 
 from benchmarks.harness.drive import ROOT
-from benchmarks.ledger_writers import (
+from benchmarks.ledger.writers import (
     LOT_SAMPLES,
     RECEIPTS,
     ROUNDS_A_STEP,
@@ -34,8 +34,8 @@ from benchmarks.ledger_writers import (
     as_bundle,
     weigh,
 )
-from benchmarks.topology_roles import die_with_parent
-from benchmarks.topology_site import cpu_s, live_status
+from benchmarks.topology.roles import die_with_parent
+from benchmarks.topology.site import cpu_s, live_status
 from headrace.core import records
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Message, Pages

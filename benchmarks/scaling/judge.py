@@ -27,7 +27,7 @@ from benchmarks.harness.faults import Strike
 from benchmarks.harness.records import Desk, Record
 from benchmarks.harness.watcher import Sweep
 from benchmarks.harness.workload import MB, Workload
-from benchmarks.scaling_machine import FEEDERS_A_MACHINE, ROLES, Report
+from benchmarks.scaling.machine import FEEDERS_A_MACHINE, ROLES, Report
 from headrace.ledger.history import Version
 
 TIMES = {"began", "ended", "asked", "dealt", "offered", "time"}  # the fields of records that are moments

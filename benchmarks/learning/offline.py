@@ -10,7 +10,7 @@ import numpy as np
 import torch
 
 import headrace
-from benchmarks.learning_roles import Experiment
+from benchmarks.learning.roles import Experiment
 from headrace.examples.turbulence.plasma import NX, NY, SAMPLES_PER_STEP, TILE, Plasma
 from headrace.examples.turbulence.surrogate import Surrogate, build
 

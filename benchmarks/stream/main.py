@@ -26,13 +26,13 @@ from benchmarks.harness.sizes import SIZES
 from benchmarks.harness.watcher import Sweep, Watcher
 from benchmarks.harness.workload import MB, Simulation, Training, Workload
 from benchmarks.sst.launch import PeerRun, Tuning
-from benchmarks.stream_hop import measure_hop
+from benchmarks.stream.hop import measure_hop
 
 NEEDED_MB_S = 586  # by each of 512 trainers, to keep up with 300 GB/s
 WARM_UP_S, COOL_DOWN_S, HOP_S = 3.0, 0.5, 1.5
 STEP_BYTES = 32 << 20  # of a feeder, unless a batch is smaller
 SHORT_BYTES = 256 << 20  # a short window of a trainer's samples
-ROLES = "benchmarks.stream_roles"
+ROLES = "benchmarks.stream.roles"
 
 
 def plan(size: str, options: argparse.Namespace) -> Workload:

@@ -15,8 +15,8 @@ from typing import Any
 
 import headrace
 
-ROOT = Path(__file__).parents[1]
-ROLE = [sys.executable, str(Path(__file__).with_name("gpu_roles.py"))]
+ROOT = Path(__file__).parents[2]
+ROLE = [sys.executable, str(Path(__file__).with_name("roles.py"))]
 PATIENCE_S = 180
 
 

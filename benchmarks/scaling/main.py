@@ -14,7 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from benchmarks.harness.workload import WORKLOADS, Workload, load_workload
-from benchmarks.scaling_machine import FEEDERS_A_MACHINE, ROLES, run_machine
+from benchmarks.scaling.machine import FEEDERS_A_MACHINE, ROLES, run_machine
 
 
 def sized(options: argparse.Namespace) -> Workload:
@@ -62,9 +62,9 @@ def main(argv: list[str]) -> dict[str, Any]:
         return run_machine(sized(options), options)
     # These two import PyTorch, which simulation machines need not have.
     if options.verb == "gloo":
-        from benchmarks.scaling_gloo import all_reduce
+        from benchmarks.scaling.gloo import all_reduce
 
         return all_reduce(load_workload(options.workload).training.parameters, options)
-    from benchmarks.scaling_judge import judge
+    from benchmarks.scaling.judge import judge
 
     return judge(options.records, options.destroyed)

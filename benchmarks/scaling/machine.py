@@ -24,7 +24,7 @@ from benchmarks.harness.records import Desk
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
 
-ROOT = Path(__file__).parent.parent
+ROOT = Path(__file__).parents[2]
 ROLES = ("keeper", "simulation", "training")
 FEEDERS_A_MACHINE = 32
 END_PATIENCE_S = 90.0

@@ -16,7 +16,7 @@ import psutil
 from benchmarks.harness.drive import ROOT
 from benchmarks.harness.records import Desk
 from benchmarks.harness.watcher import Sweeper
-from benchmarks.topology_roles import MAX_SHARED_FILES, members, owners_path
+from benchmarks.topology.roles import MAX_SHARED_FILES, members, owners_path
 from headrace.core.messages import Ask
 from headrace.ledger.keepers import ask
 from headrace.wire.run import Run
@@ -42,7 +42,7 @@ class Site:
         path = os.pathsep.join(filter(None, [str(ROOT), os.environ.get("PYTHONPATH")]))
         self._nurseries = {
             kind: subprocess.Popen(
-                [sys.executable, "-m", "benchmarks.topology_roles", desk.directory, kind],
+                [sys.executable, "-m", "benchmarks.topology.roles", desk.directory, kind],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 text=True,

@@ -16,8 +16,8 @@ from pathlib import Path
 import torch
 
 import headrace
-from benchmarks.learning_offline import Stream, fit, shuffled, tied_to_space
-from benchmarks.learning_roles import Experiment, appetite, command
+from benchmarks.learning.offline import Stream, fit, shuffled, tied_to_space
+from benchmarks.learning.roles import Experiment, appetite, command
 from headrace.examples.turbulence.evaluate import Score, score
 from headrace.examples.turbulence.surrogate import Surrogate
 
