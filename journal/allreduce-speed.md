@@ -50,6 +50,6 @@ With these, one run gave 0.56 of Gloo's time at 1 MB, and **1.68 at 64 MB, again
 | [Slices of 512 KB, and little unsent data in the kernel](patches/small-slices.patch), to stay in cache | 357, 330 | One pair, within the noise; and four times the messages |
 | [Lend the kernel a slice's pages](patches/lent-slices.patch) with `sendfile`, saving one copy | 357, 266; then 431, 349 and 518 | The first pair did not repeat. At 16 MB: 85, 86. It needs an answer to each slice before the memory is used again. |
 
-The second is complete, with tests (against commit c579302), and deserves a run on a quiet machine or a real network.
+Both apply to commit c579302. The second is complete, with tests, and deserves a run on a quiet machine or a real network.
 Handing the optimizer the shared update itself would save another copy, but an optimizer or a hook may write to its
 gradients.

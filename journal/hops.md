@@ -6,7 +6,7 @@ does two jobs: it mixes, and it matches the flow to each trainer's appetite.
 
 ## Options
 
-- **Always two hops** (`patches/always-two-hops.patch`).
+- **Always two hops** (`patches/always-two-hops.patch`, against e3c7e4c).
 - **Keep whatever arrives**, with the feeder's long turns. Unbiased in the end, but at 512 trainers a buffer then holds
   the output of a few dozen feeders.
 - **Keep up to a credit.** A stager knows only its own intake, so in the long run it passes on as much as before. Not run.

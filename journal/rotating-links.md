@@ -31,7 +31,7 @@ construction" is thus true over many steps or many feeders, not for one feeder's
 
 ## Against fixed links, on real processes
 
-`patches/fixed-links.patch` ties each feeder to two stagers in different groups, spread so that every stager has two
+`patches/fixed-links.patch` (against e3c7e4c) ties each feeder to two stagers in different groups, spread so that every stager has two
 feeders. The run is that of [hops.md](hops.md): 64 uneven ranks on 16 feeders, four groups of four, two links a feeder, one
 3 s window on a busy machine. Mix is the total variation by rank, for the worst trainer.
 

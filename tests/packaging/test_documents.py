@@ -1,0 +1,72 @@
+"""The documents, held against the tree and the command line. tests/cli/test_settings.py does run.toml."""
+
+import re
+from pathlib import Path
+
+import typer
+
+from headrace.cli.main import app
+
+ROOT = Path(__file__).parents[2]
+PATTERNS = ("*.md", "docs/**/*.md", "journal/*.md", "examples/*/*.md")
+PAGES = {page: page.read_text() for pattern in PATTERNS for page in ROOT.glob(pattern)}
+
+
+def prose(text):
+    return re.sub(r"(?ms)^```.*?^```", "", text)
+
+
+def anchors(text):
+    headings = re.findall(r"(?m)^#+ (.*)", prose(text))
+    return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def options_by_verb(group, prefix=""):
+    for name, command in group.commands.items():
+        if hasattr(command, "commands"):
+            yield from options_by_verb(command, f"{name} ")
+        elif not command.hidden:
+            yield prefix + name, [p.opts + p.secondary_opts for p in command.params if p.opts[0][0] == "-"]
+
+
+VERBS = dict(options_by_verb(typer.main.get_command(app)))
+
+
+def test_every_relative_link_leads_somewhere():
+    links = [
+        (page, link)
+        for page, text in PAGES.items()
+        for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", prose(text))
+    ]
+    broken = []
+    for page, link in links:
+        path, _, anchor = link.partition("#")
+        target = (page.parent / path).resolve() if path else page
+        if not target.exists() or (anchor and anchor not in anchors(target.read_text())):
+            broken.append(f"{page.name}: {link}")
+    assert links and not broken
+
+
+def test_every_module_that_is_named_exists():
+    packages = "|".join(path.name for path in (ROOT / "src/headrace").iterdir() if path.is_dir())
+    named = {name for text in PAGES.values() for name in re.findall(rf"`((?:{packages})/[\w/]+\.py)`", text)}
+    homes = ROOT / "src/headrace", ROOT / "tests", ROOT
+    assert named and not {name for name in named if not any((home / name).exists() for home in homes)}
+
+
+def test_every_option_that_is_shown_exists():
+    shown = [
+        (verb, option)
+        for text in PAGES.values()
+        for verb, rest in re.findall(rf"headrace ({'|'.join(VERBS)}) ([^`#&|\n]*)", text)
+        for option in re.findall(r"(?<![\w-])--[a-z][\w-]*", re.sub(r'"[^"]*"', "", rest))
+        if option != "--help"
+    ]
+    assert shown and not [(verb, o) for verb, o in shown if not any(o in names for names in VERBS[verb])]
+
+
+def test_every_verb_and_option_is_documented():
+    docs = "\n".join(text for page, text in PAGES.items() if page.is_relative_to(ROOT / "docs"))
+    mentioned = set(re.findall(r"(?<![\w-])--?[a-z][\w-]*", docs))
+    assert not [verb for verb in VERBS if f"headrace {verb} " not in PAGES[ROOT / "docs/api.md"]]
+    assert not [(verb, names) for verb in VERBS for names in VERBS[verb] if mentioned.isdisjoint(names)]
