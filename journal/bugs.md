@@ -140,6 +140,13 @@ The simulator had missed the cuts because it asked for progress only after heali
 | Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
 | **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
 
+## Tests that were wrong
+
+- The Slurm time-limit test asserts that the buffers were too full to drain, but its overload depended on the machine being
+  slow: on a quiet one everything drained, and it failed. Its trainers are now slower, and it waits for more samples than they can
+  take in the time allowed.
+- The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
+
 ## Seen, and not fixed
 
 - A finished run's average rates divide all that was used by the time in which ranks were putting, so a long drain makes

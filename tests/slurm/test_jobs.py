@@ -40,11 +40,11 @@ class User(Rig):
             "sbatch", "--parsable", f"--nodes={nodes}", self.directory / "job.sbatch", *options
         )
 
-    def own_programs(self):
+    def own_programs(self, compute_s=0.02):
         rank = [sys.executable, "-m", "tests.slurm.mpi_rank", str(self.notes.directory)]
         return (
             *("--simulation", shlex.join(rank), "--srun", "--mpi=pmix", "--ranks-per-node", "2"),
-            *("--training", shlex.join(self.command("training", "--compute-s=0.02"))),
+            *("--training", shlex.join(self.command("training", f"--compute-s={compute_s}"))),
         )
 
     def job(self, number):
@@ -145,17 +145,20 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
 @needs_mpi
 def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(site, tmp_path):
     user = User(site, tmp_path, nodes=6)
-    job = user.submit(3, *user.own_programs(), "--warn=USR2")
+    programs = user.own_programs(compute_s=0.1)
+    job = user.submit(3, *programs, "--warn=USR2")
     ranks = user.await_start(restarts=0)
     assert [(s.rank, s.ranks, s.host) for s in ranks] == [(r, 4, f"node{2 + r // 2}") for r in range(4)]
     user.see_training("trainer-node1-0")
 
-    extra = user.submit(1, *user.own_programs(), "--join")
+    extra = user.submit(1, *programs, "--join")
     user.see_training("trainer-node1-0", f"trainer-node4.{extra}-0")
     for victim in ("stager", "keeper"):
         user.kill("node1", victim)
         user.see_training("trainer-node1-0")
 
+    # On any machine, two such trainers take under 20,000 fresh samples in the 30 s allowed for draining.
+    until(lambda: user.status().get("samples", {}).get("in_flight", 0) > 25_000, "for the buffers to fill")
     user.stage_little()  # for the next job: this one's stagers have read the default
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning

@@ -71,6 +71,7 @@ def slurm(
         no_locks=no_locks,
     )
     run_job(run_dir, options)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)  # a requeue sends it while the interpreter is exiting
 
 
 def slurm_node(job_dir: Path) -> None:
