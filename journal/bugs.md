@@ -140,11 +140,18 @@ The simulator had missed the cuts because it asked for progress only after heali
 | Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
 | **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
 
+## The examples
+
+The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last
+versions. Its learning rate never decayed. Now it does.
+
 ## Tests that were wrong
 
 - The Slurm time-limit test asserts that the buffers were too full to drain, but its overload depended on the machine being
   slow: on a quiet one everything drained, and it failed. Its trainers are now slower, and it waits for more samples than they can
   take in the time allowed.
+- A bridge's test sent `SIGSTOP` and went on at once. On a busy machine the writer ran long enough to hand over the step that was
+  meant to be cut off: the ledger has it a second before the kill. The test now waits for both processes to have stopped.
 - The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
 
 ## Seen, and not fixed
@@ -159,6 +166,7 @@ The simulator had missed the cuts because it asked for progress only after heali
 - **Three tests in `tests/system/` ran out of their 120 s** at 3a1136e, while other work held the load at 80 to 150 on 32
   cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores.
   Two did so again at 7f16a42, under a load near 100, and etcd logged no slow sync. With 15 busy loops beside
-  one of them on 4 cores, the kernel counted 20 to 30 times as much waiting for a core as running, in every role. Nothing in these
-  tests was changed.
+  one of them on 4 cores, the kernel counted 20 to 30 times as much waiting for a core as running, in every role. Three in `tests/gpu/` did so at
+  f10d250, under a load of 60 to 80, all slow in the same 160 s. Nothing in these tests was changed, but the test processes
+  themselves now keep to one thread each (`tests/conftest.py`), since they took one for each core.
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.

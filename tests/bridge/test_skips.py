@@ -18,6 +18,12 @@ KINDS = {
 NEVER_WAIT = {"RendezvousReaderCount": 0, "QueueLimit": 2, "QueueFullPolicy": "Discard"}
 
 
+def freeze(process):
+    """Returns once every thread has stopped, which on a busy machine is long after the signal."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED)
+
+
 def recorded_steps(rig):
     try:
         return {lot.step for lot in headrace.Ledger.open(rig.directory).lots()}
@@ -121,9 +127,9 @@ def test_a_step_whose_writer_dies_while_it_is_read_stays_out(rig, kinds):
     bridge, writer = rig.start(command), rig.writer()
     writer.write()
     until(lambda: recorded_steps(rig))
-    bridge.send_signal(signal.SIGSTOP)
+    freeze(bridge)
     writer.write()
-    writer.process.send_signal(signal.SIGSTOP)
+    freeze(writer.process)
     bridge.send_signal(signal.SIGCONT)
     time.sleep(1)  # it has heard of the step, and waits for its bytes
     writer.process.kill()
