@@ -140,6 +140,17 @@ The simulator had missed the cuts because it asked for progress only after heali
 | Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
 | **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
 
+## Tests that timed out on a busy machine
+
+Three times, two or three tests of whole runs ran out of their 120 s while other work held the load at 60 to 150 on 32 cores
+(3a1136e, 7f16a42, f10d250). Versions kept coming, but seconds apart, and etcd logged no slow sync. Twice we put it down to waiting
+for cores, and then to the test processes' own threads. But a machine that is three times overbooked does not explain thirty times
+slower, and in the same runs the ranks kept their pace.
+
+The launcher set `MKL_NUM_THREADS` to a share of the cores even when the user had set `OMP_NUM_THREADS=1`, and PyTorch prefers the
+former. So those trainers had five threads each, and every operation waited for the last of them to get a core. The other
+variables now follow the user's. No test was changed.
+
 ## The examples
 
 The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last
@@ -163,10 +174,4 @@ versions. Its learning rate never decayed. Now it does.
   their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in
   which the cut begins. Fetching slice by slice was not built: if the cut splits every row, neither side has them all.
 - **Training through such a cut is slow:** gaps of up to 6 s, and a third of the versions.
-- **Three tests in `tests/system/` ran out of their 120 s** at 3a1136e, while other work held the load at 80 to 150 on 32
-  cores. Their ledgers show versions all along, but up to a second or two apart. We put it down to waiting for cores.
-  Two did so again at 7f16a42, under a load near 100, and etcd logged no slow sync. With 15 busy loops beside
-  one of them on 4 cores, the kernel counted 20 to 30 times as much waiting for a core as running, in every role. Three in `tests/gpu/` did so at
-  f10d250, under a load of 60 to 80, all slow in the same 160 s. Nothing in these tests was changed, but the test processes
-  themselves now keep to one thread each (`tests/conftest.py`), since they took one for each core.
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.

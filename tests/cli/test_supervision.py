@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 import headrace
+from headrace.launch.children import THREAD_VARIABLES, Children
 from headrace.launch.supervisor import LOG_LIMIT_BYTES
 from headrace.wire.run import Run
 
@@ -36,6 +37,14 @@ def is_gone(process):
         return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+@pytest.mark.parametrize(("given", "threads"), [({}, "5555"), ({"OMP_NUM_THREADS": "2"}, "2222")])
+def test_every_library_gets_the_users_thread_count_or_else_its_share(tmp_path, monkeypatch, given, threads):
+    for variable in THREAD_VARIABLES:
+        monkeypatch.delenv(variable, raising=False)
+    env = Children(tmp_path, 5, given).trainer("trainer-0", SLEEP, "node").env
+    assert "".join(env[variable] for variable in THREAD_VARIABLES) == threads
 
 
 def test_each_process_is_told_who_and_where_it_is(tmp_path):

@@ -43,8 +43,10 @@ class Children:
         return child
 
     def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
-        threads = 1 if is_role else max(1, self.threads)
-        env = dict.fromkeys(THREAD_VARIABLES, str(threads)) | {"PYTHONUNBUFFERED": "1"} | os.environ
+        # The others must follow a user's OMP_NUM_THREADS, since each library prefers its own variable.
+        asked = {**os.environ, **self.env}.get("OMP_NUM_THREADS", "").partition(",")[0]
+        threads = asked or str(1 if is_role else max(1, self.threads))
+        env = dict.fromkeys(THREAD_VARIABLES, threads) | {"PYTHONUNBUFFERED": "1"} | os.environ
         for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME"):
             env.pop(inherited, None)
         env |= {**self.env, "HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
