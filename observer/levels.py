@@ -1,7 +1,8 @@
 """Whether a long run stays flat: memory, descriptors and directories, read from the operating system.
 
 The first third of a run is for buffers to fill. The last third's median is held against the middle third's,
-since faults make spikes. Checkpoints must also never take twice their usual room. Other directories go by
+since faults make spikes. Checkpoints must also never take twice their usual room, nor reach a new peak
+beyond a third file, which passes through too rarely to be sure of seeing it early. Other directories go by
 their peaks, since etcd's log is a slow sawtooth.
 """
 
@@ -79,6 +80,9 @@ class Levels:
                 if name.endswith("checkpoint"):
                     peak = max(value for _, value in points)
                     yield Level(f"{name}, half of its peak", gauge, summary(before), peak / 2)
+                    earlier = max(value for at_s, value in points if at_s < 2 * third_s)
+                    three_files = 1.5 * summary(before)  # a reading usually has an old one and a new
+                    yield Level(f"{name}, its peak", gauge, max(earlier, three_files), max(after))
 
     def _by_duty(self) -> dict[tuple[str, str], list[tuple[float, float]]]:
         """The keeper in charge has more links, and they take turns. So theirs are compared busiest first."""

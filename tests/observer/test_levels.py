@@ -7,6 +7,7 @@ import pytest
 
 from observer.levels import Levels
 
+PEAK = "keeper-0/checkpoint, its peak", "disk MiB"
 LEAKER = """
 import os, sys
 kept = []
@@ -41,7 +42,7 @@ def test_only_a_leak_is_growth(tmp_path, order):
             (segments / str(second)).write_bytes(b"x" * (1 << 20))
             levels.sample({"stager-0": process.pid}, second)
     leaks = {("stager-0", "memory MiB"), ("stager-0", "descriptors"), ("keeper-0/checkpoint", "disk MiB")}
-    assert grown(levels) == (leaks if order == "leak" else set())
+    assert grown(levels) == (leaks | {PEAK} if order == "leak" else set())
 
 
 @pytest.mark.parametrize(
@@ -49,7 +50,8 @@ def test_only_a_leak_is_growth(tmp_path, order):
     [
         (21, 4.2, set()),
         (26, 4.2, {("keeper, busiest-2", "descriptors")}),
-        (21, 9.8, {("keeper-0/checkpoint, half of its peak", "disk MiB")}),
+        (21, 5.6, {PEAK}),
+        (21, 9.8, {PEAK, ("keeper-0/checkpoint, half of its peak", "disk MiB")}),
     ],
 )
 def test_a_change_of_keeper_or_a_passing_file_hides_no_growth(tmp_path, standby, spike, found):

@@ -85,7 +85,7 @@ class Checks:
             return put.paired and (not target or target.receipt.offered != lot.count)
         if reason == "target_dropped":
             return target is not None and not target.receipt.kept
-        if reason == "run_ended" and put.paired and (not target or target.phase is not Phase.RUNNING):
+        if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(lot):
             return True
         if reason in ("non_finite", "skipped"):
             lottery = Lottery(self._config.run.seed, lot)
@@ -96,6 +96,15 @@ class Checks:
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
+
+    def _target_settled_before_the_stop(self, lot: Lot) -> bool:
+        """Whether its rank had by then put the target, or gone past it."""
+        due = lot.step + self._site.scenario.target_after
+        return any(
+            other.step >= due and put.phase is Phase.RUNNING
+            for other, put in self._truth.puts.items()
+            if (other.rank, other.incarnation, other.kind) == (lot.rank, lot.incarnation, lot.kind)
+        )
 
     def p2(self) -> Iterator[str]:
         """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""
