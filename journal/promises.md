@@ -4,7 +4,7 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
-**machines**. *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
+**machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
 feature's author, under `tests/`, which were not read or run again for this list.
 
 ## The five promises
@@ -19,13 +19,14 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
 | P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged | chaos, machines |
-| P1 Drops follow the declared policy | Only `uniform` is checked, as bias below | Tests, for weights and `max_age_s` |
+| P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
 | P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines |
 | P3 One bit pattern a version; two sides never both advance | Our own hashes of weights, buffers, optimizer and scheduler | chaos, soak, machines |
 | P3 +1, or a recorded load | Each process's moves, against the ledger's events | chaos, soak, machines |
 | P3 A corrupted replica is never summed or saved | A trainer changes its own weights; its pattern must be in no version | chaos |
-| P3 An optimizer that is not reproducible is refused; a wrong step is outvoted | Not checked | Tests: `trainer/test_replica`, `keeper/test_vote` |
+| P3 An optimizer that is not reproducible is refused | Not checked | Tests: `trainer/test_replica` |
+| P3 A wrong step is outvoted, and a tie goes back to the last commit | One replica's step is spoilt, of two and of three | by hand |
 | P4 A commit that was seen survives power loss, and the loss of any one node | Each is in the surviving history, with the hashes that it had | chaos, machines |
 | P4 Commits move forward, at the interval | No trainer's view goes back; a calm stretch has a third of those due | chaos, soak |
 | P4 With no good copy, stop loudly | Every copy is spoilt | `observer/test_planted` |
@@ -39,7 +40,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak. **The [second](#the-second-soak-failed) failed on three gauges.** |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -57,19 +58,23 @@ feature's author, under `tests/`, which were not read or run again for this list
 |---|---|---|
 | Tiles with halos, ghosts, wrapping and a last tile moved back; bunches; `position`; `attributes` | Each cell's value follows from its coordinates, and trainers work out every sample alone. Two axes only. | chaos, soak, machines |
 | A pair's target is the same tile, `target_after` steps on | Likewise; and the target's put is on record, in that incarnation and at that origin | chaos, soak, machines |
+| With `match="id"` a target is that particle's, or zero and not `@matched` | Ids are shuffled, come, go and double at each step; trainers work out every row alone | by hand |
 | `no_target` and `target_dropped` are true | Against the later step's receipt | chaos, soak, machines |
 | Whole arrays are copied all or not at all | No receipt both keeps some and drops for time or room | chaos, soak, machines |
 | Kinds that overrun the deadline take turns | Not checked | Tests: `producer/` |
 | The C library does what `Producer` does | Half of the ranks call it, and all checks apply. A fault aimed inside its `put` strikes just after it. | chaos, soak, machines |
-| It never aborts on misuse, and needs no MPI or Python; Fortran's axes arrive reversed | Not checked | Tests: `clients/test_programs` |
+| Fortran does the same, and its axes arrive reversed | Array sections, component axes, tiles and ids | by hand |
+| The library never aborts on misuse, and needs no MPI or Python | Not checked | Tests: `clients/test_programs` |
 | A held-out step is in no gradient, applied or not, through rewinds and restores | No batch of any `step` has a rank's step that was scored, or that the ledger calls held out | chaos, soak, machines |
 | The share is as set; what was scored ends as `held_out` | Among staged steps, to six sigmas; scored samples' fates | chaos, soak, machines |
 | A held-out loss is the trainers' mean; evaluating changes no version | Against their recorded scores; P3's hashes, with batch normalisation in the model | chaos, soak, machines |
 | The Parquet tables say what happened | Every sample, span, version, contribution, commit and open range, against the verified ledger. Closed runs only, with no filter. | chaos from seed 104, machines |
-| The bridge puts whole steps, and reports those that it skips | Not checked | Tests: `bridge/` |
-| A Slurm job restarts, requeues and resumes; `headrace move` keeps each commit | Not checked | Tests: `slurm/`, `etcd/test_move` |
+| The bridge puts whole steps, and reports those that it skips | For each bridge, each step written is one whole lot or in one gap. A global ADIOS2 array only. | by hand; tests, for openPMD |
+| `headrace move` keeps each commit | Everything is killed, moved to other loopback addresses and started, twice a run | by hand |
+| A Slurm job restarts, requeues and resumes | Not checked | Tests: `slurm/` |
 | The promises hold on GPUs; an overflow is `missed`; another kind of processor is refused | Not checked | Tests: `gpu/`, most of which need a GPU |
 | Status names the keeper in charge, the groups and the commit | Faults are aimed by it, but its answers are not judged | Tests: `watch/` |
+| Status answers through faults, is marked when stale, and is exact in the end | Its version against the trainers'; its commits never go back, and survive | by hand |
 | Verdicts, metrics and TensorBoard agree with the ledger; the dashboard needs its token | Not checked | Tests: `watch/` |
 | The demo, the examples, `headrace plan` and the figures in the documents | Not checked | Tests: `examples/`, `cli/`; [performance.md](../docs/performance.md) |
 
@@ -152,3 +157,103 @@ block was 8.9 ms raw, the most sockets 29, and no sample was on any remaining di
 
 The last two were meant to strike just after a commit, but the script that aims them failed, so they struck at any moment. A
 second, short run had only those two, aimed rightly. No check failed there either, over 633 versions and 244,864 samples.
+
+## The second round, at commit f10d250
+
+Made by a second person who read neither `src/` nor the clients' code, with new seeds. The five promises held in every run.
+**The soak failed, and five chaos seeds missed a target.** Changes to `src/` after f10d250 are not covered.
+
+### Chaos again
+
+Three seeds at a time, beside the soak and other work: 425 faults, 20,022 versions and 9,189,826 samples.
+
+| Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 200 | small, bfloat16 | held-out | 29 | 0 | 0 | 41.9 | 3.75 | 1.265 | 78, 80 |
+| 201 | small, float32 | c, held-out | 28 | 0 | 0 | 7.6 | 2.44 | 1.04 | 68, 78 |
+| 202 | steps, float32 | meshes, c, held-out | 28 | 0 | 0 | 74.8 | 3.72 | 1.031 | 67, 66 |
+| 203 | steps, float32 | meshes, c, held-out | 29 | 0 | 0 | 80.5 | 3.62 | 0.833 | 58, 79 |
+| 204 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 16.7 | 3.41 | **0.559** | 88, 98 |
+| 205 | model, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 6.4 | 2.38 | **0.74** | 86, 98 |
+| 206 | both, float32 | meshes | 29 | 0 | 0 | 45.8 | 2.51 | **0.693** | 82, 92 |
+| 207 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 54.1 | 3.98 | **0.487** | 86, 100 |
+| 208 | small, float32 | meshes, held-out | 28 | 0 | 0 | 29.6 | 2.33 | 1.063 | 86, 80 |
+| 209 | small, float32 | c, held-out | 29 | 0 | 0 | 37.1 | 2.38 | **0.529** | 86, 100 |
+| 210 | steps, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 73.8 | 2.4 | 0.808 | 91, 100 |
+| 211 | steps, float32 | meshes, c | 28 | 0 | 0 | 36.2 | 4.42 | 1.119 | 87, 93 |
+| 212 | model, float32 | c, held-out | 29 | 0 | 0 | 8.2 | 3.46 | 0.828 | 91, 89 |
+| 213 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 6.3 | 2.43 | 0.905 | 91, 84 |
+| 214 | both, float32 | meshes, held-out | 28 | 0 | 0 | 96.7 | 3.22 | 1.647 | 90, 63 |
+
+The longest raw block was 9.0 s, in a run that pauses ranks. In all five misses the machine was busier afterwards. In 204, 205 and
+207 every trainer was back with full batches, and versions came more slowly. That fits a want of cores, but does not prove it.
+
+### The second soak failed
+
+Seed 200: 30 minutes, 45 faults, 25,166 versions, 897 commits and 3,829,054 samples, none unaccounted for. The longest block was
+6.8 ms (21 raw), the longest recovery 1.6 s, and healed goodput 1.02. Descriptors, etcd's directory (122 MiB), the checkpoints
+(4.1 MiB at most) and every other role's memory were flat. Three gauges were not:
+
+| Gauge | Middle to last third | Limit | Minute by minute |
+|---|---|---|---|
+| Keeper 0's memory, MiB | 74.8 to 83.6 | 82.5 | Killed in minute 13, it first took charge in minute 18. That cost 9 MiB, as it had cost keeper 2. It ended at 85. |
+| Its etcd's threads | 18 to 28 | 21.9 | 14 after that restart, and 28 for the last seven minutes. The other members ended at 27. |
+| Keeper 1's etcd's memory, MiB | 73.1 to 81.7 | 80.8 | 70 to 74 for fifteen minutes; about 82 from minute 21, after a run of faults among the keepers. The first soak had the same step, and then stayed flat for fifteen minutes. |
+
+These look like steps to a ceiling. But a keeper's second term added 3 to 4 MiB more (84 to 88, and 86 to 90), and keeper 2 gained
+3 MiB in twelve minutes in charge. Neither is explained. The limits were not eased, and the soak was not run again. It would take
+hours, with many changes of keeper, to show a ceiling.
+
+### Fourteen machines again
+
+The same machines and thirteen faults, in a new order and with new victims. No check failed. Of 1,218,770 samples 164,904 were used
+and none was unaccounted for, over 2,773 versions and 127 commits. The longest block was 13.5 ms raw, the most sockets 31, and no
+sample was on any remaining disk.
+
+| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
+|---|---|---|---|
+| Five stagers cannot send to the other three, 12 s | 2.2 | 0.01 | 4.2 |
+| Two keepers and two stagers against the rest, 12 s | 2.9 | 0.56 | 2.4 |
+| Three sides, a keeper in each, 8 s | no progress | 0.83 | 0.85 |
+| A simulation machine cannot hear, 9 s; is paused, 7 s; loses power | 0.09; 0.10; 0.09 | 0.05 at most | 0.06 at most |
+| A trainer's machine paused, 2 s | 0.16 | 0.07 | 0.34 |
+| Trainers lose, repeat and reorder packets, 10 s | 0.33 | 0.26 | 0.27 |
+| Keepers' disks held to 60 operations a second, 10 s | 0.72 | 0.00 | 0.02 |
+| Power lost on two keepers; on every trainer's machine | | 2.4; 6.7 | 2.6; 10.4 |
+| Power lost everywhere just after a commit; and again, with a keeper destroyed | | 6.6; 6.2 | 8.8; 10.7 |
+
+For the last two, each keeper is frozen as it sees a commit. The first time, one of the three missed it and stayed awake.
+
+### By hand
+
+Eleven runs with small clients of their own, which are not in the repository: three keepers, two ranks, two or three trainers, and
+five times the load that they could take or more. There were 124 faults: kills, pauses of 2 or 6.5 s, and wrong steps. Each run had
+its bytes, hashes, gradient weights, used set, commits and last checkpoint held against the clients' records, as the observer does.
+No check failed. Planting a wrong hash, a wrong weight and a missing sample in the records made them fail.
+
+| What | Runs | Seen |
+|---|---|---|
+| Two bridges, killed and paused, on a writer that discards | 2 | Of 8,698 steps due, 968 were reported skipped, and the rest were whole |
+| Fortran ranks | 2 | Every cell and row was right; the longest block was 40 ms raw |
+| Weights of 1 : 2 : 3 : 6 by kind and rank, from Python | 2 | Used 1 : 2.0 : 2.9 : 5.8 and 1 : 1.9 : 2.8 : 5.6. The Fortran runs had them too, and were alike. |
+| A crash of everything, then `headrace move` | 2 | Four moves lost no commit |
+| A wrong optimizer step, some with a keeper or feeder killed at once | 3 | With two replicas, each of 16 went back to a commit. With three, each of 8 was outvoted with no restore. No gradient from spoilt weights was summed. |
+| Particles paired by id | All but the bridges' | 5.0 million rows were right, 1.2 million of them rightly unmatched |
+| Status, twice a second | All | 1,724 answers, none an error, the slowest in 3.1 s. Whether its verdicts were apt was not judged. |
+
+These runs had no partitions, no openPMD and no MPI.
+
+### Changed tests, read by somebody else
+
+| Change | As strict? |
+|---|---|
+| The soak's rule for checkpoints | **No.** The median is stricter, but a late peak of five files would have passed. The last third's peak may now not exceed the earlier peak, or three files. Both soaks' readings pass that. |
+| The soak's rule for keepers' descriptors | Yes. Sorting keeps every reading, so any keeper's growth lifts some place. |
+| The observer leaves held-out steps out of its test of bias, and counts them in its totals | Yes. Their share is checked apart, and none may be in a gradient. |
+| The observer's short fault run; the keeper's disk | Stricter: two restores; both kinds of file, read from the directory itself |
+| Slurm's time limit: slower trainers, and a wait for full buffers | Yes. No assertion went, and the overload no longer depends on the machine. |
+| The same test: small buffers for the job that resumes | For the time limit, yes: that job has the default ones. But the last drain of a resumed job is no longer tried with them, as it was not when the test was first written. |
+| The simulator accepts `no_target` and `target_dropped`, and `held_out` as an end | Yes. The reasons are held to the puts, and the end needs a share above 0. It cannot tell whether a target that was not copied could have been. |
+| The simulator accepts `run_ended` for a pair with no target | **No.** That excused a pair whose rank had skipped the target long before the stop. It no longer does, and seeds 2,000,000 to 2,000,499 pass. |
+| `match=` in `tests/meshes`, and the observer's C binding | Yes. Old cases name the rule that they had, with the same seeds and assertions. |
+| A bridge's test waits until its processes have stopped | Yes. It asserts the same, and the fault now lands where it was meant to. |
