@@ -11,8 +11,8 @@ has state of its own, and skips steps, which no replica may do alone.
 
 | | |
 |---|---|
-| Run on a CPU, the same code | The digest, the vector, copies by tracts, joining, the scaler, and the order of fetching ahead; a float16 run through kills and a pause |
-| Written, and skipped without a GPU | Pinning, the side stream, the whole runs on CUDA, the refusal of a CPU trainer: `pytest tests/gpu` |
+| Run on a CPU, the same code | The digest, the vector, copies by tracts, joining, the scaler, and the order of fetching ahead; a float16 run through kills and a pause; held-out scores in float16 |
+| Written, and skipped without a GPU | Pinning, the side stream, the whole runs and held-out scores on CUDA, the refusal of a CPU trainer: `pytest tests/gpu` |
 | Tried only with CUDA's calls faked | `python -m benchmarks gpu` |
 
 ## The digest
