@@ -121,6 +121,8 @@ asked nothing, and left no process.
 | With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
 | The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
 | Every keeper listed every segment in memory, for 7 MB an hour (suspected in the soak, and found with `tracemalloc`) | Only checkpoints are listed |
+| A keeper grew by 7 to 9 MiB on taking charge, and kept that (the second soak). Every swap left two reference cycles, which waited for a collection that comes only every 50,000 objects. Trimming the heap alone saved 1 MiB, and collecting young objects often made it 17. | The cycles are gone, and the step is 1.5 to 2.3 MiB. Ended terms are collected every 30 s. |
+| etcd went from 18 threads to 28, and from 73 MiB to 82, in the same soak | `GOMAXPROCS=4` and `GOGC=50`: after three minutes, 10 or 11 threads and 50 MiB, against 26 to 29 and 63 to 70 |
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 
 The simulator had missed the cuts because it asked for progress only after healing.

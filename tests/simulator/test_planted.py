@@ -95,7 +95,7 @@ def a_replica_is_not_checked_after_user_code(patch):
 @plant("P3", "not decided")
 def a_swap_that_timed_out_is_taken_for_done(patch):
     def on_answer(original, self, revision):
-        original(self, self._send.args[0] + 1 if revision is None else revision)
+        original(self, self._swap.args[0] + 1 if revision is None else revision)
 
     wrap(patch, Swap, "_on_answer", on_answer)
 

@@ -260,9 +260,12 @@ class Swap:
         done: Callable[[int], None],
     ) -> None:
         self._host, self._store, self._head, self._done = host, store, puts[HEAD_KEY], done
-        self._send = partial(store.swap, revision, puts, deletes, self._on_answer)
+        self._swap = partial(store.swap, revision, puts, deletes)
         self._doubted_at: float | None = None
         self._send()
+
+    def _send(self) -> None:
+        self._swap(self._on_answer)
 
     def _on_answer(self, revision: int | None) -> None:
         if revision is None:

@@ -1,5 +1,8 @@
 """The keeper's process, with its etcd member beside it."""
 
+import ctypes
+import gc
+
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import FileDisk
 from headrace.keeper.etcd.gateway import Gateway
@@ -15,6 +18,7 @@ from headrace.wire.settled import settle
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
+TIDY_EVERY_S = 30.0
 
 
 def run_keeper(run: Run, index: int, resume: bool) -> None:
@@ -36,8 +40,20 @@ def _serve(run: Run, index: int, resume: bool) -> None:
     store = Gateway(run, index, world)
     keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
+    world.after(TIDY_EVERY_S, lambda: _give_memory_back(world))
     member.start()
     try:
         world.run()
     finally:
         member.stop()
+
+
+def _give_memory_back(world: RealHost) -> None:
+    """A term that has ended is one large cycle, and a keeper makes too few others to set off a collection.
+
+    Nor would malloc return what a term needed only once, such as the segments that it read to begin with.
+    """
+    gc.collect()
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # glibc's
+        trim(0)
+    world.after(TIDY_EVERY_S, lambda: _give_memory_back(world))

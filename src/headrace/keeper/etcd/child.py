@@ -40,6 +40,9 @@ SETTINGS = {
     "log-level": "warn",
 }
 
+# Left alone, Go adds threads up to the machine's cores as the hours pass, and lets its heap double.
+RUNTIME = {"GOMAXPROCS": "4", "GOGC": "50"}
+
 # Runs between fork and exec. It is a program of its own because preexec_fn can deadlock beside threads.
 DIE_WITH_PARENT = """
 import ctypes, os, signal, sys
@@ -71,7 +74,7 @@ class Child:
         self.log_path = run.keeper_directory(index) / "etcd.log"
         settings = _settings(run, index, joining, guise.aliases if guise else ())
         flags = [f"--{name}={value}" for name, value in settings.items()]
-        env = {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
+        env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         with self.log_path.open("ab") as log:  # not a pipe, which would block etcd while its keeper is paused
             self._log_start = log.tell()
             self.process = subprocess.Popen(

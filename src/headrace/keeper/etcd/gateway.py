@@ -74,13 +74,14 @@ class Gateway:
 
     def _call(self, verb: str, request: object, done: Callable[[Answer | None], None]) -> None:
         body = msgspec.json.encode(request)  # bytes become base64, as etcd wants them
-        give_up_at = self._host.now() + MIN_DEADLINE_S
+        self._attempt(f"/v3/kv/{verb}", body, done, len(self._peer_urls), self._host.now() + MIN_DEADLINE_S)
 
-        def attempt(members_left: int) -> None:
-            call = Call(self._member, f"/v3/kv/{verb}", body, lambda call: ended(call, members_left - 1))
-            self._pool.start(call, self._deadline.seconds + len(body) / SLOWEST_BYTES_PER_S)
+    def _attempt(
+        self, path: str, body: bytes, done: Callable[[Answer | None], None], members: int, give_up_at: float
+    ) -> None:
+        """A method, because closures that called each other would leave a cycle behind for every swap."""
 
-        def ended(call: Call, members_left: int) -> None:
+        def ended(call: Call) -> None:
             self._deadline.learn(call, self._host.now())
             self._timeouts = self._timeouts + 1 if call.timed_out else 0
             if call.answer is not None:
@@ -89,14 +90,15 @@ class Gateway:
             failed = not call.sent or not call.timed_out or self._timeouts >= TIMEOUTS_BEFORE_MOVING
             if failed and not call.abandoned:
                 self._leave(call.member)
-            if not call.sent and members_left and self._host.now() < give_up_at:
-                attempt(members_left)
+            if not call.sent and members > 1 and self._host.now() < give_up_at:
+                self._attempt(path, body, done, members - 1, give_up_at)
             else:
                 self._host.after(
                     0 if call.timed_out or call.abandoned else REFUSAL_DELAY_S, lambda: done(None)
                 )
 
-        attempt(len(self._peer_urls))
+        call = Call(self._member, path, body, ended)
+        self._pool.start(call, self._deadline.seconds + len(body) / SLOWEST_BYTES_PER_S)
 
     def _leave(self, member: int) -> None:
         if member != self._member:
