@@ -51,7 +51,7 @@ and each must be named by that promise's own checker, without the ledger's audit
 | Trainers' links never break | **It hid a real bug.** The kernel does not break them, but the stager did, on any bad frame; on real processes, 5 of one trainer's steps then held corrupt samples. A stager now waits for the trainer to hang up before it reuses anything, and the fault is back, in `ambush` and `break_links`, as are breaks of other links within one machine. In 519 seeds, 213 breaks did no harm; with the old hang-up, 3 of 214 seeds fail. |
 | Slowness ends with its fault (119) | Sound. With the old loop that seed fails again, because a step begun under the fault is still fortyfold slow 10 s after the healing. The bound is for time without faults, and is unchanged. |
 | 2 s for "no readable checkpoint" | The 2 s is sound: the error may be on its way. But the excuse lasted from the damage until the healing and covered *any* error, as did those for meddling and for missing the close. Each now covers only its own error. The window stays, since a paused trainer reads late. |
-| One result after a glitch | Sound where there is no majority, but it also excused a wrong result that had one against it. In 393 seeds the wrong one won 9 of 37 splits, once against five replicas: the vote gave up on the stragglers although it stood at one to one (190). A split vote now waits for them, and `tests/keeper/test_vote.py` holds it to that. The wrong one then won 7 of 38, never against a majority. What is left falls short of P3, and [guarantees.md](../docs/guarantees.md) says so. |
+| One result after a glitch | Sound where there is no majority, but it also excused a wrong result that had one against it. In 393 seeds the wrong one won 9 of 37 splits, once against five replicas: the vote gave up on the stragglers although it stood at one to one (190). A split vote now waits for them, and `tests/keeper/test_vote.py` holds it to that. The wrong one then won 7 of 38, never against a majority. A tie has since come to restore the last commit. What is left falls short of P3, and [guarantees.md](../docs/guarantees.md) says so. |
 | Open records of a stranded ring | Sound, and stricter than before, when any feeder's death excused its node. The rank must be dead too, so no process has the ring. A staged lot may never be open. A run stopped amid faults is still excused whole. |
 | Rounding the longest block (2482) | Sound. At that commit the seed gives 0.5000000000000001, which is 25 readings of the clock at 20 ms; now it gives 0.48. The allowance is half a nanosecond. |
 
@@ -62,8 +62,9 @@ and each must be named by that promise's own checker, without the ledger's audit
 | df220ca | 20,000 to 25,999 | 95,671 | 20147, fixed | 4.9 s |
 | 9f5195f | 0 to 19,999, twenty of them with 512 trainers | 325,695 | 1899, fixed | 6.0 s |
 | 3a1136e | 0 to 9,999 | | none | 5.5 s |
+| f10d250 | 30,000 to 35,999; 1,000 with a held-out share; 1,000 with meshes and pairs | 97,060 in the first range | none | 4.9 s |
 
-The last was stopped half way, to free the machine. A seed replays exactly on one commit only: a change to the machines
+The third was stopped half way, to free the machine. A seed replays exactly on one commit only: a change to the machines
 or to the faults moves its draws, so a seed kept as a regression has its sizes and kinds of fault, but not its timing.
 
 ## What it does not cover
