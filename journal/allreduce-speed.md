@@ -53,3 +53,9 @@ With these, one run gave 0.56 of Gloo's time at 1 MB, and **1.68 at 64 MB, again
 Both apply to commit c579302. The second is complete, with tests, and deserves a run on a quiet machine or a real network.
 Handing the optimizer the shared update itself would save another copy, but an optimizer or a hook may write to its
 gradients.
+
+## On a quiet machine
+
+At 64 MB, three runs at 9213dbd took 1.54, 1.22 and 1.31 of Gloo's time, and three at f10d250 took 1.37, 1.59 and 1.58, which misses the 1.5.
+Our median round went from 515 ms to 573, and Gloo's from 373 to 366. Each series had a fresh virtual machine, so alternating the two
+commits on one is the next thing to do.

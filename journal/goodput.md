@@ -67,6 +67,9 @@ round waits for the slowest trainer, whose step takes 10 ms where most take 6. I
 all CPU time, so probably two of them share a physical core. Dropping the digest after the step (2.4% of a round) would let a
 change made alike on most replicas pass for the version, so it stays.
 
+In full runs on the EPYC, alternating with the baseline, f10d250 gave 688 MB/s against 592, a share of 0.51. The gain over the
+baseline was 12% before the buffers were touched ahead, and 10% and 16% in two series since: no clear change on that machine.
+
 ## What would reach the target
 
 The share is a miss. Two things would move it, and both change what a user gets. Overlap costs accuracy. Or each root

@@ -49,8 +49,11 @@ rate of 1, so the first steps are over-represented by one bufferful.
 | 3a1136e | The same | 0.048 | 0.047 | **0.111** | 0.996 |
 | 3a1136e | The same | 0.020 | **0.096** | **0.062** | 0.991 |
 | 19306d4 | Three chaos runs beside it | 0.020 | 0.039 | 0.018 | 0.997 |
+| f10d250 | Load of 42, falling to 7 | 0.020 | **0.051** | 0.012 | 0.995 |
+| f10d250 | Calm | 0.019 | 0.044 | 0.014 | 0.997 |
+| f10d250 | Calm | 0.020 | 0.039 | 0.014 | 0.998 |
 
-The selection bias of the middle three is all by time. The keep rate follows what training takes, so when other work
+The selection bias of the three at 3a1136e is all by time. The keep rate follows what training takes, so when other work
 slowed the trainers to half, half as much of those steps was kept. Nothing evens that out afterwards; `headrace audit`
 reports it. Those runs also had the keeper's reference cycle in [bugs.md](bugs.md).
 

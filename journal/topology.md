@@ -19,7 +19,7 @@ take on a machine of its own.
 
 ## Full size
 
-Single runs. The Xeon was shared with other work that took 15 or 16 of its 32 cores, so only its counts mean much.
+Single runs, unless said. The Xeon was shared with other work that took 15 or 16 of its 32 cores, so only its counts mean much.
 
 | | Machine | Versions a second | Ratio | Participation | Sockets | Promises |
 |---|---|---|---|---|---|---|
@@ -27,8 +27,10 @@ Single runs. The Xeon was shared with other work that took 15 or 16 of its 32 co
 | Changes 1 to 3 | Xeon, busy, under a profiler | 1.90 | | 0.996 | 115 | held |
 | 1 to 4 | EPYC, quiet | | **0.65** | 0.996 | 109 | held |
 | 1 to 5 | Xeon, busy | 1.65 | 0.43 | 0.963 | 109 | held |
+| All six, at 9213dbd; median of three | EPYC, quiet | 2.53 | 0.67 | 1.0 | 114 | held |
+| At f10d250; median of three | EPYC, quiet | 2.83 | **0.74** | 1.0 | 109 | held |
 
-In the quiet run 8 trainers took 264 ms a round, and 512 a median of 373 ms: offers were spread over 72 ms, the first
+In the first quiet run 8 trainers took 264 ms a round, and 512 a median of 373 ms: offers were spread over 72 ms, the first
 update came 52 ms after the last offer, and the updates were spread over 71 ms. Stagers took 11.7 cores, trainers 5.6,
 feeders 3.0 and the keeper 0.38. Losing the root's whole group just before a burst left a gap of 594 ms.
 

@@ -84,4 +84,5 @@ replaying it). Ledgers of up to 16 MB are still folded, since only a fold tells 
 | The ledger of a 50 s run with 9 trainers and 8 ranks | 3.18 MB, of which 2.2% is snapshots and 1.9% puts |
 
 Each look is confirmed by a swap in etcd, as `status` always was, so that a deposed keeper cannot pass for a live one.
-`python -m benchmarks goodput --watched` measures the whole, and needs a quiet machine.
+`python -m benchmarks goodput --watched` measures the whole. On a quiet machine, at f10d250, it gave 684, 683 and 688 MB/s,
+in turn with 699, 688 and 684 unwatched: 0.6% less by the medians, which is within the runs' spread.
