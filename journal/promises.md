@@ -18,10 +18,10 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 A wrong argument raises at once, and nothing is half put | Not checked | Tests: `producer/test_conformance`, `clients/test_programs` |
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
-| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged | chaos, machines |
+| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. **[Seed 305](#seed-305-failed) found puts in none.** |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
-| P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines |
+| P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines; **but for [seed 305](#seed-305-failed)** |
 | P3 One bit pattern a version; two sides never both advance | Our own hashes of weights, buffers, optimizer and scheduler | chaos, soak, machines |
 | P3 +1, or a recorded load | Each process's moves, against the ledger's events | chaos, soak, machines |
 | P3 A corrupted replica is never summed or saved | A trainer changes its own weights; its pattern must be in no version | chaos |
@@ -257,3 +257,89 @@ These runs had no partitions, no openPMD and no MPI.
 | The simulator accepts `run_ended` for a pair with no target | **No.** That excused a pair whose rank had skipped the target long before the stop. It no longer does, and seeds 2,000,000 to 2,000,499 pass. |
 | `match=` in `tests/meshes`, and the observer's C binding | Yes. Old cases name the rule that they had, with the same seeds and assertions. |
 | A bridge's test waits until its processes have stopped | Yes. It asserts the same, and the fault now lands where it was meant to. |
+
+## The third round, at commit 5819b60
+
+After the fix to the keepers' memory, by a third person who read neither `src/` nor the clients' code. No rule was changed.
+**One chaos seed of 26 failed.** Changes to `src/` after 5819b60 are not covered.
+
+### Chaos on quiet machines
+
+One seed at a time on each of 13 virtual machines of 8 cores, whose speeds vary: 735 faults, 48,381 versions and 18,005,178 samples.
+
+| Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 204 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 25.8 | 2.44 | 0.906 | 46, 48 |
+| 205 | model, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 5.4 | 2.56 | 1.022 | 42, 43 |
+| 206 | both, float32 | meshes | 29 | 0 | 0 | 171.9 | 4.94 | 0.92 | 51, 49 |
+| 207 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 73.3 | 1.69 | 1.013 | 50, 52 |
+| 209 | small, float32 | c, held-out | 29 | 0 | 0 | 53.4 | 4.3 | 0.918 | 32, 34 |
+| 300 | model, bfloat16 | held-out | 28 | 0 | 0 | 6.5 | 5.41 | 1.002 | 46, 45 |
+| 301 | model, float32 | meshes, held-out | 28 | 0 | 0 | 35.9 | 4.5 | 1.002 | 48, 51 |
+| 302 | both, float32 | meshes, c, held-out | 29 | 0 | 0 | 68.7 | 1.67 | 1.108 | 46, 46 |
+| 303 | both, float32 | meshes, c | 28 | 0 | 0 | 87.0 | 2.47 | 0.979 | 46, 47 |
+| 304 | small, float32 | c, held-out | 28 | 0 | 0 | 5.3 | 2.64 | 1.057 | 26, 21 |
+| 305 | small, bfloat16 | meshes, c, held-out | 29 | **20** | **426** | 11.6 | 4.07 | 1.003 | 35, 38 |
+| 306 | steps, float32 | meshes, c, held-out | 27 | 0 | 0 | 93.6 | 2.24 | 0.976 | 36, 33 |
+| 307 | steps, float32 | c | 28 | 0 | 0 | 142.8 | 2.37 | 1.02 | 33, 35 |
+| 308 | model, float32 | c | 29 | 0 | 0 | 40.2 | 2.27 | 0.953 | 46, 45 |
+| 309 | model, float32 | c, held-out | 28 | 0 | 0 | 21.0 | 2.4 | 0.999 | 37, 39 |
+| 310 | both, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 114.5 | 4.34 | 0.992 | 52, 51 |
+| 311 | both, float32 | meshes, c, held-out | 29 | 0 | 0 | 110.0 | 2.31 | 1.009 | 53, 52 |
+| 312 | small, float32 | meshes, c, held-out | 28 | 0 | 0 | 21.2 | 2.38 | 0.946 | 35, 37 |
+| 313 | small, float32 | meshes | 28 | 0 | 0 | 10.1 | 4.04 | 0.94 | 43, 38 |
+| 314 | steps, float32 | held-out | 29 | 0 | 0 | 91.4 | 2.38 | 1.018 | 38, 36 |
+| 315 | steps, bfloat16 | none | 28 | 0 | 0 | 89.3 | 2.5 | 0.853 | 27, 31 |
+| 316 | model, float32 | meshes, c, held-out | 27 | 0 | 0 | 6.0 | 2.58 | 1.024 | 48, 48 |
+| 317 | model, float32 | c | 29 | 0 | 0 | 11.5 | 4.1 | 0.93 | 37, 45 |
+| 318 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 92.2 | 4.25 | 1.018 | 50, 50 |
+| 319 | both, float32 | meshes, c | 28 | 0 | 0 | 110.2 | 2.42 | 0.968 | 48, 50 |
+| 320 | small, bfloat16 | held-out | 29 | 0 | 0 | 6.7 | 1.67 | 1.029 | 30, 25 |
+
+No target was missed. The five seeds that had healed to 0.49 to 0.74 on a saturated machine healed to 0.91 to 1.02, so those misses
+were most likely the machine's. The commit differs too, and each was run once. The longest raw block was 9.0 s, in a run that pauses
+ranks. One double fault did not land in each of 306 and 316.
+
+The first start of 13 seeds was stopped before any fault, as the keepers never met. These machines set `arp_ignore=1`, which the
+benchmark's router inherits in its namespace. For the runs above, one line added to `chaos_site.py` set it to 0 there.
+
+### Seed 305 failed
+
+A simulation node was killed, and within about a second everything was. In between, ranks 2 and 3 had started again and put steps 144 and
+145: 426 samples in 20 lots, none marked staged. No record of those two incarnations reached the ledger.
+
+Asked about such a sample, `Ledger.fate` says `open`, which is true. But `open_ranges()` has nothing for those incarnations, and
+the ranks' earlier ranges start at steps 153 and 152. So a reader of the closed ledger is not told that these puts may exist, as P1
+promises. The observer counts them as unaccounted for, under P2; the ledger's own count is 0. No staged sample was affected, and
+every other check held. The simulator cannot find this, since it asks for a range only for incarnations that the ledger has heard of.
+The check was not eased, and the seed was not run again.
+
+### Fourteen machines, a third time
+
+The same thirteen faults, in a new order and with new victims. No check failed. Of 1,063,371 samples 131,030 were used and none was
+unaccounted for, over 2,282 versions and 108 commits. The longest block was 19.9 ms raw, the most sockets 30, and no sample was on
+any remaining disk.
+
+| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
+|---|---|---|---|
+| Five stagers cannot send to the other three, 12 s | 2.2 | 0.06 | 2.0 |
+| Two keepers and two stagers against the rest, 12 s | 3.2 | 0.64 | 3.1 |
+| Three sides, a keeper in each, 8 s | no progress | 2.2 | 4.4 |
+| A simulation machine cannot hear, 9 s; is paused, 7 s; loses power | 0.09; 0.11; 0.10 | 0.05 at most | 0.06 at most |
+| A trainer's machine paused, 2 s | 0.16 | 0.06 | 0.27 |
+| Trainers lose, repeat and reorder packets, 10 s | 0.31 | 0.06 | 0.07 |
+| Keepers' disks held to 60 operations a second, 10 s | 1.3 | 0.21 | 0.22 |
+| Power lost on two keepers; on every trainer's machine | | 2.9; 8.0 | 2.9; 12.1 |
+| Power lost everywhere just after a commit; and again, with a keeper destroyed | | 9.1; **11.4** | 12.9; 14.3 |
+
+The last row is slower than in both earlier rounds (6.2 to 7.1 s). It counts from the order to start the processes, whereas
+chaos's target of 10 s counts from when a quorum and a trainer are up. Of the 11.4 s, 8.1 passed before a keeper took charge.
+Slower machines may explain some of that; the cause was not found.
+
+### Three more changed tests, read by somebody else
+
+| Change | As strict? |
+|---|---|
+| The soak's limit on the checkpoints' late peak | Stricter: it only adds a check. Against the first rule it excuses just a third file, so long as the median is two files. |
+| The simulator's `run_ended` for pairs | Stricter: whatever it excuses was excused before. It still accepts `run_ended` for the last pairs of a rank that died long before the stop. |
+| `_send` became `_swap` in a planted bug of the simulator | Yes. The bug, the seeds and the wanted violation are the same, and it is still caught. |
