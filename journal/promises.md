@@ -40,7 +40,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak. **The [second](#the-second-soak-failed) failed on three gauges.** |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges. |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -261,7 +261,28 @@ These runs had no partitions, no openPMD and no MPI.
 ## The third round, at commit 5819b60
 
 After the fix to the keepers' memory, by a third person who read neither `src/` nor the clients' code. No rule was changed.
-**One chaos seed of 26 failed.** Changes to `src/` after 5819b60 are not covered.
+Both soaks passed, one narrowly. **One chaos seed of 26 failed.** Changes to `src/` after 5819b60 are not covered.
+
+### Two more soaks
+
+The seed that had failed, and a new one, side by side on the shared machine: 30 minutes and 45 faults each. No check failed, and no
+sample was unaccounted for. Gauges are given from the middle third to the last, for the process that rose most.
+
+| | Seed 200 | Seed 300 |
+|---|---|---|
+| Samples; versions; commits | 3,831,108; 27,282; 894 | 3,840,816; 27,221; 892 |
+| Longest block, ms | 7.7 (16 raw) | 30 (2,003 raw, in a run that pauses ranks) |
+| Longest recovery, s | 1.7 | 0.7 |
+| Healed goodput, with the machine 73% busy before and 14% after | 1.10 | 1.14 |
+| Keeper's memory, MiB | 72.8 to 78.3, limit 80.4 | 71.4 to 74.2, limit 79.0 |
+| etcd's memory, MiB | **55.3 to 61.4, limit 62.1** | 55.8 to 61.1, limit 62.6 |
+| etcd's threads | 11 to 11 | 11 to 11 |
+| Any other role's memory | 2.2 MiB more at most | 2.6 MiB more at most |
+| etcd's directory; the checkpoints' median and peak, MiB | 122; 2.8 and 4.1 | The same |
+
+**etcd's memory is lower, but not shown to be level.** Each member that was never killed went from 42 to 46 MiB in the first three
+minutes to 61 or 62 in the last. In seed 300 it stayed there for the last nine minutes; in seed 200 it was still rising by about 1 MiB in
+three minutes. A keeper still rises in steps, of up to 5.5 MiB, and none ended above 78.3. Only a run of hours would show a ceiling.
 
 ### Chaos on quiet machines
 
