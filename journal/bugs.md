@@ -169,6 +169,9 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Seen, and not fixed
 
+- **P1 falls short: samples in no open range** (chaos seed 305, at 5819b60). A rank restarted, put two steps, and was killed before any
+  record of that incarnation reached the ledger. `fate` calls those 426 samples `open`, but `open_ranges` does not cover them, and the
+  simulator excuses the case. See [promises.md](promises.md). Fix this first.
 - A finished run's average rates divide all that was used by the time in which ranks were putting, so a long drain makes
   them too high. And its worst block was 173 ms where the live run had shown 269 ms, probably for opening or closing.
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
