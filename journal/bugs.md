@@ -104,6 +104,13 @@ Found by reading. The tests are in `tests/slurm/`, `tests/etcd/test_move.py`, `t
 | **Another `held_out_share` or `seed` was accepted on resuming,** so a held-out step that was put again could be trained on, and an export named the wrong samples | Keepers note both. Keepers, stagers, launchers and readers refuse a change, where a keeper's directory is in sight. |
 | An `evaluate` that drew random numbers shifted those of training | The global states are put back |
 
+Found when the tests ran in pytest's default directory, whose longer path made Slurm fail. See [slurm.md](slurm.md#when-has-the-simulation-finished).
+
+| Bug | Fix |
+|---|---|
+| **A simulation that was never launched had "finished":** `srun` exited with 0, and the job closed the run for good and ended as `COMPLETED` | Every task must also have been seen to exit. Otherwise the start has failed, and counts against `--restarts`. |
+| The checks of the shared file system and its locks trusted the same exit code. Found by reading. | Each node must print that it passed |
+
 `.ci/run` was run on a minimal Debian 12 from `debootstrap`, up to `make`: it installed 352 packages in about a minute,
 asked nothing, and left no process.
 
@@ -160,6 +167,8 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Tests that were wrong
 
+- The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
+  one too many, and three tests failed. They had passed with a shorter `--basetemp`. The spool is now in the site's own `/run`.
 - The Slurm time-limit test asserts that the buffers were too full to drain, but its overload depended on the machine being
   slow: on a quiet one everything drained, and it failed. Its trainers are now slower, and it waits for more samples than they can
   take in the time allowed.

@@ -40,6 +40,27 @@ Hosts can change places between jobs, so each job takes ports that the run has n
   default buffers.
 - A requeued job is warned anew, at Slurm's next look at time limits, which it takes every 30 s.
 
+## When has the simulation finished?
+
+Asking `squeue` cured one case of a wider fault. When PMIx could not make its socket, `srun` said "task 0 launch failed",
+exited with 0, and the job closed the run for good. By hand it did so 4 times of 4, on one node and on two. Its exit code is
+the worst that any task has reported, and a task that was never launched reports none.
+
+| Option | Verdict |
+|---|---|
+| Ask the ledger whether the ranks closed | A simulation need not open a `Producer` on every rank, or at all. |
+| Ask `sacct` | Not every site keeps accounts. |
+| Read `srun`'s messages | They are no interface, `--quiet` hides some, and the log is cut back. |
+| A shell round each task, which notes its status | Slurm signals either a task alone or all its descendants, by the site's settings, so the shell would lose `--warn`'s signal or double it. It would also break `--multi-prog` and `--bcast`. Not tried. |
+| A task epilog, which notes that the task has exited | Chosen: the command is untouched. It did not run for tasks that failed to launch. |
+
+The epilog is not told the task's status, so that still comes from `srun`: 2 for a missing program, 137 for a cancelled step.
+That leaves one gap, which we have not seen: a task fails, its epilog runs, and `srun` gives up before the status reaches it.
+An epilog that cannot write its note errs the safe way: the simulation is started again.
+
+The two checks at a job's start now count an answer from each node. Headrace's own step, also in a joining job, never had
+this fault: whatever its exit code, it has ended early unless the keepers' directories show that the run has closed.
+
 ## The shape of a job
 
 One step runs a small supervisor on every node, and restarts are local. A step for each role would have let Slurm do that,

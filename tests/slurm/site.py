@@ -24,12 +24,13 @@ ClusterName=test
 SlurmctldHost=login
 SlurmUser=root
 StateSaveLocation={directory}/state
-SlurmdSpoolDir={directory}/spool-%n
+# PMIx puts a Unix socket here, whose path may have 107 bytes at most.
+SlurmdSpoolDir=/run/spool-%n
 SlurmctldLogFile={directory}/slurmctld.log
 SlurmdLogFile={directory}/slurmd-%n.log
 SlurmdPidFile=/run/slurmd-%n.pid
 MailProg=/bin/true
-TmpFS={directory}/tmp
+TmpFS=/dev/shm
 ProctrackType=proctrack/linuxproc
 TaskPlugin=task/none
 SelectType=select/cons_tres
@@ -66,7 +67,7 @@ class Site:
 
     def start(self, nodes):
         directory, names = self.directory, ["login", *(f"node{i}" for i in range(1, nodes + 1))]
-        for made in ("state", "run/munge", "tmp"):
+        for made in ("state", "run/munge"):
             (directory / made).mkdir(parents=True)
         addresses = {name: f"10.0.0.{i}" for i, name in enumerate(names, 1)}
         hosts = [f"{ip} {name} {name}.fast\n" for name, ip in {"localhost": "127.0.0.1", **addresses}.items()]
@@ -118,7 +119,6 @@ class Site:
             mount --bind {directory}/hosts /etc/hosts
             mount --bind {directory}/run /run
             mount -t tmpfs none /dev/shm
-            mount -t tmpfs none {directory}/tmp
             hostname {name}
             echo up
             read

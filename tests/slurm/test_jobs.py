@@ -113,6 +113,37 @@ def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site
     assert second.closed and second.audit() == [] and second.committed >= first.committed
 
 
+@needs_mpi
+def test_a_simulation_has_finished_only_if_its_tasks_ran(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    # PMIx cannot make this directory, so no task is launched, and srun exits with 0.
+    user.edit("job.sbatch", "\npython=", "\nexport SLURM_PMIX_TMPDIR=/dev/null/pmix\npython=")
+    epilog = tmp_path / "the user's epilog"
+    epilog.write_text('#!/bin/sh\necho "$SLURM_PROCID" >> "$0.ran"\n')
+    epilog.chmod(0o755)
+
+    state, said = user.await_end(user.submit(1, "--simulation=true", "--srun=--mpi=pmix", "--restarts=1"))
+    assert state == "FAILED", said
+    assert said.count("Starting the simulation") == 2 and "task 0 launch failed" in said
+    assert "has finished" not in said
+
+    options = shlex.join(["--task-epilog", str(epilog), "--ntasks=3", "--ntasks-per-node=3"])
+    state, said = user.await_end(user.submit(1, "--simulation=true", f"--srun={options}"))
+    assert state == "COMPLETED", said
+    assert said.count("Starting the simulation") == 1
+    assert sorted(epilog.with_suffix(".ran").read_text().split()) == ["0", "1", "2"]
+
+
+def test_a_check_that_no_node_ran_has_not_passed(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    (tmp_path / "srun").write_text("#!/bin/sh\necho task 0 launch failed >&2\n")
+    (tmp_path / "srun").chmod(0o755)
+    user.edit("job.sbatch", "\npython=", f"\nPATH={shlex.quote(str(tmp_path))}:$PATH\npython=")
+    state, said = user.await_end(user.submit(1, "--requeues=0"))
+    assert state == "FAILED"
+    assert "did not run a task on every node" in said and "task 0 launch failed" in said
+
+
 def test_trainers_share_out_the_gpus_and_fail_the_job_if_all_keep_failing(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
     user.edit("job.sbatch", "\npython=", "\nexport CUDA_VISIBLE_DEVICES=4,7\npython=")

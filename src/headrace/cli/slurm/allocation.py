@@ -12,6 +12,7 @@ HURRIED_ANSWER_S, GUESSED_LEFT_S = 10.0, 120.0
 # The batch script's own counts, which srun would otherwise apply to each step.
 TASK_VARIABLES = ("NTASKS", "NPROCS", "NTASKS_PER_NODE", "TASKS_PER_NODE", "NTASKS_PER_GPU", "DISTRIBUTION")
 IS_LOCKED = 'flock --nonblock --conflict-exit-code=99 9 9>>"$1"; [ $? = 99 ]'
+PASSED = "headrace-check-passed"
 
 
 class Allocation:
@@ -58,7 +59,7 @@ class Allocation:
 
     def check_all_can_read(self, path: os.PathLike[str]) -> None:
         problem = f"Not every node can read {path}: put the run on a file system that they share."
-        self._check_on_each_node(problem, "test", "-r", os.fspath(path))
+        self._check_on_each_node(problem, 'test -r "$1"', path)
 
     def check_all_see_lock(self, path: os.PathLike[str]) -> None:
         """The caller holds it."""
@@ -66,7 +67,7 @@ class Allocation:
             f"The lock on {path} does not hold between nodes, so a keeper of an earlier job could go on "
             "writing beside this job's: use another file system, or pass --no-locks."
         )
-        self._check_on_each_node(problem, "sh", "-c", IS_LOCKED, "sh", os.fspath(path))
+        self._check_on_each_node(problem, IS_LOCKED, path)
 
     def requeue(self) -> None:
         """Slurm answers by ending this job's processes."""
@@ -75,11 +76,15 @@ class Allocation:
     def cancel(self) -> None:
         self._ask("scancel", self.id)
 
-    def _check_on_each_node(self, problem: str, *argv: str) -> None:
+    def _check_on_each_node(self, problem: str, test: str, path: os.PathLike[str]) -> None:
+        """Each node must say that it passed: srun exits with 0 also if it could launch nothing."""
+        srun = self.srun("check", self.nodes, 1, "--mpi=none", "--output=all")
         try:
-            self._ask(*self.srun("check", self.nodes, 1, "--mpi=none"), *argv)
+            done = self._run(*srun, "sh", "-c", f"{test} && echo {PASSED}", "sh", os.fspath(path))
         except HeadraceError as error:
             raise HeadraceError(f"{problem}\n{error}") from None
+        if done.stdout.count(PASSED) != len(self.nodes):
+            raise HeadraceError(f"Slurm did not run a task on every node: see slurmd's log.\n{done.stderr}")
 
     def _field(self, code: str, timeout_s: float = ANSWER_S) -> str:
         # In a job array, the first job's id names all of them.
@@ -88,13 +93,16 @@ class Allocation:
         return next((line.partition(" ")[2] for line in lines if line.startswith(f"{self.id} ")), "")
 
     def _ask(self, *argv: str, timeout_s: float = ANSWER_S) -> str:
+        return self._run(*argv, timeout_s=timeout_s).stdout.strip()
+
+    def _run(self, *argv: str, timeout_s: float = ANSWER_S) -> subprocess.CompletedProcess[str]:
         try:
             done = subprocess.run(argv, env=self.env, capture_output=True, text=True, timeout=timeout_s)
         except (OSError, subprocess.TimeoutExpired) as error:
             raise HeadraceError(f"`{argv[0]}` did not answer ({error}): check Slurm.") from None
         if done.returncode:
             raise HeadraceError(f"`{argv[0]}` failed: {done.stderr.strip()}")
-        return done.stdout.strip()
+        return done
 
     def _expand(self, hostlist: str) -> list[str]:
         return self._ask("scontrol", "show", "hostnames", hostlist).split() if hostlist else []

@@ -45,7 +45,8 @@ PAUSE_FILE = "pausing"
 class Options:
     """verbs.py describes them."""
 
-    simulation: list[str]  # after the options for its srun
+    simulation: list[str]
+    srun: list[str]
     training: list[str]
     ranks_per_node: int
     trainer_nodes: int
@@ -215,15 +216,15 @@ class Job:
         while not self._closed:
             if (ended := self._simulation) and ended.code is not None and not due:
                 self._check_nodes()
-                # srun can exit with 0 when a node has failed under it.
+                # The loss of a node is not the simulation's failure.
                 if set(ended.nodes) <= set(self._allocation.nodes):
-                    if ended.code == 0:
+                    if ended.has_finished():
                         log.info("The simulation has finished")
                         self._finished = True
                         return
                     if (failures := failures + 1) > self._options.restarts:
-                        raise HeadraceError(ended.child.complaint())
-                    log.warning("The simulation exited with %d", ended.code)
+                        raise HeadraceError(ended.complaint())
+                    log.warning("The simulation did not finish: its srun exited with %d", ended.code)
                 due = True
             self._heed_warning()
             if due and self._status.get("phase") == "running":
@@ -232,9 +233,9 @@ class Job:
 
     def _start_simulation(self) -> Simulation:
         allocation, options = self._allocation, self._options
-        nodes = self._placement.simulation(allocation.nodes)
+        nodes, ranks_per_node = self._placement.simulation(allocation.nodes), options.ranks_per_node
         return Simulation(
-            self._supervisor, allocation, self._run, nodes, options.ranks_per_node, options.simulation
+            self._supervisor, allocation, self._run, nodes, ranks_per_node, options.srun, options.simulation
         )
 
     def _heed_warning(self) -> None:

@@ -12,6 +12,7 @@ from contextlib import suppress
 import msgspec
 
 from headrace.cli.slurm.allocation import Allocation
+from headrace.cli.slurm.ends import TaskEnds
 from headrace.cli.slurm.node import BRIEF_FILE, FAILED, Brief
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.wire.run import Run
@@ -90,9 +91,9 @@ class Simulation(Step):
         run: Run,
         nodes: Sequence[str],
         ranks_per_node: int,
+        srun_options: Sequence[str],
         command: Sequence[str],
     ) -> None:
-        """`command` may begin with options for srun."""
         starts_file = run.directory / STARTS_FILE  # a line for each
         starts = len(starts_file.read_text().splitlines()) if starts_file.exists() else 0
         with starts_file.open("a") as file:
@@ -106,5 +107,16 @@ class Simulation(Step):
         }
         # The others would wait for ever in MPI for a rank that has died.
         srun = allocation.srun("simulation", nodes, ranks_per_node, "--kill-on-bad-exit=1")
-        self.nodes = nodes
-        super().__init__(supervisor, run, "simulation", [*srun, *command], env)
+        self.nodes, self._ends = nodes, TaskEnds(run.directory, starts)
+        argv = [*srun, *self._ends.add_epilog(srun_options, env), *command]
+        super().__init__(supervisor, run, "simulation", argv, env)
+
+    def has_finished(self) -> bool:
+        """Every task has exited, and none with an error."""
+        return self.code == 0 and self._ends.are_complete()
+
+    def complaint(self) -> str:
+        if self.code:
+            return self.child.complaint()
+        problem = "Slurm keeps failing to launch the simulation's tasks, or to see them exit"
+        return f"{problem}: fix what {self.child.log} and slurmd's log say.\n{self.child.tail()}"

@@ -57,7 +57,8 @@ def slurm(
     if join:
         return join_job(run_dir, command_of(training), trainers_per_node)
     options = Options(
-        simulation=[*shlex.split(srun), *command_of(simulation)],
+        simulation=command_of(simulation),
+        srun=shlex.split(srun),
         training=command_of(training),
         ranks_per_node=ranks_per_node,
         trainer_nodes=trainer_nodes,
