@@ -25,3 +25,22 @@ def test_a_stored_file_is_let_go_without_the_cycle_collector():
         assert held() is None
     finally:
         gc.enable()
+
+
+def test_reading_a_file_leaves_nothing_for_the_cycle_collector():
+    got = []
+    disk = SimpleNamespace(read=lambda file, done: done(None))
+    vault = Vault(None, disk, SimpleNamespace(others={}, fresh=dict))
+
+    def done(data, denied):
+        got.append((data, denied))
+
+    held = weakref.ref(done)
+    gc.disable()
+    try:
+        vault.get(FileRef("segment", 1, 1, 8), done)
+        del done
+        assert got == [(None, True)]
+        assert held() is None
+    finally:
+        gc.enable()

@@ -37,6 +37,7 @@ class Roster:
         self.beat = 0
         self.beat_s, self.patience_s, self.answer_s = MIN_BEAT_S, MIN_PATIENCE_S, 0.0
         self._members = {member.id: member for member in scribe.books.layout.members()}
+        self._succeeded: set[int] = set()  # a namesake joined before they could be found silent
         self._beat_times: dict[int, float] = {}
         self._answers_s: deque[float] = deque(maxlen=256)
 
@@ -100,6 +101,7 @@ class Roster:
         for old in self.silent().intersection(namesakes) if namesakes else ():
             if not busy(old):
                 self._expel(old)
+        self._succeeded.update(old for old in namesakes if self._never_heard(old))
         log.info("Stager %s joins", member.name)
         self._members[member.id] = member
         self._scribe.enter(Joined(member.id, "stager", member.name))
@@ -109,7 +111,13 @@ class Roster:
         horizon = self._clock() - max(self._config.run.lost_after_s, 4 * self.patience_s)
         # Silence begins with the first beat left unanswered: beats may have been further apart than this.
         overdue = next((at for at in reversed(self._beat_times.values()) if at < horizon), horizon)
-        lost = [s for s, seen in self.seen.items() if seen.answered_at < overdue and s in self._members]
+        self._succeeded = set(filter(self._never_heard, self._succeeded))
+        replaced = self._succeeded & self.silent() if self._succeeded else ()
+        lost = [
+            s
+            for s, seen in self.seen.items()
+            if (seen.answered_at < overdue or s in replaced) and s in self._members
+        ]
         if lost := [stager for stager in lost if not busy(stager)]:
             for stager in lost:
                 self._expel(stager)
@@ -125,6 +133,9 @@ class Roster:
         groups = arrange(books.layout.groups, self._members.values(), self._config.staging.group_size)
         books.layout = Layout(books.layout.epoch + 1, groups, model or books.layout.model)
         self._scribe.file_segment()
+
+    def _never_heard(self, stager: int) -> bool:
+        return stager in self.seen and self.seen[stager].status is None
 
     def _expel(self, stager: int) -> None:
         log.warning("Stager %s is lost", self._members.pop(stager).name)

@@ -1,8 +1,5 @@
 """The keeper's process, with its etcd member beside it."""
 
-import ctypes
-import gc
-
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import FileDisk
 from headrace.keeper.etcd.gateway import Gateway
@@ -10,6 +7,7 @@ from headrace.keeper.etcd.member import Member
 from headrace.keeper.etcd.move import check_not_moved
 from headrace.keeper.feeders import FANOUT
 from headrace.keeper.keeper import Keeper
+from headrace.keeper.tidying import Tidying
 from headrace.wire.host import RealHost
 from headrace.wire.locks import locked
 from headrace.wire.logs import start_logging
@@ -18,7 +16,6 @@ from headrace.wire.settled import settle
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
-TIDY_EVERY_S = 30.0
 
 
 def run_keeper(run: Run, index: int, resume: bool) -> None:
@@ -40,20 +37,9 @@ def _serve(run: Run, index: int, resume: bool) -> None:
     store = Gateway(run, index, world)
     keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
-    world.after(TIDY_EVERY_S, lambda: _give_memory_back(world))
+    Tidying(world, lambda: keeper.term.scribe.head.term if keeper.term else None)
     member.start()
     try:
         world.run()
     finally:
         member.stop()
-
-
-def _give_memory_back(world: RealHost) -> None:
-    """A term that has ended is one large cycle, and a keeper makes too few others to set off a collection.
-
-    Nor would malloc return what a term needed only once, such as the segments that it read to begin with.
-    """
-    gc.collect()
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # glibc's
-        trim(0)
-    world.after(TIDY_EVERY_S, lambda: _give_memory_back(world))

@@ -32,22 +32,28 @@ class Vault:
         With None comes whether every keeper has said that it has no good copy.
         """
         untried = list(self._peers.fresh().values())
-        denials = [True]
 
-        def ask_next() -> None:
-            if untried:
-                Download(self._host, untried.pop(), file, downloaded)
+        def read(data: Bytes | None) -> None:
+            if data is None:
+                self._fetch(file, done, untried, denials=1)
             else:
-                done(None, sum(denials) > len(self._peers.others))
+                done(data, False)
 
+        self._disk.read(file, read)
+
+    def _fetch(
+        self, file: FileRef, done: Callable[[Bytes | None, bool], None], untried: list[str], denials: int
+    ) -> None:
         def downloaded(data: Bytes | None, denied: bool) -> None:
             if data is None:
-                denials.append(denied)
-                ask_next()
+                self._fetch(file, done, untried, denials + denied)
             else:
                 self._disk.write(file, data, lambda ok: done(data, False))
 
-        self._disk.read(file, lambda data: ask_next() if data is None else done(data, False))
+        if untried:
+            Download(self._host, untried.pop(), file, downloaded)
+        else:
+            done(None, denials > len(self._peers.others))
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
         link.receiver = FileServer(self._host, self._disk)
@@ -139,4 +145,5 @@ class Upload(Receiver):
         done, self._done = self._done, None
         if done:
             self._link.close()
+            del self._link  # which refers to this, and would make a cycle for every segment
             done(ok)
