@@ -128,7 +128,9 @@ asked nothing, and left no process.
 | With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
 | The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
 | Every keeper listed every segment in memory, for 7 MB an hour (suspected in the soak, and found with `tracemalloc`) | Only checkpoints are listed |
-| A keeper grew by 7 to 9 MiB on taking charge, and kept that (the second soak). Every swap left two reference cycles, which waited for a collection that comes only every 50,000 objects. Trimming the heap alone saved 1 MiB, and collecting young objects often made it 17. | The cycles are gone, and the step is 1.5 to 2.3 MiB. Ended terms are collected every 30 s. |
+| A keeper grew by 7 to 9 MiB on taking charge, and kept that (the second soak). Every swap left two reference cycles, which waited for a collection that comes only every 50,000 objects. Trimming the heap alone saved 1 MiB, and collecting young objects often made it 17. | The cycles are gone, and the step is 1.5 to 2.3 MiB. Ended terms are collected within 30 s. |
+| That collection stopped the keeper in charge every 30 s: for 4.3 ms (8.3 at most, and 0.3 more to trim the heap) with the state of 512 stagers and 4,096 feeders alone in a process, and for 7 to 23 ms in a small run on a full machine. Each found 3,100 objects, nearly all in cycles left by storing and reading segments. | Those cycles are gone. A keeper that stays in charge collects only after 5,000 new objects. Through four minutes of kills, two keepers in charge each collected once, and neither grew by more than 0.4 MiB while in charge. |
+| After power loss everywhere, the restore waited 3 s instead of 1 (14 machines). A restarted stager joined in a term's first 80 ms, before its dead namesake could be found silent, so that one stayed a member and might have had a replica. | A stager that was never heard, and whose namesake has joined, is lost as soon as it is silent. In the simulator, with `lost_after_s = 20`, the next version came after 1.6 to 1.8 s, not 12.5 to 12.8. |
 | etcd went from 18 threads to 28, and from 73 MiB to 82, in the same soak | `GOMAXPROCS=4` and `GOGC=50`: after three minutes, 10 or 11 threads and 50 MiB, against 26 to 29 and 63 to 70 |
 | A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
 

@@ -86,3 +86,26 @@ Large values are costly all the same. A swap of 500 KB took 30-41 ms, so 200 a s
 keeps its last 5,000 entries in memory, which no flag changes: a member grew to about 1.1 GB after 1,066 such swaps,
 and by that rule would level off between 2.5 and 5 GB (not run that long). With small values it was near 50 MB. **Keep the
 usual swap to a few kilobytes**, and put bulk in segment files.
+
+### Where a member's memory levels off
+
+In soaks of 30 minutes it was still rising. So the swaps of a chaos run, 1.2 KB on average, were replayed in a loop against three
+members, at about 340 a second on a busy machine. A soak makes about 20 a second, so 160,000 stand for over two hours.
+
+| Swaps | 1 | 5,000 | 10,000 | 40,000 | 80,000 | 120,000 | 160,000 |
+|---|---|---|---|---|---|---|---|
+| The leader's resident MiB | 31 | 57.0 | 61.4 | 63.7 | 64.4 | 65.1 | 66.1 |
+| A follower's | 30 | 54.0 | 55.9 | 59.2 | 60.9 | 60.0 | 61.8 |
+| A follower's live heap | | | 27.2 | 27.5 | 27.6 | 27.7 | 27.7 |
+
+**The live heap is level from 10,000 swaps on, within 0.5 MiB.** By etcd's sampling profiler, 6 to 11 MiB of it are the last 5,000 entries,
+and about 17 are fixed queues and buffers for the peers. The database stayed under 2.3 MiB, so compaction keeps up. The rest of the
+mapped files, 20 MiB, is the program.
+
+Resident memory goes on creeping, by about 1 MiB an hour of life. That fits pages being touched for the first time: Go lets the heap
+reach 1.5 times what is live, 42 MiB, and the queues are allocated long before they are used. With the files and the runtime's own, that
+puts the ceiling near 70 MiB. It is inferred, not reached: the highest reading was 68.1, in another run of 140,000. Larger swaps raise it
+by 7,500 times their size.
+
+No setting was changed. `--snapshot-count` is already 500, so it governs a tenth of the entries kept. `GOGC=25` was 7 MiB lower at
+50,000 swaps, but crept no less (1.5 to 4.1 MiB from 10,000 on, against about 3), and took a tenth more CPU.

@@ -283,6 +283,7 @@ sample was unaccounted for. Gauges are given from the middle third to the last, 
 **etcd's memory is lower, but not shown to be level.** Each member that was never killed went from 42 to 46 MiB in the first three
 minutes to 61 or 62 in the last. In seed 300 it stayed there for the last nine minutes; in seed 200 it was still rising by about 1 MiB in
 three minutes. A keeper still rises in steps, of up to 5.5 MiB, and none ended above 78.3. Only a run of hours would show a ceiling.
+Driven faster than life, etcd has one near 70 MiB: see [etcd.md](etcd.md#where-a-members-memory-levels-off).
 
 ### Chaos on quiet machines
 
@@ -355,7 +356,24 @@ any remaining disk.
 
 The last row is slower than in both earlier rounds (6.2 to 7.1 s). It counts from the order to start the processes, whereas
 chaos's target of 10 s counts from when a quorum and a trainer are up. Of the 11.4 s, 8.1 passed before a keeper took charge.
-Slower machines may explain some of that; the cause was not found.
+
+The logs account for it afterwards. The earlier rounds' figures are from their three runs with a keeper destroyed.
+
+| Part of the 11.4 s | s | Earlier | Why |
+|---|---|---|---|
+| Starting Python, until a stager listens | 1.7 | | On 2 cores, beside a trainer's imports |
+| Until the first etcd member starts | 2.2 | About the same | The roll call waits 2 s for the absent keeper |
+| Until the second does | 1.9 | 0.9 to 2.1 | It hears that one is running, so it first looks for a quorum to join. Each look waits out both peers. |
+| etcd's election, and its first entry | 0.1 | Under 0.3 | |
+| Until a keeper takes charge | **2.1** | Next to none | This time the destroyed keeper was the one in charge. The others never heard it, so they watch the head for 2 s. |
+| Until the commit is restored | **3.2** | 1.2 to 1.6 | A bug: one dead stager stayed a member, so the keeper gave its trainer 3 s, not 1 s. See [bugs.md](bugs.md). |
+
+The bug is fixed. The other waits are as they were: those of the roll call guard against an old disk. On loopback, with three keepers
+and a load of up to 35, taking charge took 1.3 to 2.4 s with all there and 5.8 to 7.0 s with the one in charge gone (six runs each).
+Under Go's own settings it took 1.7 to 1.8 s and 6.0 to 7.5 s (three each), so `GOMAXPROCS=4` and `GOGC=50` are not the cause.
+
+The 9.1 s cannot be split like this, since the log of the keeper in charge went with its machine. Slow starts would explain it:
+stagers listened after 2.7 s, not 1.1, and even with the keepers untouched trainers took 8.0 s, not 6.1.
 
 ### Three more changed tests, read by somebody else
 
