@@ -77,14 +77,8 @@ def loss_of(batch):
 
 def evaluate(batch):
     loss, kinds = loss_of(batch), batch.kinds.values()
-    notes.write(
-        "exam",
-        version=trainer.version,
-        loss=float(loss),
-        ids=[sample for samples in kinds for sample in samples.ids],
-        wrong=[samples.kind for samples in kinds if not is_intact(samples)],
-        learning=model.training or loss.requires_grad,
-    )
+    wrong = [samples.kind for samples in kinds if not is_intact(samples)]
+    notes.write_exam(trainer.version, batch, loss, wrong, model.training)
     return loss
 
 

@@ -68,6 +68,15 @@ def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | Non
     return result
 
 
+def check_seeds(seeds: range, must_see: tuple[str, ...]) -> None:
+    """Every promise holds in each, and between them they have some of every count in `must_see`."""
+    results = [simulate(seed) for seed in seeds]
+    broken = {result.seed: result.violations for result in results if result.violations}
+    assert not broken, broken
+    unseen = [key for key in must_see if not sum(result.counts[key] for result in results)]
+    assert not unseen, f"these seeds have no {unseen}"
+
+
 def _play(site: Site, faults: Faults, result: Result) -> None:
     world, scenario, truth = site.world, site.scenario, site.truth
     if not scenario.calm:

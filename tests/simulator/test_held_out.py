@@ -6,16 +6,14 @@ from headrace.core.holdout import Holdout
 from headrace.core.records import Evaluated
 from headrace.stager.exam_pool import ExamPool
 from tests.simulator.scenario import HOLDING_OUT_FROM
-from tests.simulator.story import simulate
+from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = range(HOLDING_OUT_FROM, HOLDING_OUT_FROM + 40), 10
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])
 def test_every_promise_holds_with_samples_held_out(first):
-    results = [simulate(seed) for seed in range(first, first + CHUNK)]
-    assert {result.seed: result.violations for result in results if result.violations} == {}
-    assert all(sum(result.counts[key] for result in results) for key in ("held_out", "scores", "faults"))
+    check_seeds(range(first, first + CHUNK), must_see=("held_out", "scores", "faults"))
 
 
 def a_rewind_draws_afresh(patch):

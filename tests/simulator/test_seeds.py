@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from tests.simulator.story import simulate
+from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = 500, 10
 
@@ -31,9 +31,7 @@ REGRESSIONS = {
 
 @pytest.mark.parametrize("first", range(0, SEEDS, CHUNK))
 def test_every_promise_holds(first):
-    results = [simulate(seed) for seed in range(first, first + CHUNK)]
-    assert {result.seed: result.violations for result in results if result.violations} == {}
-    assert all(sum(result.counts[key] for result in results) for key in ("used", "versions", "faults"))
+    check_seeds(range(first, first + CHUNK), must_see=("used", "versions", "faults"))
 
 
 @pytest.mark.parametrize("seed", REGRESSIONS, ids=REGRESSIONS.values())

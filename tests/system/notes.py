@@ -16,6 +16,12 @@ class Notes:
         with (self.directory / f"{what}.{socket.gethostname()}.{os.getpid()}.jsonl").open("a") as file:
             file.write(json.dumps(fields) + "\n")
 
+    def write_exam(self, version, batch, loss, wrong, training):
+        """A held-out batch was scored. `training` is the mode that the model was in."""
+        ids = [sample for samples in batch.kinds.values() for sample in samples.ids]
+        learning = training or loss.requires_grad
+        self.write("exam", version=version, loss=float(loss), ids=ids, wrong=wrong, learning=learning)
+
     def read(self, what):
         """In order within each process. A line that is still being written is left out."""
         texts = [path.read_text() for path in sorted(self.directory.glob(f"{what}.*.jsonl"))]

@@ -52,14 +52,8 @@ def loss_of(batch):
 
 def evaluate(batch):
     loss, kinds = loss_of(batch), batch.kinds.values()
-    notes.write(
-        "exam",
-        version=trainer.version,
-        loss=float(loss),
-        ids=[sample for samples in kinds for sample in samples.ids],
-        wrong=[wrong for samples in kinds for wrong in wrong_fields(samples)],
-        learning=model.norm.training or loss.requires_grad,
-    )
+    wrong = [wrong for samples in kinds for wrong in wrong_fields(samples)]
+    notes.write_exam(trainer.version, batch, loss, wrong, model.norm.training)
     return loss
 
 
