@@ -141,6 +141,8 @@ The simulator had missed the cuts because it asked for progress only after heali
 | Bug | Found by | Fix |
 |---|---|---|
 | `status` folded a ledger of any size whenever no keeper answered | Reading | Only the end of a large one is read; see [watching.md](watching.md) |
+| A finished run's worst block was 173 ms where the live run had shown 269 ms, and the audit passed a `close` of over a second | Using it | The ledger gets the ring's own maximum; see [watching.md](watching.md#figures-of-a-finished-run) |
+| After a long drain, a finished run's average rates were seven times too high | Using it | They go by the versions' own times |
 | With the keepers paused, `status` said that nothing was used and 69% rolled back | Pausing them | Silence is not taken for a crash |
 | A change of keeper was a red alarm, with the advice to start the keepers | A live run of 256 trainers | `handover`, for 15 s |
 | Just after it, the worst block was 0 ms, and the advice to start the simulation | The same | The chronicle has the worst block; feeders get 5 s to be heard |
@@ -183,8 +185,6 @@ versions. Its learning rate never decayed. Now it does.
 - **P1 falls short: samples in no open range** (chaos seed 305, at 5819b60). A rank restarted, put two steps, and was killed before any
   record of that incarnation reached the ledger. `fate` calls those 426 samples `open`, but `open_ranges` does not cover them, and the
   simulator excuses the case. See [promises.md](promises.md). Fix this first.
-- A finished run's average rates divide all that was used by the time in which ranks were putting, so a long drain makes
-  them too high. And its worst block was 173 ms where the live run had shown 269 ms, probably for opening or closing.
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
   their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in

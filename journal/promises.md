@@ -380,5 +380,11 @@ stagers listened after 2.7 s, not 1.1, and even with the keepers untouched train
 | Change | As strict? |
 |---|---|
 | The soak's limit on the checkpoints' late peak | Stricter: it only adds a check. Against the first rule it excuses just a third file, so long as the median is two files. |
-| The simulator's `run_ended` for pairs | Stricter: whatever it excuses was excused before. It still accepts `run_ended` for the last pairs of a rank that died long before the stop. |
+| The simulator's `run_ended` for pairs | Stricter: whatever it excuses was excused before. It still accepted `run_ended` for the last pairs of a rank that died long before the stop; see below. |
 | `_send` became `_swap` in a planted bug of the simulator | Yes. The bug, the seeds and the wanted violation are the same, and it is still caught. |
+
+That leniency hid a false reason. A running feeder sees the death at once, and writes `no_target`. But one that was paused across
+both the death and the stop read the keeper's link first, and wrote `run_ended`, as a test with real processes showed for both
+libraries. Once the run has stopped, a feeder now looks at the rank's socket before it gives up any pair. The simulator no longer accepts
+`run_ended` for a waiting pair whose rank went or rewound while the run was running, and a planted bug shows that it notices.
+Seeds 2,000,000 to 2,000,399 pass. They did not find the false reason, so the test with real processes is what guards against it.

@@ -73,6 +73,24 @@ In a run of 256 trainers and 2,048 feeders that lost a group and changed its kee
 fold: `status` took 0.6 s on its 19 MB, and 2.7 s with `--exact` (the books were put into that ledger afterwards, by
 replaying it). Ledgers of up to 16 MB are still folded, since only a fold tells what was trained on, and finds what is missing.
 
+## Figures of a finished run
+
+**The worst block.** The live figure came from a word in the ring's header, and the ledger's from each lot's entry, which is
+written before the put returns. So the ledger and the audit missed all that follows: waking the feeder, giving memory back,
+closing, and any step with no slot. We had also suspected opening, but the first lot includes that. With a rank frozen inside
+`close`, the live run showed 1,267 ms and the ledger 2.0 ms (in C, 1,472 and 2.7).
+
+The header now names the step as well, and the feeder writes a `Stalled` row whenever the word passes what it has written
+down, so a rank costs one row for each new record. A field in `RankClosed` would not do: a rank says that it has closed before the call
+returns, and one that never closes has a worst step too. Two small gaps were closed with it: neither library counted
+the time to publish a lot, and C did not count `declare`. Still missing is a block that the rank finishes after the run has
+closed, or with no feeder to hand its ring to.
+
+**Average rates** divided all that was used by the time in which ranks were putting: 62 versions a second, where the
+versions' own times give 8.8. Letting the keeper's clock run through the drain would lose the seconds since the chronicle was
+last filed at each change of keeper, and count a run that idles before its stop. So the chronicle sums the gaps between
+updates, which follow from the ledger alone. The offered rate still goes by the keeper's clock, and a change of keeper raises it a little.
+
 ## Cost
 
 | | |

@@ -1,5 +1,6 @@
 """Feeders, ranks and stagers that are late, paused or killed."""
 
+import os
 import signal
 import socket
 
@@ -7,7 +8,7 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.records import RankClosed, RankOpened, Superseded
+from headrace.core.records import Dropped, Phase, RankClosed, RankOpened, Stalled, Superseded
 from headrace.producer.handover import create_ring_file, socket_address
 from headrace.producer.ring import Geometry
 from headrace.producer.writer import RingWriter
@@ -63,6 +64,20 @@ def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):
     world.until(lambda: world.keeper.of(RankOpened))
     rank.kill()
     world.until(lambda: [row.how for row in world.keeper.of(RankClosed)] == ["died"])
+
+
+@pytest.mark.parametrize("step", [None, 900])
+def test_opening_is_recorded_with_the_first_step_or_else_at_the_end(world, step):
+    world.feeder()
+    out = world.producer()
+    world.until(lambda: world.keeper.of(RankOpened))
+    world.run_for(0.1)
+    assert not world.keeper.of(Stalled)
+    if step:
+        out.put(step, x=TILES[:1])
+    out.close()
+    world.until(lambda: world.keeper.of(Stalled))
+    assert {(row.step, row.blocked_ms > 0) for row in world.keeper.of(Stalled)} == {(step or 0, True)}
 
 
 def test_a_paused_feeder_gets_the_ring_of_a_rank_that_has_long_gone(world):
@@ -186,3 +201,22 @@ def test_a_node_has_one_feeder(world):
     world.feeder()
     with pytest.raises(HeadraceError, match="has a feeder already"):
         world.feeder()
+
+
+def test_a_rank_that_died_before_the_stop_leaves_no_target_though_a_paused_feeder_hears_the_stop_first(world):
+    feeder = world.spawn()
+    rank = world.spawn_rank(
+        "import sys, time, numpy; out = Producer(sys.argv[1], node='node');"
+        "out.declare('k', tile=(4,), target_after=1); out.put(0, 'k', x=numpy.ones(8)); time.sleep(300)"
+    )
+    world.until(lambda: world.keeper.counts["offered"])
+    feeder.send_signal(signal.SIGSTOP)
+    os.waitpid(feeder.pid, os.WUNTRACED)
+    world.run_for(0.1)  # so that the keeper's link is the first with something to read
+    rank.kill()
+    rank.wait()
+    world.keeper.bulletin.phase = Phase.DRAINING
+    world.run_for(0.1)
+    feeder.send_signal(signal.SIGCONT)
+    world.until(lambda: world.keeper.of(Dropped))
+    assert [row.reason for row in world.keeper.of(Dropped)] == ["no_target"]

@@ -86,7 +86,7 @@ class Checks:
         if reason == "target_dropped":
             return target is not None and not target.receipt.kept
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(lot):
-            return True
+            return self._truth.ended_in.get(lot.incarnation) is not Phase.RUNNING  # or it is no_target
         if reason in ("non_finite", "skipped"):
             lottery = Lottery(self._config.run.seed, lot)
             return {lottery.ticket(index) for index in indices.tolist()} <= self._truth.excuses[reason, lot]

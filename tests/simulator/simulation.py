@@ -40,6 +40,7 @@ class RankLoop:
         self._sources: dict[Feeder, Source] = {}
         self._unstaged: list[Put] = []
         self._blocked_s = 0.0
+        self._incarnation = self._rank.incarnation
         self.step = process.random.randrange(3)
         self.finishing = False
         self.swell = 1  # multiplies the size of the next step
@@ -94,9 +95,10 @@ class RankLoop:
         self._note(lot, receipt, columns)
 
     def _note(self, lot: Lot, receipt: Receipt, columns: list[tuple[bytes, list[int]]]) -> Put:
-        self._truth.puts[lot] = put = Put(
-            receipt, self._process.now(), self._truth.head.phase, self._stranded, columns
-        )
+        phase = self._truth.head.phase
+        if lot.incarnation != self._incarnation:
+            self._truth.ended_in[self._incarnation], self._incarnation = phase, lot.incarnation
+        self._truth.puts[lot] = put = Put(receipt, self._process.now(), phase, self._stranded, columns)
         self._unstaged.append(put)
         self._ring_bell()
         return put
@@ -113,8 +115,10 @@ class RankLoop:
 
     def _attach(self, feeder: Feeder) -> None:
         self._sources[feeder] = feeder.attach(RingReader(self._ring))
+        self._sources[feeder].has_gone = lambda: not self._process.alive
 
     def _hang_up(self) -> None:
+        self._truth.ended_in[self._incarnation] = self._truth.head.phase
         if self._feeder:
             process, feeder = self._feeder
             self._tell(process, lambda: feeder.hung_up(self._sources[feeder]))

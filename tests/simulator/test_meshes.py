@@ -2,18 +2,17 @@
 
 import pytest
 
+from headrace.core.records import Reason
 from headrace.feeder.pairs import Copy, Pairs
 from tests.simulator.scenario import CUTTING_FROM
-from tests.simulator.story import simulate
+from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = range(CUTTING_FROM, CUTTING_FROM + 40), 10
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])
 def test_every_promise_holds_with_whole_arrays(first):
-    results = [simulate(seed) for seed in range(first, first + CHUNK)]
-    assert {result.seed: result.violations for result in results if result.violations} == {}
-    assert all(sum(result.counts[key] for result in results) for key in ("used", "no_target", "faults"))
+    check_seeds(range(first, first + CHUNK), must_see=("used", "no_target", "faults"))
 
 
 def a_target_is_freed_before_its_pair_is_cut(patch):
@@ -25,11 +24,21 @@ def a_step_gives_up_just_before_its_target(patch):
     patch.setattr(Pairs, "reach", lambda self, incarnation, step: reach(self, incarnation, step + step % 2))
 
 
+def the_stop_is_blamed_for_a_rank_that_ended_before_it(patch):
+    give_up = Pairs.give_up
+
+    def blame(self, *reason, **before):
+        give_up(self, *reason, **before) if before else give_up(self, Reason.RUN_ENDED)
+
+    patch.setattr(Pairs, "give_up", blame)
+
+
 @pytest.mark.parametrize(
     ("bug", "words"),
     [
         (a_target_is_freed_before_its_pair_is_cut, "not those that were put"),
         (a_step_gives_up_just_before_its_target, "untrue"),
+        (the_stop_is_blamed_for_a_rank_that_ended_before_it, "run_ended"),
     ],
 )
 def test_a_planted_bug_is_caught(monkeypatch, bug, words):

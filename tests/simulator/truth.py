@@ -54,6 +54,7 @@ class Truth:
     def __init__(self, world: World, spec: ModelSpec, platters: list[Platter]) -> None:
         self._world, self.spec, self.platters = world, spec, platters
         self.puts: dict[Lot, Put] = {}
+        self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
         self.longest_block_s = 0.0
         self.excuses: defaultdict[tuple[str, Lot], set[int]] = defaultdict(set)  # tickets, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number

@@ -50,7 +50,11 @@ static void raise_to(Word *word, int64_t value) {
 /* Counts the time since then towards the present step. */
 static void spend(headrace *out, double since) {
     out->rank.budget.spent_s += now_s() - since;
-    raise_to(&out->rank.writer.ring->header.blocked_us, (int64_t)(out->rank.budget.spent_s * 1e6));
+    Header *header = &out->rank.writer.ring->header;
+    int64_t blocked_us = (int64_t)(out->rank.budget.spent_s * 1e6);
+    if (blocked_us < load(&header->blocked_us)) return;
+    store(&header->blocked_step, out->rank.step);
+    store(&header->blocked_us, blocked_us);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -135,9 +139,11 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes) {
 headrace_status headrace_declare(headrace *out, const char *name, const headrace_declaration *declaration) {
     Kind *kind;
     TRY(check_open(out));
+    double began = now_s();
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     headrace_status status = hr_declare(kind, declaration);
     hr_forget_unused_kind(&out->rank.kinds);
+    spend(out, began);
     return status;
 }
 
@@ -149,7 +155,7 @@ headrace_status headrace_put(headrace *out, int64_t step, const char *kind, cons
     TRY(check_open(out));
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, fields, field_count, receipt));
-    double began = now_s();
+    double began = out->rank.charged_until;
     hr_ring_doorbell(&out->handover);
     hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, began);
     Extent idle = left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};

@@ -114,7 +114,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     else if (load(&writer->ring->header.stopped)) lot->cut_reason = CUT_RUN_ENDED;
     else done = copy(rank, put, &lottery, is_target);
     hr_finish_copying();
-    hr_charge(&rank->budget, rank->kinds, put->kind, now_s() - lot->put_at, done);
+    rank->charged_until = now_s();
+    hr_charge(&rank->budget, rank->kinds, put->kind, rank->charged_until - lot->put_at, done);
     lot->blocked_ms = rank->budget.spent_s * 1e3;
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, lot, &lottery);

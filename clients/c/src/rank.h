@@ -11,6 +11,7 @@ typedef struct {
     Kind *kinds;
     Budget budget;
     int64_t step, step_bytes;
+    double charged_until; /* the latest put's time from here on is for the caller to count */
 } Rank;
 
 /* Nothing is published until the end, and nothing at all if it fails. */

@@ -24,7 +24,7 @@ static inline int64_t load(const Word *word) { return atomic_load_explicit(word,
 typedef struct {
     char magic[8];
     Word rank, slots, names_bytes, incarnation, published, slots_used, closed, blocked_us;
-    Word tally_first, tally_last, tally_samples, reserved;
+    Word tally_first, tally_last, tally_samples, reserved, blocked_step;
     _Alignas(128) _Atomic double keep_rate; /* from here on, the feeder writes */
     Word stopped, feeder, releases, refused;
 } Header;

@@ -14,7 +14,7 @@ from typing import Literal
 import msgspec
 from msgspec import Struct, field
 
-from headrace.core.records import Entry, Page, Remembered, Version, inflate
+from headrace.core.records import Entry, Page, Phase, PhaseChange, Remembered, Version, inflate
 from headrace.core.vitals import Activity, TrainerVitals, Vitals
 
 BLOCK_BINS, CURVE_BINS, MAP_COLUMNS, MAP_ROWS = 1024, 512, 128, 32
@@ -97,6 +97,26 @@ class Coverage(Struct, array_like=True):
         cells[row] = before[0] + offered, before[1] + kept
 
 
+class Pace(Struct, array_like=True):
+    """The updates so far, and the gaps between them. The time for which a run was closed is no gap."""
+
+    updates: int = 0
+    fresh: int = 0
+    fresh_bytes: int = 0
+    gaps: int = 0
+    gaps_s: float = 0.0
+    last_time: float | None = None
+
+    def add(self, update: Version) -> None:
+        self.updates += 1
+        self.fresh += sum(bundle.fresh for bundle in update.bundles)
+        self.fresh_bytes += sum(bundle.fresh_bytes for bundle in update.bundles)
+        if self.last_time is not None:
+            self.gaps += 1
+            self.gaps_s += max(0.0, update.time - self.last_time)  # keepers' clocks may differ
+        self.last_time = update.time
+
+
 class Node(Struct, array_like=True):
     """A stager, with its trainers."""
 
@@ -151,6 +171,7 @@ class Chronicle(Struct):
     coverage: Coverage = field(default_factory=Coverage)
     training: Curve = field(default_factory=Curve)
     held_out: Curve = field(default_factory=Curve)
+    pace: Pace = field(default_factory=Pace)
     restores: list[int] = field(default_factory=list)
     scene: Scene = field(default_factory=Scene)
 
@@ -163,8 +184,11 @@ class Chronicle(Struct):
                 self.held_out.add(score.version, score.loss, score.samples)
         elif isinstance(entry, Version) and entry.decision.restores is None:
             self.training.add(entry.decision.version, entry.decision.loss)
+            self.pace.add(entry)
         elif isinstance(entry, Version) and entry.decision.version:
             self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
+        elif isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED:
+            self.pace.last_time = None
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -124,6 +124,14 @@ class Unrecorded(Record):
     so_far: bool = False  # the rank is still counting: if the run is resumed, its own row replaces this one
 
 
+class Stalled(Record):
+    """A rank's longest step so far, where no Offered has all of it: as when closing followed the last put."""
+
+    rank: int
+    step: int
+    blocked_ms: float
+
+
 class Relayed(Record):
     """A bridge has put all of this step of an outside stream. With no `step`, the stream ended before it."""
 
@@ -157,7 +165,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | HeldOut | Evaluated | Relayed | TrainerEvent | SignedOff
+    | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 

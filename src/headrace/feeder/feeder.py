@@ -110,7 +110,9 @@ class Feeder:
     def _report(self) -> FeederReport:
         self._read()
         now, news = self._host.now(), self._news
-        self._blocked_ms = max([self._blocked_ms, *(source.reader.blocked_ms for source in self._sources)])
+        for source in self._sources if not self._diary.signed_off else ():
+            source.note_longest_block(last_chance=source.done)
+        self._blocked_ms = max([self._blocked_ms, *(source.blocked_ms for source in self._sources)])
         for source in [source for source in self._sources if source.done]:
             self._sources.pop(source)()
         running = [source for source in self._sources if not source.ended]

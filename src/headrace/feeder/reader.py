@@ -117,8 +117,9 @@ class RingReader:
         return ring.ENDINGS.get(self._header[ring.CLOSED])
 
     @property
-    def blocked_ms(self) -> float:
-        return self._header[ring.BLOCKED_US] / 1e3
+    def longest_block(self) -> tuple[float, int]:
+        """In milliseconds, and its step, which is negative until the first put."""
+        return self._header[ring.BLOCKED_US] / 1e3, self._header[ring.BLOCKED_STEP]
 
     @property
     def reserved_bytes(self) -> int:

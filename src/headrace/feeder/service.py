@@ -2,6 +2,7 @@
 
 import logging
 import mmap
+import select
 import socket
 from collections.abc import Callable
 from functools import partial
@@ -68,11 +69,12 @@ class FeederService:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""
         for peer, inode, memory in find_rings(self._run, self._node):
             try:
-                self._ranks[peer] = self._collected[inode] = self._attach(memory)
+                self._collected[inode] = self._attach(memory)
             except ValueError as error:
                 self._complain("a ring", str(error))
                 peer.close()
             else:
+                self._admit(peer, self._collected[inode])
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
@@ -138,7 +140,10 @@ class FeederService:
             self._hang_up(peer)
             return
         del self._unproved[peer]
-        self._ranks[peer] = source
+        self._admit(peer, source)
+
+    def _admit(self, peer: socket.socket, source: Source) -> None:
+        self._ranks[peer], source.has_gone = source, partial(_has_hung_up, peer)
 
     def _attach(self, memory: mmap.mmap) -> Source:
         reader = RingReader(memory)
@@ -157,3 +162,12 @@ class FeederService:
         self._unproved.pop(peer, None)
         self._ranks.pop(peer, None)
         peer.close()
+
+
+def _has_hung_up(peer: socket.socket) -> bool:
+    """Even if what it sent before is still unread."""
+    if peer.fileno() < 0:
+        return True
+    poll = select.poll()
+    poll.register(peer, select.POLLRDHUP)
+    return bool(poll.poll(0))

@@ -20,6 +20,7 @@ from headrace.core.records import (
     RankOpened,
     Reason,
     Relayed,
+    Stalled,
     Superseded,
     Unrecorded,
 )
@@ -53,6 +54,8 @@ class Source:
         self.reader, self._diary, self._backlog, self._drops = reader, diary, backlog, drops
         self.demand = Demand()
         self.hung_up = False  # set by whoever sees the rank's socket close
+        self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
+        self.blocked_ms = 0.0  # the longest step that is written down
         self.ended = False  # nothing more will be read
         self._pairs = Pairs(backlog, seed)
         self._stopped = False
@@ -83,6 +86,8 @@ class Source:
         if self.ended:
             return False
         reader = self.reader
+        # After a pause the stop may be heard before an earlier death, which is why the last pairs are lost.
+        self.hung_up = self.hung_up or (self._stopped and self.has_gone())
         ending = reader.ending  # before the entries, so that none can follow it unseen
         counted = reader.last_tally(self._incarnation)  # likewise
         for _ in range(ENTRIES_AT_ONCE):
@@ -128,6 +133,16 @@ class Source:
             pass
         if not self.ended and (tally := self.reader.last_tally(self._incarnation)):
             self._write_tally(tally, so_far=True)
+        self.note_longest_block(last_chance=True)
+
+    def note_longest_block(self, last_chance: bool) -> None:
+        """It may still grow after `ended`, since a rank says that it has closed before the call returns."""
+        rank, (blocked_ms, step) = self.reader.rank, self.reader.longest_block
+        # Opening counts towards the first step, so it waits until that is known.
+        if blocked_ms > self.blocked_ms and (last_chance or (step >= 0 and not self._diary.full)):
+            self.blocked_ms, step = blocked_ms, max(0, step)
+            self._diary.write(Stalled(rank, step, blocked_ms))
+            self._diary.note_put(rank, step, 0, 0, blocked_ms)
 
     def confirm(self) -> None:
         """More of the diary has become durable."""
@@ -164,6 +179,7 @@ class Source:
 
         counted = reader.is_recorded(place)
         diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
+        self.blocked_ms = max(self.blocked_ms, entry.blocked_ms)
         if not counted:
             diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
             diary.note_put(lot.rank, lot.step, lot.count, intact, entry.blocked_ms)

@@ -56,6 +56,10 @@ class Monitor:
             vitals.spent_s = dict(Counter(earlier.spent_s) + Counter(vitals.spent_s))
         self._vitals[stager] = vitals
 
+    @property
+    def worst_block_ms(self) -> float:
+        return self._chronicle.blocks.worst[0] if self._chronicle else 0.0
+
     def pack(self) -> bytes:
         """Empty in the first moments of a term."""
         return self._chronicle.pack() if self._chronicle and self._lately.last else b""

@@ -129,6 +129,8 @@ class Term:
             self.scribe, self._roster, self._rounds, self._orders, self._feeders
         )
         status |= {"etcd_leader": self._store.leader, "error": self._checkpoints.error or None}
+        # A keeper knows only of the feeders that have reported to it, and the chronicle of all.
+        status["max_block_ms"] = max(status["max_block_ms"], self._monitor.worst_block_ms)
         link.send(Answer(published.head, status, self._monitor.pack() if chronicle else b""))
 
     def _on_published(self) -> None:

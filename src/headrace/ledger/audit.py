@@ -52,9 +52,13 @@ def audit(
 
 
 def _long_blocks(fold: Fold) -> Iterator[str]:
+    too_long = {key: blocked_ms for key, blocked_ms in fold.stalls.items() if not blocked_ms <= MAX_BLOCK_MS}
     for lot, facts in fold.lots.items():
         if facts.offered and not facts.offered.blocked_ms <= MAX_BLOCK_MS:
-            yield f"The simulation was blocked for {facts.offered.blocked_ms:.0f} ms at {describe_lot(lot)}."
+            key = lot.rank, lot.step
+            too_long[key] = max(facts.offered.blocked_ms, too_long.get(key, 0.0))
+    for (rank, step), blocked_ms in too_long.items():
+        yield f"The simulation was blocked for {blocked_ms:.0f} ms at rank {rank}, step {step}."
 
 
 def _unaccounted(counts: Mapping[Lot, Counter[Fate]]) -> Iterator[str]:

@@ -48,6 +48,7 @@ class Fold:
         self.lots: defaultdict[Lot, LotFacts] = defaultdict(LotFacts)
         self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
         self.relayed: defaultdict[tuple[int, int], dict[int, records.Relayed]] = defaultdict(dict)
+        self.stalls: dict[tuple[int, int], float] = {}  # milliseconds, by rank and step
         self.timeline: list[Version | Commit | Lost | PhaseChange] = []
         self.trainer_events: list[records.TrainerEvent] = []
         self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
@@ -166,6 +167,8 @@ class Fold:
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation, how):
                 self._incarnation(rank, incarnation, writer).closed = how
+            case records.Stalled(rank, step, blocked_ms):
+                self.stalls[rank, step] = max(blocked_ms, self.stalls.get((rank, step), 0.0))
             case records.Relayed(rank, _, stream, number):
                 self.relayed[rank, stream][number] = row
             case records.Unrecorded(rank, incarnation, first, last, samples, so_far):

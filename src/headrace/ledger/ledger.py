@@ -4,6 +4,7 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import cached_property
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -118,7 +119,8 @@ class Ledger:
         return skips(self._fold, {*self.endings(), *(gap[:2] for gap in self.open_ranges())})
 
     def max_block_ms(self) -> float:
-        return max((f.offered.blocked_ms for f in self._fold.lots.values() if f.offered), default=0.0)
+        puts = (facts.offered.blocked_ms for facts in self._fold.lots.values() if facts.offered)
+        return max(chain(puts, self._fold.stalls.values()), default=0.0)
 
     def used_by_lot(self) -> dict[Lot, int]:
         return {

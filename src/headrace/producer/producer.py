@@ -111,7 +111,7 @@ class Producer:
         """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""
         self._check_open()
         receipt = self._rank.put(step, kind, fields)
-        began = time.monotonic()
+        began = self._rank.charged_until
         self._doorbell.ring()
         self._footprint.note(step, self._rank.writer.extents.top, began)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):

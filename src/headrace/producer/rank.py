@@ -48,6 +48,7 @@ class Rank:
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = Budget(config.simulation.deadline_ms / 1e3)
+        self.charged_until = 0.0  # the latest put's time from here on is for the caller to `spend`
         self._step: int | None = None
         self._step_bytes = 0
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
@@ -133,14 +134,15 @@ class Rank:
     def spend(self, seconds: float) -> None:
         """Count time that the caller spent for the present step, outside `put`."""
         self.budget.spent_s += seconds
-        self.writer.note_blocked(self.budget.spent_s)
+        self.writer.note_blocked(self.budget.spent_s, self._step)
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)
 
     def _charge(self, kind: str, began: float, done: float) -> None:
-        self.budget.charge(kind, self._now() - began, done)
-        self.writer.note_blocked(self.budget.spent_s)
+        self.charged_until = self._now()
+        self.budget.charge(kind, self.charged_until - began, done)
+        self.writer.note_blocked(self.budget.spent_s, self._step)
 
     def _learn(self, kind: str, schema: bytes) -> tuple[int, float]:
         known = self._kinds.get(kind)

@@ -19,7 +19,7 @@ PAGE_BYTES = 4096
 
 # The header's words, written by the rank,
 VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, BLOCKED_US = range(9)
-TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED = range(9, 13)
+TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP = range(9, 14)
 # and by the feeder.
 KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED = range(16, 21)
 
@@ -31,7 +31,7 @@ RECORDED, STAGED, SETTLED = range(18, 21)
 SENT, SENDER, FREED = range(21, 24)
 SLOT_WORDS = 24
 
-NO_SLOT = STREAM_ENDED = -1
+NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers
 NAME_HEAD = struct.Struct("<QII")  # a checksum, then the lengths of the kind and of its schema
 CUT_REASONS = (Reason.DEADLINE, Reason.RING_FULL, Reason.RUN_ENDED)

@@ -151,8 +151,10 @@ class RingWriter:
         while self._relayed and self.slots_for_lots > 0:
             self._publish(self._relayed.popleft())
 
-    def note_blocked(self, seconds: float) -> None:
-        self._header[ring.BLOCKED_US] = max(self._header[ring.BLOCKED_US], int(seconds * 1e6))
+    def note_blocked(self, seconds: float, step: int | None) -> None:
+        if (blocked_us := int(seconds * 1e6)) >= self._header[ring.BLOCKED_US]:
+            self._header[ring.BLOCKED_STEP] = ring.NO_STEP if step is None else step
+            self._header[ring.BLOCKED_US] = blocked_us
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)

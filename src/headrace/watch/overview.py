@@ -86,8 +86,6 @@ class Watcher:
         status: dict[str, Any] = replies.answer.status | {"live": True}
         chronicle = Chronicle.unpack(replies.answer.chronicle)
         status["samples"]["unaccounted"] = chronicle.scene.unaccounted
-        # A keeper knows only of the feeders that have reported to it, and the chronicle of all.
-        status["max_block_ms"] = max(status["max_block_ms"], chronicle.blocks.worst[0])
         self._last = compose(self.run, status, chronicle, time.time())
         return self._last
 
@@ -136,6 +134,9 @@ def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float
     scene, live, closed = chronicle.scene, status["live"], status["phase"] == "closed"
     grid = panels.grid(scene, finished=closed)
     situation = Situation(status, scene, grid, run.config)
+    rates = panels.rates(scene.lately)
+    if closed or not live:
+        rates |= panels.average_rates(chronicle.pace, status["samples"]["used"])
     return status | {
         "run": str(run.directory),
         "as_of": as_of,
@@ -147,7 +148,7 @@ def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float
         "grid": grid,
         "trainer_states": panels.count_states(grid),
         "time_shares": situation.time_shares,
-        "rates": panels.rates(scene.lately),
+        "rates": rates,
         "map": panels.coverage(chronicle.coverage, "used" if status["exact"] else "kept"),
         "buffers": panels.buffers(scene, run.config),
         "sockets": {role: {"now": now, "peak": peak} for role, (now, peak) in scene.sockets.items()},

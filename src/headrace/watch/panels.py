@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from statistics import fmean
 from typing import Any
 
-from headrace.core.chronicle import Blocks, Chronicle, Coverage, Scene, Stretch
+from headrace.core.chronicle import Blocks, Chronicle, Coverage, Pace, Scene, Stretch
 from headrace.core.config import Config
 from headrace.core.vitals import TrainerVitals
 
@@ -68,6 +68,13 @@ def rates(stretch: Stretch) -> dict[str, float]:
         name: max(0, stretch.counts.get(key, 0)) / stretch.seconds if stretch.seconds else 0.0
         for name, key in names.items()
     }
+
+
+def average_rates(pace: Pace, used: int) -> dict[str, float]:
+    """Over all of training, which may go on long after the last put. `used` leaves out what was undone."""
+    versions_s = pace.gaps / pace.gaps_s if pace.gaps_s else 0.0
+    used_bytes = pace.fresh_bytes * used / pace.fresh if pace.fresh else 0.0
+    return {"used_bytes_s": versions_s * used_bytes / max(1, pace.updates), "versions_s": versions_s}
 
 
 def coverage(cover: Coverage, shows: str) -> dict[str, Any]:
