@@ -137,6 +137,9 @@ class Site:
     def _wire(self) -> None:
         sh("ip", "address", "add", f"{ROUTER}/32", "dev", "lo")
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        # This namespace of ours inherits the machine's setting. At 1, it would not answer for ROUTER, on lo.
+        for scope in ("all", "default"):
+            Path(f"/proc/sys/net/ipv4/conf/{scope}/arp_ignore").write_text("0")
         for node in self.nodes:
             handle, address = self.scratch / f"{node}.net", self.address(node)
             handle.touch()
