@@ -164,6 +164,19 @@ The launcher set `MKL_NUM_THREADS` to a share of the cores even when the user ha
 former. So those trainers had five threads each, and every operation waited for the last of them to get a core. The other
 variables now follow the user's. No test was changed.
 
+## On two cores
+
+`make test` was run on two cores, under `taskset`, at b2463b2.
+
+**A short simulation could lose everything, with no fault.** In the test of an ensemble of bridges, one bridge put its two steps, closed
+and exited before its feeder was listening. The ledger said so, with an open range from step 0, but a light load must lose nothing.
+`LocalRun` started ranks and feeders together, and a closing rank offers its ring only until its deadline. With cores to spare the
+feeder had won that race. The rank may not wait longer, so the launcher now starts ranks once their feeders listen, as the one
+for Slurm already did. It waits 20 s at most. Whoever starts the processes by hand must still start feeders first.
+`tests/system/test_late_feeder.py` delays a feeder by 3 s: 5 of 10 samples arrived before, and all do now.
+
+Two benchmarks sized their pools by the machine's cores, and now go by those they may use.
+
 ## The examples
 
 The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last

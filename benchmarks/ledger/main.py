@@ -239,7 +239,7 @@ def expect(traffic: Traffic, number: int) -> Counter[int]:
 
 def read_back(directory: Path, traffic: Traffic) -> dict[str, Any]:
     paths = [directory / file.kind / file.name for file in list_files(directory, "segment")]
-    with FORK.Pool(min(WRITERS, os.cpu_count())) as pool:
+    with FORK.Pool(min(WRITERS, len(os.sched_getaffinity(0)))) as pool:
         found = sum(pool.map(tally, paths, chunksize=1), Counter())
         expected = sum(pool.map(partial(expect, traffic), range(traffic.rounds)), Counter())
     nbytes, largest = sum(path.stat().st_size for path in paths), max(paths, key=lambda p: p.stat().st_size)

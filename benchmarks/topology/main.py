@@ -165,7 +165,7 @@ def _in_parallel(shared: Any, jobs: list[tuple[Any, ...]]) -> list[Any]:
     """Each job is a function and its arguments after `shared`."""
     global _forked
     _forked = shared
-    with multiprocessing.get_context("fork").Pool(min(len(jobs), os.cpu_count())) as pool:
+    with multiprocessing.get_context("fork").Pool(min(len(jobs), len(os.sched_getaffinity(0)))) as pool:
         return pool.starmap(_do, jobs, chunksize=1)
 
 

@@ -24,6 +24,11 @@ def asleep(name, argv):
     return argv if name.startswith(("rank", "trainer")) else SLEEP
 
 
+@pytest.fixture(autouse=True)
+def _no_wait_for_sleeping_feeders(monkeypatch):
+    monkeypatch.setattr("headrace.launch.local.FEEDERS_START_S", 0.1)
+
+
 def until(condition, timeout_s=60):
     deadline = time.monotonic() + timeout_s
     while not (value := condition()):

@@ -24,6 +24,7 @@ from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
+FEEDERS_START_S = 20.0  # the longest that ranks are held back
 
 
 class LocalRun:
@@ -69,7 +70,7 @@ class LocalRun:
             everybody = self._ranks + self._trainers + self._feeders + self._stagers + 2 * self._keepers
             threads = len(os.sched_getaffinity(0)) // everybody
             self._make = Children(self.directory, threads, self._env, self._wrap)
-            to_reopen = last_close(Run.open(self.directory))
+            to_reopen = last_close(opened := Run.open(self.directory))
             self._supervisor = Supervisor()
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
@@ -78,8 +79,10 @@ class LocalRun:
                 *(self._make.role("stager", f"stager-{i}", f"stager-{i}") for i in range(self._stagers)),
                 *(self._make.role("feeder", f"feeder-{i}", f"feeder-{i}") for i in range(self._feeders)),
                 *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
-                *(self._rank(rank) for rank in range(min(self._ranks, 1) if self._mpi else self._ranks)),
             )
+            if self._ranks:
+                self._await_feeders(opened)
+                self._supervisor.add(*map(self._rank, range(1 if self._mpi else self._ranks)))
             threading.Thread(target=self._follow, name="headrace-follower", daemon=True).start()
             self._exits = exits.pop_all()
         return self
@@ -162,6 +165,22 @@ class LocalRun:
                 f"Set simulation.ranks to {self._ranks} in {self.directory}/run.toml, or start fewer ranks."
             )
         self._keepers = len(config.run.keepers)
+
+    def _await_feeders(self, run: Run) -> None:
+        """A rank waits for nobody, so one that exits before its feeder listens loses its samples."""
+        give_up_at = time.monotonic() + FEEDERS_START_S
+        for feeder in self._all("feeder"):
+            address = run.local_address("feeder", feeder.name)
+            while time.monotonic() < give_up_at and not (feeder.done or self._sees(feeder, address)):
+                time.sleep(0.02)
+
+    def _sees(self, child: Child, address: str) -> bool:
+        """Whether that Unix socket is bound in the child's network namespace, which may not be ours."""
+        listing = Path(f"/proc/{self._supervisor.pid(child)}/net/unix")
+        try:
+            return f" {address}\n".encode() in listing.read_bytes()
+        except OSError:  # it is down
+            return False
 
     def _trainer(self, index: int, stager: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", self._training, f"stager-{stager}")
