@@ -182,6 +182,13 @@ Two benchmarks sized their pools by the machine's cores, and now go by those the
 The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last
 versions. Its learning rate never decayed. Now it does.
 
+## Starts that left no record
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
+| After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
@@ -195,9 +202,6 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Seen, and not fixed
 
-- **P1 falls short: samples in no open range** (chaos seed 305, at 5819b60). A rank restarted, put two steps, and was killed before any
-  record of that incarnation reached the ledger. `fate` calls those 426 samples `open`, but `open_ranges` does not cover them, and the
-  simulator excuses the case. See [promises.md](promises.md). Fix this first.
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
   their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in

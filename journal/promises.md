@@ -334,7 +334,7 @@ Asked about such a sample, `Ledger.fate` says `open`, which is true. But `open_r
 the ranks' earlier ranges start at steps 153 and 152. So a reader of the closed ledger is not told that these puts may exist, as P1
 promises. The observer counts them as unaccounted for, under P2; the ledger's own count is 0. No staged sample was affected, and
 every other check held. The simulator cannot find this, since it asks for a range only for incarnations that the ledger has heard of.
-The check was not eased, and the seed was not run again.
+The check was not eased, and the seed was not run again. [The fix](open-ranges.md) came afterwards.
 
 ### Fourteen machines, a third time
 

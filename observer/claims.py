@@ -5,6 +5,7 @@ import sys
 import tempfile
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -48,12 +49,17 @@ class Claims:
     unreadable: str | None  # or why there is none
     used_by_source: dict[tuple[int, str], int] = field(default_factory=dict)  # as the report of bias has it
     held_out_losses: dict[int, tuple[float, int]] = field(default_factory=dict)  # by version, with samples
+    ended: list[tuple[int, int]] = field(default_factory=list)  # rank, incarnation
     tables: dict | str = field(default_factory=dict)  # as exported to Parquet; or why that failed
 
     def in_open_range(self, lot: Lot) -> bool:
-        return any(
-            lot[:2] == (rank, incarnation) and lot[2] >= step for rank, incarnation, step in self.open_ranges
-        )
+        """A range of incarnation 0 covers only those that the ledger names nowhere."""
+        life = lot[:2] if lot[:2] in self.incarnations else (lot[0], 0)
+        return any(span[:2] == life and lot[2] >= span[2] for span in self.open_ranges)
+
+    @cached_property
+    def incarnations(self) -> set[tuple[int, int]]:
+        return {named[:2] for named in (*self.counts, *self.open_ranges, *self.ended)}
 
     @classmethod
     def read(cls, run: Path, put: Mapping[Lot, int]) -> "Claims":
@@ -118,6 +124,7 @@ class Claims:
             *_saved_weights(ledger),
             {(row.rank, row.kind): round(row.used * row.offered) for row in ledger.bias()},
             {score.version: (score.loss, score.samples) for score in ledger.held_out_losses()},
+            list(ledger.endings()),
         )
 
 

@@ -69,7 +69,10 @@ def accounts(evidence: Evidence) -> Iterator[str]:
     yield from _none(settled[~np.isin(settled, offered)], "are in the ledger, but were never offered")
     missing = offered[~np.isin(offered, settled)]
     if any(s.action == "kill" and s.names[0].startswith("feeder-") for s in evidence.strikes):
-        for rank, _, from_step in claims.open_ranges:
+        heard_of = {rank for rank, _ in claims.incarnations}
+        for rank, incarnation, from_step in claims.open_ranges:
+            if not incarnation and rank in heard_of:
+                continue  # no rank restarts here, so that range can excuse nothing
             missing = missing[(key_part(missing, "rank") != rank) | (key_part(missing, "step") < from_step)]
     yield from _none(missing, "were offered, but neither used nor dropped for a reason")
     if strangers := claims.incarnations - {(rank.rank, rank.incarnation) for rank in evidence.ranks}:

@@ -20,6 +20,7 @@ from tests.ledger.book import FEEDER, LOT, NEIGHBOUR, SEED, STAGER, Book, span, 
 
 LATER = Lot(0, 7, 6, "tiles", 4)
 SHED = ["keep_rate"] * 4
+UNHEARD = (0, 0, 0)  # rank 0 may have started again, unknown to the ledger
 
 
 def by_ticket(ledger, lot=LOT):
@@ -69,7 +70,7 @@ def test_a_silent_feeder_returns_and_a_successor_takes_over_what_is_left():
         .write(FEEDER, Offered(LATER, 1, 1.0, 1.0), Held(span(0, 4, LATER), 0, FEEDER))
         .add(Lost(FEEDER))
     )
-    assert story(book.read(), LATER) == ["lost"] * 4 and book.read().open_ranges() == [(0, 7, 6)]
+    assert story(book.read(), LATER) == ["lost"] * 4 and book.read().open_ranges() == [UNHEARD, (0, 7, 6)]
     book.add(Joined(FEEDER, "feeder", "feeder-0"))
     assert story(book.read(), LATER) == ["in_flight"] * 4 and book.read().open_ranges() == []
     book.write(12, Superseded(FEEDER), RankOpened(0, 7), Held(span(2, 4, LATER), 0, 12))
@@ -90,7 +91,7 @@ def test_restores_undo_everything_since_their_checkpoint_even_other_restores():
 def test_a_crash_of_everything_keeps_only_what_was_committed():
     ledger = Book().update(span(0, 1)).commit().update(span(1, 2)).read(down=True)
     assert story(ledger) == ["used", "rolled_back"] + ["lost"] * 4 + SHED
-    assert ledger.open_ranges() == [(0, 7, 5)] and ledger.audit() == []
+    assert ledger.open_ranges() == [UNHEARD, (0, 7, 5)] and ledger.audit() == []
 
 
 @pytest.mark.parametrize(
@@ -111,7 +112,7 @@ def test_records_that_never_left_their_node_are_an_open_range():
     unheard = Lot(0, 7, 8, "tiles", 4)
     ledger = Book().update(span(0, 6), span(0, 1, unheard)).commit().turn(Phase.CLOSED).read(ranks=2)
     assert story(ledger, unheard) == ["used", "open", "open", "open"]
-    assert ledger.open_ranges() == [(0, 7, 5), (1, 0, 0)]
+    assert ledger.open_ranges() == [UNHEARD, (0, 7, 5), (1, 0, 0)]
     assert [ledger.fate((0, 7, step, "tiles", 0)).state for step in (4, 6)] == ["unaccounted", "open"]
     assert ledger.closed and ledger.audit() == []
 

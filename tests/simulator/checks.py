@@ -51,13 +51,15 @@ class Checks:
         known = {Lot(*lot) for lot in ledger.lots()}
         for lot in known - truth.puts.keys():
             yield f"the ledger has {lot}, which was never put"
-        heard = {(lot.rank, lot.incarnation) for lot in known}
         open_from = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}
+        heard = {(lot.rank, lot.incarnation) for lot in known} | open_from.keys() | ledger.endings().keys()
+        if calm and (doubted := [rank for rank, incarnation in open_from if not incarnation]):
+            yield f"with no faults, ranks {doubted} are said to have had starts that left no record"
         for lot, put in truth.puts.items():
             for fate, indices in self._fates[lot]:
                 if fate.state == "open":
-                    life = lot.rank, lot.incarnation
-                    if life in heard and open_from.get(life, np.inf) > lot.step:
+                    life = (lot.rank, lot.incarnation if (lot.rank, lot.incarnation) in heard else 0)
+                    if open_from.get(life, np.inf) > lot.step and (life[1] or not self._unknowable(lot)):
                         yield f"{lot} is open, but in no open range"
                     if not self._may_be_open(put):
                         yield f"{lot} is open, though nothing kept its records from leaving"
@@ -71,6 +73,12 @@ class Checks:
                     kept = np.isin(indices, put.receipt.indices())
                     if lot in known and not kept.all():
                         yield f"samples of {lot} that its rank dropped are said to be {fate}"
+
+    def _unknowable(self, lot: Lot) -> bool:
+        """Put before its node's first feeder started, or at the run's end: see journal/open-ranges.md."""
+        put, site = self._truth.puts[lot], self._site
+        fed_from = site.fed_from.get(site.posts[f"rank-{lot.rank}"].machine, np.inf)
+        return put.at < fed_from or put.phase in (Phase.CLOSING, Phase.CLOSED)
 
     def _may_be_open(self, put: Put) -> bool:
         too_late = put.phase in (Phase.CLOSING, Phase.CLOSED)

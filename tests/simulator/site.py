@@ -58,6 +58,8 @@ class Site:
         self.stopping = False
         self.resuming = False
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
+        self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
+        self.fed_from: dict[str, float] = {}  # when its first one started
         for n in range(keepers):
             self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
         for n in range(scenario.stagers):
@@ -131,6 +133,10 @@ class Site:
     def _feeder(self, process: Process) -> Feeder:
         feeder = Feeder(process, self._config, process.machine, partial(self._end, process))
         self.world.say(f"is {feeder.id}")
+        if predecessor := self._traces.get(process.machine):
+            feeder.follow(predecessor)
+        self._traces[process.machine] = feeder.id
+        self.fed_from.setdefault(process.machine, process.now())
         anywhere = f"{process.machine}:0"
         feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)
         return feeder

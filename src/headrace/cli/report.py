@@ -32,7 +32,12 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     console.print(f"The run is {state}; its latest checkpoint is version {ledger.committed:,}.", grid)
 
     for rank, incarnation, step in (ranges := ledger.open_ranges())[:MOST_SHOWN]:
-        console.print(f"Open range: rank {rank} (incarnation {incarnation}), from step {step} on.")
+        if incarnation:
+            console.print(f"Open range: rank {rank} (incarnation {incarnation}), from step {step} on.")
+        else:
+            console.print(
+                f"Open range: rank {rank}, from step {step} on, if it had a start that left no record."
+            )
     console.print(f"{len(ranges) or 'No'} open range(s).")
     _tell_of_ranks(ledger, console)
     if totals["offered"]:

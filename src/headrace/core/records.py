@@ -148,6 +148,12 @@ class Superseded(Record):
     process: int
 
 
+class Followed(Record):
+    """This feeder ran on the writer's node before it, though it may never have reached a keeper."""
+
+    process: int
+
+
 TrainerNews = Literal["attached", "left", "loaded", "diverged", "non_finite", "cannot_fit", "refused"]
 
 
@@ -165,7 +171,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    | Followed | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 

@@ -16,7 +16,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
 from headrace.core.messages import Bulletin, FeederReport
-from headrace.core.records import Phase, Reason
+from headrace.core.records import Followed, Phase, Reason
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.reader import RingReader
 from headrace.feeder.sender import Sender
@@ -40,6 +40,9 @@ class Feeder:
         self._steered = False  # the sender has seen the latest bulletin
         self._reading = False
         self._blocked_ms = 0.0
+
+    def follow(self, predecessor: int) -> None:
+        self._diary.write(Followed(predecessor))
 
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> Source:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""

@@ -11,6 +11,7 @@ from headrace.core.errors import HeadraceError
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.reader import RingReader
 from headrace.feeder.source import Source
+from headrace.feeder.trace import swap_trace
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.vigil import Vigil
 from headrace.producer.handover import find_rings, receive_ring, same_user, socket_address
@@ -62,6 +63,8 @@ class FeederService:
         self._collected: dict[int, Source] = {}  # by inode, until the rank offers the ring itself
         self._complain = Complaints()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
+        if predecessor := swap_trace(run.directory, node_name(node), self.feeder.id):
+            self.feeder.follow(predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
         self._listen()
 

@@ -48,9 +48,9 @@ def _did_its_part(child: Child, ledger: Ledger) -> bool:
     if child.is_role:
         return False
     if "HEADRACE_RANK" in child.env:
-        return all(str(rank) != child.env["HEADRACE_RANK"] for rank, _, _ in ledger.open_ranges())
+        return int(child.env["HEADRACE_RANK"]) not in ledger.unfinished_ranks()
     if "HEADRACE_RANKS" in child.env:  # it started them all
-        return not ledger.open_ranges()
+        return not ledger.unfinished_ranks()
     ids = {event.trainer for event in ledger.trainer_events() if event.name == child.env["HEADRACE_NAME"]}
     started = time.time() - (time.monotonic() - child.started_at)
     return any(c.trainer in ids for v in ledger.versions() if v.time > started for c in v.contributions)

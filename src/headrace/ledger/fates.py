@@ -4,6 +4,7 @@ Every fact about a lot is a *claim* on a range of its tickets. `claims` lists th
 and each ticket takes the fate of the first claim that covers it. The last claim covers them all.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import groupby, pairwise
@@ -15,6 +16,7 @@ from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot
 from headrace.ledger.fold import Fold, Incarnation, LotFacts
 from headrace.ledger.history import History
+from headrace.ledger.unheard import ranks_in_doubt
 
 
 class Fate(NamedTuple):
@@ -26,7 +28,7 @@ class Fate(NamedTuple):
 
 class OpenRange(NamedTuple):
     rank: int
-    incarnation: int  # 0 for a rank that was never heard of
+    incarnation: int  # 0 stands for any that the ledger never heard of
     from_step: int
 
 
@@ -108,10 +110,25 @@ class Fates:
             return DROPPED[Reason.RING_FULL]
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN
-        known_open = any(r[:2] == (rank, incarnation) and r.from_step <= step for r in self.open_ranges(0))
-        return OPEN if known_open else UNACCOUNTED
+        return OPEN if self._open_from().get((rank, incarnation), math.inf) <= step else UNACCOUNTED
 
     def open_ranges(self, declared_ranks: int) -> list[OpenRange]:
+        fold, starts = self._fold, self._open_from()
+        vanished = [
+            feeder
+            for feeder in fold.feeder_heard_at.keys() - fold.signed_off
+            if self._crashed or feeder in fold.gone_at
+        ]
+        unheard = set(
+            ranks_in_doubt(fold, vanished, lambda life: bool(life.closed) or self._is_cut_off(life))
+        )
+        if fold.phase is Phase.CLOSED or self._crashed or vanished:
+            unheard |= set(range(declared_ranks)) - {rank for rank, _ in fold.incarnations}
+        starts |= {(rank, 0): 0 for rank in unheard}
+        return sorted(OpenRange(*key, step) for key, step in starts.items())
+
+    def _open_from(self) -> dict[tuple[int, int], int]:
+        """For the incarnations that the ledger has heard of."""
         fold = self._fold
         # The last step on record is included, since it may have had more kinds.
         starts = {
@@ -124,13 +141,13 @@ class Fates:
                 # Lots before this one may have left no trace at all.
                 last_heard = (life and life.last_step) or 0
                 starts[key] = min(starts.get(key, last_heard), lot.step)
-        if fold.phase is Phase.CLOSED:
-            heard = {rank for rank, _ in (*fold.incarnations, *starts)}
-            starts |= {(rank, 0): 0 for rank in range(declared_ranks) if rank not in heard}
-        return sorted(OpenRange(*key, step) for key, step in starts.items())
+        return starts
 
     def _is_cut_off(self, life: Incarnation) -> bool:
-        return not life.closed and all(self._is_lost(f) or self._is_done(f) for f in life.feeders)
+        return not life.closed and all(map(self._has_ended, life.feeders))
+
+    def _has_ended(self, process: int) -> bool:
+        return self._is_lost(process) or self._is_done(process)
 
     def _in_custody(self, process: int, certain: bool) -> Fate:
         name = self._fold.describe(process)

@@ -36,6 +36,8 @@ class LotFacts:
 
 @dataclass(slots=True)
 class Incarnation:
+    first_heard_at: int = 0  # as the fold counts entries
+    last_heard_at: int = 0
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
@@ -61,6 +63,9 @@ class Fold:
         self.superseded: set[int] = set()
         self.signed_off: set[int] = set()
         self.outlived: set[int] = set()  # they had joined when the run closed, and have not joined since
+        self.feeder_heard_at: dict[int, int] = {}  # each one's last page, or else its joining
+        self.gone_at: dict[int, int] = {}  # when a feeder was found lost, followed or outlived
+        self._entries = 0  # the only clock that all records share
         self._receipts: dict[int, bytes] = {}  # filed ahead of the next version
 
     def add(self, segment: records.Segment) -> None:
@@ -83,6 +88,7 @@ class Fold:
         self.trainer_events.append(event)
 
     def _add_entry(self, entry: records.Entry) -> None:
+        self._entries += 1
         if isinstance(entry, records.Page):
             self._add_page(entry)
             return
@@ -91,6 +97,8 @@ class Fold:
             self.outlived.discard(entry.process)
             if entry.role == "feeder" and entry.process not in self.superseded:
                 self.lost.discard(entry.process)
+                self.gone_at.pop(entry.process, None)
+                self.feeder_heard_at.setdefault(entry.process, self._entries)
             return
         if isinstance(entry, records.Receipts):
             self._receipts |= entry.by_bundle
@@ -109,10 +117,12 @@ class Fold:
             # One that had signed off held nothing, so its loss excuses nothing.
             if entry.process not in self.signed_off:
                 self.lost.add(entry.process)
+                self.gone_at.setdefault(entry.process, self._entries)
         elif isinstance(entry, PhaseChange):
             self.phase = entry.phase
             if entry.phase is Phase.CLOSED:
                 self.outlived.update(self.names)
+                self.gone_at = dict.fromkeys(self.feeder_heard_at, self._entries) | self.gone_at
 
     def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
         receipt = bundle.receipt or self._receipts.get(bundle.id)
@@ -136,6 +146,8 @@ class Fold:
                 self.flaws.append(f"{self.describe(page.writer)} wrote two different pages {page.number}.")
             return
         seen[page.number] = check
+        if page.writer in self.feeder_heard_at:
+            self.feeder_heard_at[page.writer] = self._entries
         try:
             rows = records.unpack_rows(page.rows)
         except ValueError as error:  # keepers file pages unopened, so this is one writer's fault alone
@@ -178,17 +190,28 @@ class Fold:
                 life.unrecorded.add((first, last, samples))
                 life.provisional = (first, last, samples) if so_far else None
             case records.Superseded(process):
+                if process not in self.superseded:
+                    self._follow(process, writer)
                 self.superseded.add(process)
                 if process not in self.signed_off:
                     self.lost.add(process)
+            case records.Followed(process):
+                self._follow(process, writer)
             case records.TrainerEvent():
                 self._add_trainer_event(row)
             case records.SignedOff():
                 self.signed_off.add(writer)
 
+    def _follow(self, feeder: int, successor: int) -> None:
+        """Its node may have had no feeder until now."""
+        self.feeder_heard_at.setdefault(feeder, 0)
+        self.names.setdefault(feeder, self.names.get(successor, "unknown"))
+        self.gone_at[feeder] = self._entries
+
     def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:
         life = self.incarnations[rank, incarnation]
         life.feeders.add(feeder)
+        life.first_heard_at, life.last_heard_at = life.first_heard_at or self._entries, self._entries
         return life
 
     def _fits(self, span: Span) -> bool:

@@ -112,6 +112,11 @@ class Ledger:
     def open_ranges(self) -> list[OpenRange]:
         return self._fates.open_ranges(self._config.simulation.ranks)
 
+    def unfinished_ranks(self) -> set[int]:
+        latest = sorted(self._fold.incarnations.items(), key=lambda item: item[1].first_heard_at)
+        endings = {rank: life.closed for (rank, _), life in latest}
+        return {rank for rank in (*range(self._config.simulation.ranks), *endings) if not endings.get(rank)}
+
     def endings(self) -> dict[tuple[int, int], str]:
         return {key: life.closed for key, life in self._fold.incarnations.items() if life.closed}
 

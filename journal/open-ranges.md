@@ -1,0 +1,49 @@
+# Open ranges for starts that nobody heard of
+
+## The problem
+
+P1 allows records that never left their node, if they are reported as an open range. Ours were keyed by incarnation, so they
+covered only incarnations that the ledger knew. In [chaos seed 305](promises.md#seed-305-failed) two ranks restarted, put 426
+samples and were killed within a second, with their feeder. Nothing named those incarnations, and the ranges of the ones before began
+eight steps later, since the ranks had gone back to a restart file.
+
+The simulator had produced this all along, and its check excused it: it asked for a range only where the ledger knew the incarnation.
+
+## The options
+
+| | |
+|---|---|
+| Make `Producer()` wait until its start is on record | Breaks the 500 ms, whenever the keepers are away. Not built. |
+| Have each rank note its start on disk | A file system can block for longer than 500 ms too. Not built. |
+| Give every rank a range for unknown incarnations, always | True, and useless: a run with no fault would look like a crashed one. |
+| Give one to every rank when any feeder is lost | One dead node of 4,096 would put 32,768 ranks in doubt. |
+| **Give one to the ranks that could have started while the ledger was blind to a node** | Chosen: `ledger/unheard.py` |
+
+The ledger is blind to a node from its feeder's last page until that feeder is found gone. Entries are counted for this, since
+nodes share no clock. A rank is cleared by an incarnation that was heard of on both sides of that spell: so a feeder that dies
+alone casts no doubt, and neither does a node's death on ranks that ran on elsewhere. A rank that finished its only incarnation
+is not suspected of moving in with other ranks, or a node that died during the drain would put all in doubt.
+
+The range starts at step 0, because a restart may go back to any step. It is written with incarnation 0, and covers only
+incarnations that the ledger names nowhere. So it cannot excuse a missing record of a known one.
+
+## What the simulator said
+
+Its check now wants a range for every open lot.
+
+| The system | Seeds that failed | What they were |
+|---|---|---|
+| Blind spells only | 11 of 400 | All in a rank's first steps. We had assumed that a feeder is on record before it can die. |
+| Feeders also leave their id in `logs/`, and the next one files it as `Followed` | 10 of 1,000; 4 of the first 400 | The five that were read had begun after the run began to close |
+| The same, with those excused | 2 of 1,500 | A rank put and died without ever meeting its node's first feeder |
+
+A feeder may write to disk where a rank may not, since nobody waits for it. If it cannot, it warns and goes on.
+
+## What is left
+
+The last two cases cannot be reported. The keepers get exactly the same messages whether or not such a rank existed, so only a
+range in every run would cover them. The same goes for a node from which no feeder ever reaches a keeper, if its ranks are heard of
+elsewhere. The simulator excuses just puts made before the node's first feeder started or after closing began, and
+[guarantees.md](../docs/guarantees.md#what-is-not-promised) says so. The rank's own receipts still count those samples.
+
+Seed 305's kept records, judged again with this reader, show no violation: 16 open ranges, and nothing unaccounted for.

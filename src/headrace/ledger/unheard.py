@@ -1,0 +1,47 @@
+"""Which ranks may have had an incarnation of which no record left its node.
+
+A rank can start, put and die between two pages of its feeder, and nothing then names that incarnation. What
+the ledger does know is when it was blind to a node: from a feeder's last page until that feeder was found
+gone. A rank is cleared of such a spell by one known incarnation that was heard of both before it and after.
+
+journal/open-ranges.md has the reasons and the limits.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from headrace.ledger.fold import Fold, Incarnation
+
+
+def ranks_in_doubt(
+    fold: Fold, vanished: list[int], has_ended: Callable[[Incarnation], bool]
+) -> Iterator[int]:
+    """`vanished` are the feeders that ended without signing off."""
+    if not vanished:
+        return
+    lives: defaultdict[int, list[Incarnation]] = defaultdict(list)
+    for (rank, _), life in fold.incarnations.items():
+        lives[rank].append(life)
+    homes = {rank: {fold.names.get(f) for life in own for f in life.feeders} for rank, own in lives.items()}
+    lived_on = set().union(*homes.values())
+
+    began = np.array([fold.feeder_heard_at[feeder] for feeder in vanished])
+    ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
+    on_strange_nodes = np.array([fold.names[feeder] not in lived_on for feeder in vanished])
+    spells_on: defaultdict[str | None, list[int]] = defaultdict(list)
+    for spell, feeder in enumerate(vanished):
+        spells_on[fold.names[feeder]].append(spell)
+
+    for rank, own in lives.items():
+        # One that died or restarted may have gone anywhere. One that did neither did not move in with others.
+        doubts = on_strange_nodes | (len(own) > 1 or (has_ended(own[0]) and own[0].closed != "finished"))
+        for node in homes[rank]:
+            doubts[spells_on[node]] = True
+        for life in own:
+            until = life.last_heard_at if has_ended(life) else math.inf
+            doubts &= (began < life.first_heard_at) | (until < ended)
+        if doubts.any():
+            yield rank

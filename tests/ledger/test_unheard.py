@@ -1,0 +1,64 @@
+"""Which ranks get a range for incarnations that left no record. Rank 0 is at FEEDER, and rank 1 at OTHER."""
+
+import pytest
+
+from headrace.core.records import Followed, Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Superseded
+from headrace.feeder.trace import swap_trace
+from tests.ledger.book import FEEDER, Book
+
+OTHER, SUCCESSOR, STRANGER = 12, 13, 14
+
+
+def two_nodes():
+    book = Book().add(Joined(OTHER, "feeder", "feeder-1")).write(OTHER, RankOpened(1, 9))
+    return book.write(FEEDER)
+
+
+def doubted(book):
+    """Once the remaining feeders have signed off, and the run has closed."""
+    book.write(OTHER, SignedOff()).write(SUCCESSOR, SignedOff()).turn(Phase.CLOSED)
+    return [rank for rank, incarnation, _ in book.read(ranks=2).open_ranges() if not incarnation]
+
+
+def succeed(book, *rows):
+    return book.add(Joined(SUCCESSOR, "feeder", "feeder-0")).write(SUCCESSOR, *rows)
+
+
+@pytest.mark.parametrize("ending", [[], [RankClosed(0, 7, "finished")]])
+def test_a_node_that_dies_leaves_its_own_ranks_in_doubt_and_no_others(ending):
+    book = two_nodes().write(FEEDER, *ending).write(OTHER, RankClosed(1, 9, "finished")).add(Lost(FEEDER))
+    assert doubted(succeed(book, Followed(FEEDER), RankOpened(0, 8), RankClosed(0, 8, "finished"))) == [0]
+
+
+def test_a_rank_that_outlives_its_feeder_cannot_have_started_meanwhile():
+    book = succeed(two_nodes().add(Lost(FEEDER)), Followed(FEEDER), Superseded(FEEDER), RankOpened(0, 7))
+    assert doubted(book.write(OTHER, RankClosed(1, 9, "died"))) == []
+
+
+def test_a_rank_that_died_elsewhere_may_have_started_on_the_lost_node():
+    assert doubted(two_nodes().write(OTHER, RankClosed(1, 9, "died")).add(Lost(FEEDER))) == [0, 1]
+
+
+def test_any_rank_that_had_ended_may_have_started_on_a_node_that_was_lost_before_it_named_one():
+    book = two_nodes().write(OTHER, RankClosed(1, 9, "finished")).add(Joined(STRANGER, "feeder", "spare"))
+    assert doubted(book.add(Lost(STRANGER)).write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())) == [1]
+
+
+@pytest.mark.parametrize(("predecessor", "ranks"), [(FEEDER, []), (STRANGER, [0])])
+def test_a_feeder_that_never_reached_a_keeper_is_known_by_its_successor(predecessor, ranks):
+    book = two_nodes().write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())
+    book.write(OTHER, RankClosed(1, 9, "finished"))
+    assert doubted(succeed(book, Followed(predecessor))) == ranks
+
+
+def test_a_rank_has_finished_if_its_latest_incarnation_has():
+    book = succeed(two_nodes().add(Lost(FEEDER)), RankOpened(0, 8), RankClosed(0, 8, "finished"))
+    book.write(OTHER, RankClosed(1, 9, "died"), RankOpened(1, 3))
+    assert book.read(ranks=3).unfinished_ranks() == {1, 2}
+
+
+def test_each_feeder_finds_the_last_of_its_node_and_works_without_a_trace(tmp_path):
+    starts = [("a/b", 2**62), ("c", 5), ("a/b", 6), ("a/b", 7)]
+    assert [swap_trace(tmp_path, *start) for start in starts] == [0, 0, 2**62, 6]
+    (tmp_path / "logs" / "c.feeder").write_bytes(b"\xff" * 30)
+    assert swap_trace(tmp_path, "c", 8) == 0 and swap_trace(tmp_path / "missing", "c", 9) == 0
