@@ -46,4 +46,8 @@ range in every run would cover them. The same goes for a node from which no feed
 elsewhere. The simulator excuses just puts made before the node's first feeder started or after closing began, and
 [guarantees.md](../docs/guarantees.md#what-is-not-promised) says so. The rank's own receipts still count those samples.
 
+A range can also be needless, since it says only that the ledger cannot rule such a start out. Three tests that wanted no range at
+all now accept this kind, and only this: a feeder that is frozen before its first word of a rank, and two in which false feeders
+join and vanish. They still check that every put is on record.
+
 Seed 305's kept records, judged again with this reader, show no violation: 16 open ranges, and nothing unaccounted for.

@@ -165,7 +165,9 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
         running.wait(PATIENCE_S)
         assert running.exit_codes()["rank-0"] == 0
     ledger = headrace.Ledger.open(tmp_path / "run")
-    assert ledger.closed and ledger.audit() == [] and ledger.open_ranges() == []
+    assert ledger.closed and ledger.audit() == []
+    # If the feeder stopped before it had named a rank, that rank may have had an earlier start.
+    assert set(ledger.open_ranges()) <= {(rank, 0, 0) for rank in range(8) if accident}
     assert sorted((lot.rank, lot.step, lot.count) for lot in ledger.lots()) == [
         (rank, step, 8) for rank in range(8) for step in range(0, 801, 4)
     ]

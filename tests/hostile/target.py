@@ -47,7 +47,8 @@ class Target:
         assert self.local.exit_codes() == {}, [self.local.log_tail(name) for name in self.local.exit_codes()]
         self.rig.see_training(*TRAINERS)
 
-    def check_unharmed(self):
+    def check_unharmed(self, false_feeders=False):
+        """To the ledger, a feeder that joins and vanishes is a lost node, where the rank may have started."""
         self.see_it_train()
         for name, process in self.processes.items():
             limit = self._descriptors[name] + SPARE_DESCRIPTORS
@@ -55,7 +56,7 @@ class Target:
             assert self.peak_bytes(name) - self._peaks[name] < SPARE_BYTES, name
             assert len(self.log(name)) < 2 * MB
         assert self.local.pids() == self.pids
-        ledger = self.rig.finish(self.local)
+        ledger = self.rig.finish(self.local, doubted=[0] if false_feeders else [])
         assert set(self.local.exit_codes().values()) == {0}
         assert set(ledger.totals()["dropped"]) <= {"keep_rate", "buffer_full"}
         assert all(version.survives for version in ledger.versions())

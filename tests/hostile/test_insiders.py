@@ -96,7 +96,7 @@ def test_every_message_on_every_link_with_senseless_values(tmp_path):
                 drawn = [m for m in drawn if not (isinstance(m, Stop) and m.patience_s >= 0)]
                 say_and_leave(way_in(), b"".join(with_payload(message, random) for message in drawn))
             target.see_it_train()
-        target.check_unharmed()
+        target.check_unharmed(false_feeders=True)
 
 
 def promise_payloads_that_never_come(insider):
@@ -194,7 +194,7 @@ def test_attacks_aimed_at_memory_and_at_progress(tmp_path):
         ):
             attack(insider)
             target.see_it_train()
-        target.check_unharmed()
+        target.check_unharmed(false_feeders=True)
 
 
 def test_vast_bursts_do_not_add_up_to_an_order_that_stagers_refuse(tmp_path):

@@ -51,20 +51,23 @@ class Rig:
             lambda: all((self.applied() - before)[name] >= steps for name in names), f"for {names} to train"
         )
 
-    def finish(self, run):
+    def finish(self, run, doubted=()):
         self.notes.flag("finish")
         run.wait(PATIENCE_S)
         self.notes.lower("finish")
-        return self.check(headrace.Ledger.open(self.directory))
+        return self.check(headrace.Ledger.open(self.directory), doubted)
 
-    def check(self, ledger):
-        """What must hold at the end of any run in which no rank or trainer was killed."""
+    def check(self, ledger, doubted=()):
+        """What must hold at the end of any run in which no rank or trainer was killed.
+
+        `doubted` are ranks of which the ledger cannot know that they never started elsewhere.
+        """
         self.check_whatever_happened(ledger)
         puts, steps = self.notes.read("put"), self.notes.read("step")
         assert sorted(tuple(put.lot) for put in puts if put.lot[4]) == [
             lot for lot in ledger.lots() if lot.count
         ]
-        assert ledger.open_ranges() == []
+        assert set(ledger.open_ranges()) <= {(rank, 0, 0) for rank in doubted}
         applied = [step for step in steps if step.version is not None]
         assert sorted((step.id, step.number, step.size, step.version) for step in applied) == sorted(
             (c.trainer, c.number, c.samples, v.version) for v in ledger.versions() for c in v.contributions

@@ -60,6 +60,7 @@ def test_a_run_resumes_after_everything_is_killed_and_after_a_clean_close(rig):
         rig.see_training("doomed", "saver")
         rig.notes.flag("leave-saver")
         until(lambda: rig.notes.read("end") and run.status().get("committed", 0) > 0)
+        until(lambda: "saver" not in run.pids(), "for the trainer that left to exit")
         rig.see_training("doomed", steps=8)
         seen = run.status()["committed"]
         everybody = [psutil.Process(pid) for pid in run.pids().values()]

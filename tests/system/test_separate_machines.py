@@ -71,7 +71,10 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
 
     for machine in MACHINES:
         files = {path.name for path in (tmp_path / machine).iterdir()} - {"run.toml"}
-        assert files == ({machine} if machine.startswith("keeper") else set())
+        assert files == {"keeper": {machine}, "feeder": {"logs"}, "stager": set()}[machine.split("-")[0]]
+    assert [(p.name, p.stat().st_size) for p in (tmp_path / "feeder-0/logs").iterdir()] == [
+        ("feeder-0.feeder", 20)
+    ]
     for index in range(3):
         ledger = rig.check(headrace.Ledger.open(_with_secret(tmp_path / f"keeper-{index}", secret)))
         assert ledger.totals()["dropped"] == {}
