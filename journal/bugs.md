@@ -198,6 +198,8 @@ versions. Its learning rate never decayed. Now it does.
   take in the time allowed.
 - A bridge's test sent `SIGSTOP` and went on at once. On a busy machine the writer ran long enough to hand over the step that was
   meant to be cut off: the ledger has it a second before the kill. The test now waits for both processes to have stopped.
+- The test that kills everything listed a trainer that had left and was still exiting, and failed if it was gone a moment later.
+  It now waits for that exit.
 - The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
 
 ## Seen, and not fixed

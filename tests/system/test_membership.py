@@ -56,11 +56,11 @@ def test_trainers_join_and_leave_and_strangers_are_refused(rig):
 def test_a_run_resumes_after_everything_is_killed_and_after_a_clean_close(rig):
     with rig.launch(LIGHT, trainers=0, keepers=3, settings=NO_TIMED_CHECKPOINTS) as run:
         run.add_trainer(0, "doomed")
-        run.add_trainer(0, "saver")
+        saver = run.add_trainer(0, "saver")
         rig.see_training("doomed", "saver")
         rig.notes.flag("leave-saver")
         until(lambda: rig.notes.read("end") and run.status().get("committed", 0) > 0)
-        until(lambda: "saver" not in run.pids(), "for the trainer that left to exit")
+        until(lambda: saver not in run.pids(), "for the trainer that left to exit")
         rig.see_training("doomed", steps=8)
         seen = run.status()["committed"]
         everybody = [psutil.Process(pid) for pid in run.pids().values()]
