@@ -57,5 +57,28 @@ gradients.
 ## On a quiet machine
 
 At 64 MB, three runs at 9213dbd took 1.54, 1.22 and 1.31 of Gloo's time, and three at f10d250 took 1.37, 1.59 and 1.58, which misses the 1.5.
-Our median round went from 515 ms to 573, and Gloo's from 373 to 366. Each series had a fresh virtual machine, so alternating the two
-commits on one is the next thing to do.
+Our median round went from 515 ms to 573, and Gloo's from 373 to 366. Each series had a fresh virtual machine, so the two could not
+be compared.
+
+**The code did not get slower.** 9213dbd and b2463b2, which follows f10d250, then took turns on one fresh EPYC, with one Python environment and
+`--mb 64 --dtype float32 --rounds 10` (the default is 15). In the order in which they ran:
+
+| Commit | Our round, ms | Gloo's | Ratio | A stager's CPU a round, ms |
+|---|---|---|---|---|
+| 9213dbd | 548 | 333 | 1.65 | 281 |
+| b2463b2 | 524 | 335 | 1.57 | 275 |
+| 9213dbd | 520 | 339 | 1.53 | 270 |
+| b2463b2 | 536 | 337 | 1.59 | 275 |
+| 9213dbd | 571 | 339 | 1.69 | 291 |
+| b2463b2 | 489 | 341 | 1.43 | 255 |
+
+The newer median, 524 ms, lies inside the older commit's range, so it is no gain either. **Both miss the target**, at 1.65 and 1.57.
+So the 1.31 was not a speed that we had and lost: the same commit gave both figures, on different machines and with 15 rounds and 10.
+
+Two other looks agree. The changes between the commits add no copy, digest or test to a gradient's way; stagers only touch their memory
+earlier. And in four alternating pairs with 8 trainers, on a Xeon whose load rose from 10 to 36, a stager used 114, 132, 141 and 151 ms of
+CPU a round before, and 128, 131, 144 and 152 after. There, after the warm-up, a stager or a trainer averaged under 140 page faults a round,
+against a vector's 16,384 pages. A profile showed copies, checksums and sums, and no pass that could go without losing a check or
+exposing the shared update, so nothing was changed.
+
+Not explained: on the EPYC the busiest keeper used 291 to 338 ms of CPU a round at both commits, time between rounds included.
