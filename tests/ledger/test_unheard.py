@@ -62,3 +62,8 @@ def test_each_feeder_finds_the_last_of_its_node_and_works_without_a_trace(tmp_pa
     assert [swap_trace(tmp_path, *start) for start in starts] == [0, 0, 2**62, 6]
     (tmp_path / "logs" / "c.feeder").write_bytes(b"\xff" * 30)
     assert swap_trace(tmp_path, "c", 8) == 0 and swap_trace(tmp_path / "missing", "c", 9) == 0
+
+
+def test_a_dead_feeders_last_page_clears_nobody_by_arriving_after_its_successors_first():
+    book = succeed(two_nodes(), Followed(FEEDER)).write(FEEDER, RankClosed(0, 7, "died")).add(Lost(FEEDER))
+    assert doubted(book.write(OTHER, RankClosed(1, 9, "finished"))) == [0]

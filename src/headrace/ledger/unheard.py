@@ -30,6 +30,7 @@ def ranks_in_doubt(
 
     began = np.array([fold.feeder_heard_at[feeder] for feeder in vanished])
     ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
+    ended = np.maximum(ended, began + 1)  # a relay may deliver its last page after its successor's first
     on_strange_nodes = np.array([fold.names[feeder] not in lived_on for feeder in vanished])
     spells_on: defaultdict[str | None, list[int]] = defaultdict(list)
     for spell, feeder in enumerate(vanished):
