@@ -40,7 +40,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one. |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -388,3 +388,33 @@ both the death and the stop read the keeper's link first, and wrote `run_ended`,
 libraries. Once the run has stopped, a feeder now looks at the rank's socket before it gives up any pair. The simulator no longer accepts
 `run_ended` for a waiting pair whose rank went or rewound while the run was running, and a planted bug shows that it notices.
 Seeds 2,000,000 to 2,000,399 pass. They did not find the false reason, so the test with real processes is what guards against it.
+
+## A wider search, at commit b2463b2
+
+By a fourth person who read neither `src/` nor the clients' code. No rule was changed, and no seed was run twice. Chaos now clears
+`arp_ignore` in its own namespace. **A short soak failed, and five chaos seeds missed a target.** Later changes to `src/` are not covered.
+
+**Chaos, seeds 400 to 495,** one at a time on each of 24 virtual machines of 8 cores, whose speeds vary. No check failed, and no sample
+was unaccounted for, over 2,708 faults, 181,755 versions, 345 restores and 68,778,086 samples. Twelve double faults did not land,
+and none was skipped. The longest block was 147 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 5.5 s, and the most
+sockets 44. Seed 305's case did not come back, though it was not yet mended: passing seeds are no evidence for its fix.
+
+Healed goodput had a median of 1.00, and ranged from 0.61 to 1.79. These five were below the target of 0.8:
+
+| Seed | 400 | 406 | 458 | 468 | 478 |
+|---|---|---|---|---|---|
+| Healed goodput | 0.79 | 0.73 | 0.74 | 0.65 | 0.61 |
+| Machine busy before and after, % | 27, 36 | 47, 62 | 32, 50 | 49, 70 | 43, 69 |
+| Time taken by the machine's host, against its own work, over all its runs, % | 1 | 9 | 10 | 7 | 9 |
+
+Four were on the six machines that lost 5% or more to their hosts, which suggests a cause and does not prove it. In seed 400 about half
+is the observer's: a restarted trainer draws its batch size anew, and a step's fresh samples fell from 8.5 to 7.5.
+
+**A soak of 8 minutes, seed 400, failed on one gauge.** A feeder's memory went from 57.5 to 65.6 MiB, against a limit of 64.4. It rose
+in one step, when a rank put a step larger than every buffer, and stayed level for the 75 s that were left. In seed 300 the same fault
+took a feeder to 64.5 MiB, and it came back. This looks like freed memory that is kept, and not a leak; the run was too short to tell.
+The five promises held.
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,074,895 samples 114,745 were used and none was
+unaccounted for, over 2,174 versions and 110 commits. The longest block was 15 ms raw, the most sockets 31, and no sample was on any
+remaining disk. After power was lost everywhere, the next version took **10.5 s** from the order to start, and 8.8 s with a keeper destroyed too.
