@@ -418,3 +418,13 @@ The five promises held.
 **Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,074,895 samples 114,745 were used and none was
 unaccounted for, over 2,174 versions and 110 commits. The longest block was 15 ms raw, the most sockets 31, and no sample was on any
 remaining disk. After power was lost everywhere, the next version took **10.5 s** from the order to start, and 8.8 s with a keeper destroyed too.
+
+### Why that soak failed
+
+It was not freed memory. Rank 3 reserves 8 MiB of ring at its start (4 asked for, and one chunk), and its own resident memory shows
+that from the first reading: 49 MiB against its neighbour's 42, and 0.1 more after the fault. The feeder maps the same ring, but the kernel counts a
+page for it only once it has read that page. The large step was the first to reach the far end, so the feeder's figure rose by 8.1 MiB
+while the node's memory did not. In a run of five such steps, feeders' private memory stayed within 31.2 and 32.1 MiB, and only the shared part moved.
+
+So the gauge was wrong, and is replaced: a feeder's memory is now its private memory and all that its rings have been given, read or not. That
+counts every page that it counted before. The rule and its slack are the same.

@@ -61,7 +61,8 @@ class Levels:
 
     def _process(self, name: str, process: psutil.Process, at_s: float) -> None:
         readings = {
-            "memory MiB": process.memory_info().rss / MIB,
+            "memory MiB": (_with_rings(process) if name.startswith("feeder") else process.memory_info().rss)
+            / MIB,
             "descriptors": process.num_fds(),
             "threads": process.num_threads(),
         }
@@ -97,6 +98,22 @@ class Levels:
             for place, value in enumerate(sorted(values, reverse=True), start=1):
                 series[f"{role}, busiest-{place}", "descriptors"].append((at_s, value))
         return series
+
+
+def _with_rings(feeder: psutil.Process) -> int:
+    """Its own memory, and all that its rings have been given, whether or not it has read those pages yet."""
+    proc, rings = Path("/proc", str(feeder.pid)), {}
+    try:
+        status = dict(line.split(":", 1) for line in (proc / "status").read_text().splitlines())
+        for descriptor in (proc / "fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if str(descriptor.readlink()).startswith("/memfd:"):
+                    stat = descriptor.stat()
+                    rings[stat.st_ino] = stat.st_blocks * 512
+        resident, shared = (int(status[key].split()[0]) << 10 for key in ("VmRSS", "RssShmem"))
+    except (OSError, KeyError):
+        raise psutil.NoSuchProcess(feeder.pid) from None
+    return resident - shared + max(shared, sum(rings.values()))
 
 
 def _size(directory: Path) -> float:

@@ -1,5 +1,7 @@
 """A real process and a real directory leak, and the readings must say so."""
 
+import mmap
+import os
 import subprocess
 import sys
 
@@ -60,3 +62,23 @@ def test_a_change_of_keeper_or_a_passing_file_hides_no_growth(tmp_path, standby,
     levels.series["keeper-1", "descriptors"] = list(enumerate([21] * 6 + [28] * 4))
     levels.series["keeper-0/checkpoint", "disk MiB"] = list(enumerate([2.8] * 9 + [spike]))
     assert grown(levels) == found
+
+
+def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_is_read(tmp_path):
+    levels, size = Levels(tmp_path), 64 << 20
+
+    def memory_mib():
+        levels.sample({"feeder-0": os.getpid()}, 0.0)
+        return levels.series["feeder-0", "memory MiB"][-1][1]
+
+    before = memory_mib()
+    with open(os.memfd_create("ring"), "r+b") as ring:
+        os.posix_fallocate(ring.fileno(), 0, size)
+        with mmap.mmap(ring.fileno(), size) as mapped:
+            reserved = memory_mib()
+            assert not any(mapped[:: mmap.PAGESIZE])
+            read = memory_mib()
+            leak = bytearray(b"x") * size
+            leaked = memory_mib()
+            del leak
+    assert [reserved - before, read - reserved, leaked - read] == pytest.approx([64, 0, 64], abs=4)
