@@ -146,6 +146,10 @@ class Fault(Event):
     what: str
 
 
+class FeedersSurvived(Event):
+    """Whatever else went wrong, the run's first feeders were still there when it was told to finish."""
+
+
 class Calm(Event):
     seconds: float
     commits: int
@@ -176,6 +180,7 @@ class Grew(Event):
 DECODER = msgspec.json.Decoder(
     Started | Putting | Put | Staged | Blocked | Raised | Finished | Offered | Stepped | Moved | SawCommit
     | SawLife | Damaged | Tampered | Setup | Fault | Calm | Stuck | Usage | Litter | Evaluated | Grew
+    | FeedersSurvived
 )  # fmt: skip
 
 

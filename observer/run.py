@@ -71,6 +71,7 @@ class ObservedRun:
         self.recorder.write(setup(self.feeders + self.stagers + self.keepers, self.workload))
         self.progress = Progress(self.records)
         self._usage = Usage(self.directory)
+        self._first_feeders: set[int] = set()
 
     @contextlib.contextmanager
     def launched(self) -> Iterator[None]:
@@ -98,6 +99,7 @@ class ObservedRun:
             wrap=self.wrap,
             restart_ranks=True,
         ) as self.local:
+            self._first_feeders = self._first_feeders or self._feeder_pids()
             over = threading.Event()
             watcher = threading.Thread(target=self._watch, args=(over,), daemon=True)
             watcher.start()
@@ -108,6 +110,9 @@ class ObservedRun:
             finally:
                 over.set()
                 watcher.join()
+
+    def _feeder_pids(self) -> set[int]:
+        return {pid for name, pid in self.local.pids().items() if name.startswith("feeder")}
 
     def _watch(self, over: threading.Event) -> None:
         ticks = 0
@@ -145,6 +150,8 @@ class ObservedRun:
         return self.progress.goodput(start, time.monotonic())
 
     def finish(self) -> None:
+        if self._feeder_pids() == self._first_feeders:
+            self.recorder.write(records.FeedersSurvived())
         (self.orders / "finish").touch()
         failure: list[Exception] = []
 

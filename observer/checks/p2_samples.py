@@ -82,6 +82,10 @@ def _totals(claims: Claims) -> Iterator[str]:
 def _open_ranges(history: History, claims: Claims) -> Iterator[str]:
     if claims.closed and history.faultless and claims.open_ranges:
         yield f"no node died or was cut off, yet {claims.open_ranges} are open"
+    if claims.closed and any(history.of(records.FeedersSurvived)):
+        named = {rank for rank, incarnation in claims.incarnations if incarnation}
+        if doubted := sorted(rank for rank in named if (rank, 0) in claims.incarnations):
+            yield f"no feeder died, yet ranks {doubted} are said to have had starts that left no record"
     for _, staged in history.of(records.Staged):  # durable from then on, whether or not the ledger has closed
         kept = set(history.puts[staged.lot][0][1].kept_indices)
         if staged.lot not in claims.fates:

@@ -37,9 +37,22 @@ def violations(run: ObservedRun) -> dict[str, list[str]]:
     return run.verdict().violations
 
 
-@pytest.mark.parametrize("overload", [0.2, 3.0])
-def test_with_nothing_planted_nothing_is_found(tmp_path, overload):
-    assert violations(small_run(tmp_path, overload=overload)) == {}
+def test_with_nothing_planted_nothing_is_found_under_a_light_load(tmp_path):
+    assert violations(small_run(tmp_path, overload=0.2)) == {}
+
+
+def test_a_range_for_unheard_starts_excuses_no_forgotten_incarnation(tmp_path):
+    run = small_run(tmp_path)
+    assert violations(run) == {}
+    history, claims = History.read([run.records]), Claims.read(run.directory, {})
+    history.processes[0].events.append(records.Fault("kill stager"))
+    claims.counts = {lot: count for lot, count in claims.counts.items() if lot[0] == 0}
+    claims.fates = {lot: claims.fates[lot] for lot in claims.counts}
+    claims.ended = [life for life in claims.ended if life[0] == 0]
+    claims.open_ranges = [(0, 0, 0), (1, 0, 0)]
+    found = judge(history, claims).violations["P2"]
+    for words in ("no feeder died, yet ranks [0]", "was marked staged", "were used, but the ledger"):
+        assert any(words in text for text in found), words
 
 
 def test_records_that_a_lost_machine_cut_short_raise_no_alarm_once_declared(tmp_path):

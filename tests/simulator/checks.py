@@ -53,8 +53,10 @@ class Checks:
             yield f"the ledger has {lot}, which was never put"
         open_from = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}
         heard = {(lot.rank, lot.incarnation) for lot in known} | open_from.keys() | ledger.endings().keys()
-        if calm and (doubted := [rank for rank, incarnation in open_from if not incarnation]):
-            yield f"with no faults, ranks {doubted} are said to have had starts that left no record"
+        doubted = {rank for rank, incarnation in open_from if not incarnation}
+        named = {rank for rank, incarnation in heard if incarnation}
+        if doubted and (calm or (doubted & named and all(f.finished for f in self._site.feeders))):
+            yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
         for lot, put in truth.puts.items():
             for fate, indices in self._fates[lot]:
                 if fate.state == "open":

@@ -59,6 +59,7 @@ class Site:
         self.resuming = False
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
+        self.feeders: list[Process] = []  # all that ever ran
         self.fed_from: dict[str, float] = {}  # when its first one started
         for n in range(keepers):
             self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
@@ -136,6 +137,7 @@ class Site:
         if predecessor := self._traces.get(process.machine):
             feeder.follow(predecessor)
         self._traces[process.machine] = feeder.id
+        self.feeders.append(process)
         self.fed_from.setdefault(process.machine, process.now())
         anywhere = f"{process.machine}:0"
         feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)

@@ -13,6 +13,7 @@ from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.peers import Peers
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Swap
+from headrace.ledger import fates
 from headrace.producer.budget import Budget
 from headrace.stager import attempt
 from headrace.stager.buffer import ReplayBuffer
@@ -53,6 +54,16 @@ def evictions_are_not_written_down(patch):
 @plant("P1", "untrue")
 def evictions_are_blamed_on_the_keep_rate(patch):
     wrap(patch, Diary, "drop", lambda drop, self, span, nbytes, _: drop(self, span, nbytes, Reason.KEEP_RATE))
+
+
+@plant("P1", "in no open range", first_seed=9)
+def no_rank_is_ever_in_doubt(patch):
+    patch.setattr(fates, "ranks_in_doubt", lambda *_: ())
+
+
+@plant("P1", "no feeder was lost")
+def any_loss_puts_every_rank_in_doubt(patch):
+    patch.setattr(fates, "ranks_in_doubt", lambda fold, *_: [r for r, _ in fold.incarnations if fold.lost])
 
 
 @plant("P1", "light load")
