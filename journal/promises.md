@@ -428,3 +428,22 @@ while the node's memory did not. In a run of five such steps, feeders' private m
 
 So the gauge was wrong, and is replaced: a feeder's memory is now its private memory and all that its rings have been given, read or not. That
 counts every page that it counted before. The rule and its slack are the same.
+
+## The tests changed for open ranges, read by somebody else
+
+| Change | Was the old one wrong? | As strict? |
+|---|---|---|
+| The simulator's open ranges | Yes: it excused every incarnation that the ledger did not know | Stricter. With no rank ever in doubt 6 of 100 seeds fail, and with no trace 2. But doubting every rank after any loss passed all 100; it is now caught. |
+| The simulator's `run_ended`, and `check_seeds` | Too lenient | Stricter, with a planted bug. The shared loop keeps the seeds and the counts. |
+| The observer's `(rank, 0, 0)` | Yes: that range covered nothing | It was looser: any fault at all allowed such a range. Now none may go to a known rank if the first feeders lasted. A forgotten incarnation is caught if any of it was staged or used. |
+| The benchmarks' accounts | No | Yes. The new ranges excuse nothing for a rank that has lots. |
+| The rig, two hostile tests, and the Fortran ranks' accident | Only in wanting no range where the ledger cannot rule one out | For samples, yes: every put must be on record. They accept `(rank, 0, 0)` only where a feeder vanished. |
+| The ledger's fates and export | Yes: they lacked the new range | Yes, the lists are exact. |
+| No shared file | No, but feeders now leave a trace | Yes: it allows one named file of 20 bytes. |
+| Killing everything | Yes: it raced with a trainer's exit | Yes. It only waits, and asserts the same. |
+| Supervision's short wait for feeders, and Slurm's paths | No | Yes, no assertion changed. |
+
+The reading found one wrong answer. If a relay delivered a dead feeder's last page after its successor's first, the blind spell ended
+before it began, and that page cleared its ranks. A spell now ends after its last page. Entries are still only a rough clock: a page
+that is held up across another node's whole spell clears a rank that may have moved there. With 32,768 ranks and 4,096 lost feeders,
+the ranges took 0.65 s on a busy machine.
