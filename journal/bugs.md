@@ -175,6 +175,12 @@ feeder had won that race. The rank may not wait longer, so the launcher now star
 for Slurm already did. It waits 20 s at most. Whoever starts the processes by hand must still start feeders first.
 `tests/system/test_late_feeder.py` delays a feeder by 3 s: 5 of 10 samples arrived before, and all do now.
 
+**The page's test assumed more than the live figures promise.** It killed a stager and waited for `dropped: lost`, and on two cores
+2 of 7 runs waited in vain. In the one that we traced, the ledger had 176 lost samples and the keeper's running totals had none.
+Those count what the stager's last page said it held, and a page goes every 0.25 s, in which time these small buffers empty and fill.
+The test now slows the trainers until the buffers stay full, and only then kills. It asserts what it did before, and passed 10 of 10.
+The totals are as they were: such samples stay "in flight" in the live view until the run ends. The docs call that "slightly off".
+
 Two benchmarks sized their pools by the machine's cores, and now go by those they may use.
 
 ## The examples
