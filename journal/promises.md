@@ -3,6 +3,9 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
+**The present state** is that of [the last round](#the-last-round-at-commit-daea59a). Chaos and fourteen machines found nothing.
+Kills aimed at a rank's start found **two cases in which puts are in no open range**, against P1.
+
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
 feature's author, under `tests/`, which were not read or run again for this list.
@@ -18,10 +21,12 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 A wrong argument raises at once, and nothing is half put | Not checked | Tests: `producer/test_conformance`, `clients/test_programs` |
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
-| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. **[Seed 305](#seed-305-failed) found puts in none.** |
+| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](#seed-305-failed) found puts in none, and passes since the fix. |
+| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#kills-aimed-at-a-ranks-start). **It fails in two cases.** |
+| P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. That a feeder's death alone gives none is not checked. | `observer/test_planted`; tests: `ledger/test_unheard` |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
-| P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines; **but for [seed 305](#seed-305-failed)** |
+| P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines; but for the puts in no open range, above |
 | P3 One bit pattern a version; two sides never both advance | Our own hashes of weights, buffers, optimizer and scheduler | chaos, soak, machines |
 | P3 +1, or a recorded load | Each process's moves, against the ledger's events | chaos, soak, machines |
 | P3 A corrupted replica is never summed or saved | A trainer changes its own weights; its pattern must be in no version | chaos |
@@ -40,7 +45,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -72,6 +77,11 @@ feature's author, under `tests/`, which were not read or run again for this list
 | The bridge puts whole steps, and reports those that it skips | For each bridge, each step written is one whole lot or in one gap. A global ADIOS2 array only. | by hand; tests, for openPMD |
 | `headrace move` keeps each commit | Everything is killed, moved to other loopback addresses and started, twice a run | by hand |
 | A Slurm job restarts, requeues and resumes | Not checked | Tests: `slurm/` |
+| Under Slurm a simulation has finished only once every task was seen to exit; one that cannot be launched is restarted | Not checked | Tests: `slurm/test_jobs` |
+| `LocalRun` starts ranks once their feeders listen, so a very short simulation is heard | Not checked | Tests: `system/test_late_feeder` |
+| `unfinished_ranks()` names those that have not ended | Not checked | Tests: `ledger/test_unheard` |
+| The worst block includes opening and closing, and is the same in status, the ledger and the audit | Not checked: the observer uses its own stopwatch | Tests: `watch/test_figures` |
+| A finished run's rates are averages over its updates, without the time for which it was closed | Not checked | Tests: `watch/test_figures` |
 | The promises hold on GPUs; an overflow is `missed`; another kind of processor is refused | Not checked | Tests: `gpu/`, most of which need a GPU |
 | Status names the keeper in charge, the groups and the commit | Faults are aimed by it, but its answers are not judged | Tests: `watch/` |
 | Status answers through faults, is marked when stale, and is exact in the end | Its version against the trainers'; its commits never go back, and survive | by hand |
@@ -447,3 +457,57 @@ The reading found one wrong answer. If a relay delivered a dead feeder's last pa
 before it began, and that page cleared its ranks. A spell now ends after its last page. Entries are still only a rough clock: a page
 that is held up across another node's whole spell clears a rank that may have moved there. With 32,768 ranks and 4,096 lost feeders,
 the ranges took 0.65 s on a busy machine.
+
+## The last round, at commit daea59a
+
+By a fifth person who read neither `src/` nor the clients' code, on virtual machines whose speeds vary, with the C library built
+from that commit. No rule was changed. **Aimed kills broke P1 in two cases.** The rest found nothing.
+
+**Chaos, seeds 500 to 535 but for 533,** one at a time on each of 12 machines of 8 cores. No check failed, no target was missed and no sample
+was unaccounted for, over 989 faults, 70,340 versions, 124 restores and 22,152,450 samples. Two double faults of seed 502 did not land.
+The longest block was 112 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 3.9 s, and the most sockets 34. Healed goodput
+ranged from 0.90 to 1.09. Seeds 533 and 536 to 547, and two soaks of 30 minutes (500 and 501), were still running when this was written.
+
+**Seed 305, repeated once after the fix,** passed, with 16 open ranges. A seed does not fix the timing, so that shows little.
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,073,246 samples 156,227 were used and none was
+unaccounted for, over 2,786 versions and 113 commits. The longest block was 6.1 ms raw, the most sockets 32, and no sample was on any
+remaining disk. After power was lost everywhere, the next version took 6.9 s from the order to start. With a keeper destroyed too it took
+8.5 s, and every trainer was back after 11.7 s. No partition that left a quorum stopped versions for more than 3.6 s.
+
+### Kills aimed at a rank's start
+
+Random faults seldom meet seed 305's case, so a small client, which is not in the repository, aimed at it. Each trial is a run of its own,
+so that no other trial can supply the range. A rank, in Python or C, is killed, finishes or rewinds. It starts again at an earlier step, on its
+node or another, and is killed with that node's feeder 0 to 40 ms after its first put. Keepers are paused in about half of the trials. Then the run is
+closed, and every receipt must be in the ledger or in an [open range](../docs/ledger.md#open-ranges).
+
+| The feeder that dies | Trials | Incarnations never heard of | Trials with puts in no range |
+|---|---|---|---|
+| Is running | 30 | 2 | 0 |
+| Is running, and the keepers are paused | 26 | 1 | 0 |
+| Was frozen just before the rank started | 17 | 17 | 0 |
+| Never reached a keeper, but another of its node did | 13 | 13 | 0 |
+| Never reached a keeper, nor did any of its node | 1 | 1 | 1, as [guarantees.md](../docs/guarantees.md#what-is-not-promised) allows |
+| Was frozen; the rank had finished its only incarnation, and starts on another node where other ranks run | 12 | 12 | **4** |
+| Was frozen; the rank's first process is still running | 12 | 12 | **11** |
+
+The first five rows are the first 87 trials drawn at random. The last two were forced, to try the assumptions in [open-ranges.md](open-ranges.md).
+In the first of them, the eight that passed are those in which the rank started yet again. In the second, the process that lives on clears its rank.
+Each failure left 2 to 8 puts with no range. `fate` called them `open`, and the audit found nothing. But guarantees.md says that a rank which starts
+and dies with its feeder has a range, and excepts neither case. No failed trial was run again.
+
+In the fourth row, 3 had no feeder before it; in the rest one was killed to make way for it, which may itself have given the range.
+In 6 of the 87, all on a node that had named no rank, a rank that ran undisturbed elsewhere was put in doubt too.
+
+### The last changes to the checks, read by somebody else
+
+They were read, and their tests were not run again.
+
+| Change | As strict? |
+|---|---|
+| The gauge of a feeder's memory | Nearly. No reading is lower than before, and a ring that is held but never read now counts. But in the soaks' middle minutes it read 6.4 to 9.1 MiB higher, and the rule allows 5% of that: so a private leak may be **0.3 to 0.5 MiB larger** than before, on an allowance of about 7. |
+| The observer's `FeedersSurvived` | Stricter: it only adds a check. That is made only if no feeder was ever restarted, so it says little in chaos. |
+| The simulator's check on needless ranges | Stricter: the old condition is kept whole, beside a new one with a planted bug. |
+| The run at 3x overload with nothing planted, folded into another test | Yes. That test begins with the same run and the same assertion. |
+| The page's test kills a stager only once its buffers are full | For what is promised, yes: no assertion went. The live view of a kill at full speed is no longer tried, and can miss every lost sample. |
