@@ -166,7 +166,9 @@ variables now follow the user's. No test was changed.
 
 ## On two cores
 
-`make test` was run on two cores, under `taskset`, at b2463b2.
+`make test` was run on two cores of a busy machine, under `taskset`, at b2463b2, and chose one worker. After 48 minutes it had done 834 of
+1,035 tests: 789 passed, 44 needed a GPU and one failed. The directories that it had not finished (`slurm`, `stager`, `system`,
+`trainer`, `watch`, `wire`) were run on two other cores after the first fix below, and one more failed.
 
 **A short simulation could lose everything, with no fault.** In the test of an ensemble of bridges, one bridge put its two steps, closed
 and exited before its feeder was listening. The ledger said so, with an open range from step 0, but a light load must lose nothing.
