@@ -195,6 +195,7 @@ versions. Its learning rate never decayed. Now it does.
 | Bug | Found by | Fix |
 |---|---|---|
 | **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
+| P1: the same, for a rank that had finished and then started on another rank's node | Kills aimed at the first fix | A finished rank is in doubt like any other |
 | After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
 
 ## Tests that were wrong
@@ -212,6 +213,7 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Seen, and not fixed
 
+- A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
   their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in

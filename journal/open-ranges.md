@@ -21,8 +21,11 @@ The simulator had produced this all along, and its check excused it: it asked fo
 
 The ledger is blind to a node from its feeder's last page until that feeder is found gone. Entries are counted for this, since
 nodes share no clock. A rank is cleared by an incarnation that was heard of on both sides of that spell: so a feeder that dies
-alone casts no doubt, and neither does a node's death on ranks that ran on elsewhere. A rank that finished its only incarnation
-is not suspected of moving in with other ranks, or a node that died during the drain would put all in doubt.
+alone casts no doubt, and neither does a node's death on ranks that ran on elsewhere.
+
+At first a rank that had finished its only incarnation was not suspected of moving in with other ranks, so that a node that died during
+the drain would not put all in doubt. That was a wrong trade: an outside check did just that, and broke P1 in 4 trials of 12. The
+exception is gone, and with it a third of the module. A needless range costs a line in a report; a missing one is a false account.
 
 The range starts at step 0, because a restart may go back to any step. It is written with incarnation 0, and covers only
 incarnations that the ledger names nowhere. So it cannot excuse a missing record of a known one.
@@ -45,6 +48,10 @@ The last two cases cannot be reported. The keepers get exactly the same messages
 range in every run would cover them. The same goes for a node from which no feeder ever reaches a keeper, if its ranks are heard of
 elsewhere. The simulator excuses just puts made before the node's first feeder started or after closing began, and
 [guarantees.md](../docs/guarantees.md#what-is-not-promised) says so. The rank's own receipts still count those samples.
+
+The same check started a second process with a living rank's number, and killed it with its feeder. The survivor clears the rank, so 11 trials
+of 12 had no range. That is **not fixed**. Covering it means a range for every rank whenever any feeder is lost, and then the ranges
+say nothing about which ranks were hit. The documents now state the assumption: one process for a rank at a time.
 
 A range can also be needless, since it says only that the ledger cannot rule such a start out. Three tests that wanted no range at
 all now accept this kind, and only this: a feeder that is frozen before its first word of a rank, and two in which false feeders

@@ -25,9 +25,10 @@ def succeed(book, *rows):
 
 
 @pytest.mark.parametrize("ending", [[], [RankClosed(0, 7, "finished")]])
-def test_a_node_that_dies_leaves_its_own_ranks_in_doubt_and_no_others(ending):
-    book = two_nodes().write(FEEDER, *ending).write(OTHER, RankClosed(1, 9, "finished")).add(Lost(FEEDER))
-    assert doubted(succeed(book, Followed(FEEDER), RankOpened(0, 8), RankClosed(0, 8, "finished"))) == [0]
+def test_a_node_that_dies_leaves_its_own_ranks_in_doubt_and_none_that_ran_on(ending):
+    book = two_nodes().write(FEEDER, *ending).add(Lost(FEEDER))
+    succeed(book, Followed(FEEDER), RankOpened(0, 8), RankClosed(0, 8, "finished"))
+    assert doubted(book.write(OTHER, RankClosed(1, 9, "finished"))) == [0]
 
 
 def test_a_rank_that_outlives_its_feeder_cannot_have_started_meanwhile():
@@ -35,8 +36,9 @@ def test_a_rank_that_outlives_its_feeder_cannot_have_started_meanwhile():
     assert doubted(book.write(OTHER, RankClosed(1, 9, "died"))) == []
 
 
-def test_a_rank_that_died_elsewhere_may_have_started_on_the_lost_node():
-    assert doubted(two_nodes().write(OTHER, RankClosed(1, 9, "died")).add(Lost(FEEDER))) == [0, 1]
+@pytest.mark.parametrize("how", ["died", "finished"])
+def test_a_rank_that_ended_elsewhere_may_have_started_on_the_lost_node(how):
+    assert doubted(two_nodes().write(OTHER, RankClosed(1, 9, how)).add(Lost(FEEDER))) == [0, 1]
 
 
 def test_any_rank_that_had_ended_may_have_started_on_a_node_that_was_lost_before_it_named_one():
@@ -44,7 +46,7 @@ def test_any_rank_that_had_ended_may_have_started_on_a_node_that_was_lost_before
     assert doubted(book.add(Lost(STRANGER)).write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())) == [1]
 
 
-@pytest.mark.parametrize(("predecessor", "ranks"), [(FEEDER, []), (STRANGER, [0])])
+@pytest.mark.parametrize(("predecessor", "ranks"), [(FEEDER, []), (STRANGER, [0, 1])])
 def test_a_feeder_that_never_reached_a_keeper_is_known_by_its_successor(predecessor, ranks):
     book = two_nodes().write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())
     book.write(OTHER, RankClosed(1, 9, "finished"))

@@ -191,21 +191,20 @@ class Fold:
                 life.provisional = (first, last, samples) if so_far else None
             case records.Superseded(process):
                 if process not in self.superseded:
-                    self._follow(process, writer)
+                    self._follow(process)
                 self.superseded.add(process)
                 if process not in self.signed_off:
                     self.lost.add(process)
             case records.Followed(process):
-                self._follow(process, writer)
+                self._follow(process)
             case records.TrainerEvent():
                 self._add_trainer_event(row)
             case records.SignedOff():
                 self.signed_off.add(writer)
 
-    def _follow(self, feeder: int, successor: int) -> None:
+    def _follow(self, feeder: int) -> None:
         """Its node may have had no feeder until now."""
         self.feeder_heard_at.setdefault(feeder, 0)
-        self.names.setdefault(feeder, self.names.get(successor, "unknown"))
         self.gone_at[feeder] = self._entries
 
     def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:

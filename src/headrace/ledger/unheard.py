@@ -25,22 +25,13 @@ def ranks_in_doubt(
     lives: defaultdict[int, list[Incarnation]] = defaultdict(list)
     for (rank, _), life in fold.incarnations.items():
         lives[rank].append(life)
-    homes = {rank: {fold.names.get(f) for life in own for f in life.feeders} for rank, own in lives.items()}
-    lived_on = set().union(*homes.values())
 
     began = np.array([fold.feeder_heard_at[feeder] for feeder in vanished])
     ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
     ended = np.maximum(ended, began + 1)  # a relay may deliver its last page after its successor's first
-    on_strange_nodes = np.array([fold.names[feeder] not in lived_on for feeder in vanished])
-    spells_on: defaultdict[str | None, list[int]] = defaultdict(list)
-    for spell, feeder in enumerate(vanished):
-        spells_on[fold.names[feeder]].append(spell)
 
     for rank, own in lives.items():
-        # One that died or restarted may have gone anywhere. One that did neither did not move in with others.
-        doubts = on_strange_nodes | (len(own) > 1 or (has_ended(own[0]) and own[0].closed != "finished"))
-        for node in homes[rank]:
-            doubts[spells_on[node]] = True
+        doubts = np.ones(len(vanished), bool)  # a rank may start on any node, also after it has finished
         for life in own:
             until = life.last_heard_at if has_ended(life) else math.inf
             doubts &= (began < life.first_heard_at) | (until < ended)
