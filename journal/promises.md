@@ -3,8 +3,14 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
-**The present state** is that of [the last round](#the-last-round-at-commit-daea59a). Chaos and fourteen machines found nothing.
-Kills aimed at a rank's start found **two cases in which puts are in no open range**, against P1.
+**The present state** is that of [the sixth round](#the-sixth-round-at-commit-478dde9). Chaos and fourteen machines found nothing.
+Kills aimed at a rank's start still find **puts that are in no open range**, against P1, in two cases. Neither is fixed:
+
+- The rank moves to another node and dies there with that node's feeder, while the feeder of its first node is paused.
+  [guarantees.md](../docs/guarantees.md#what-is-not-promised) does not except this.
+- A second process with a living rank's number dies with its feeder. guarantees.md now excepts this: the promise was narrowed.
+
+They also find it on a node from which no feeder ever reached a keeper, which was excepted before. No staged sample is affected in any of these.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
@@ -22,7 +28,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
 | P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](#seed-305-failed) found puts in none, and passes since the fix. |
-| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#kills-aimed-at-a-ranks-start). **It fails in two cases.** |
+| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#the-aimed-kills-again). **It fails if the feeder of the rank's first node is paused,** and is no longer promised for two processes with one rank. |
 | P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. That a feeder's death alone gives none is not checked. | `observer/test_planted`; tests: `ledger/test_unheard` |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
@@ -45,7 +51,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, and [two after the fix](#two-more-soaks). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -458,15 +464,29 @@ before it began, and that page cleared its ranks. A spell now ends after its las
 that is held up across another node's whole spell clears a rank that may have moved there. With 32,768 ranks and 4,096 lost feeders,
 the ranges took 0.65 s on a busy machine.
 
-## The last round, at commit daea59a
+## The fifth round, at commit daea59a
 
 By a fifth person who read neither `src/` nor the clients' code, on virtual machines whose speeds vary, with the C library built
 from that commit. No rule was changed. **Aimed kills broke P1 in two cases.** The rest found nothing.
 
-**Chaos, seeds 500 to 535 but for 533,** one at a time on each of 12 machines of 8 cores. No check failed, no target was missed and no sample
-was unaccounted for, over 989 faults, 70,340 versions, 124 restores and 22,152,450 samples. Two double faults of seed 502 did not land.
-The longest block was 112 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 3.9 s, and the most sockets 34. Healed goodput
-ranged from 0.90 to 1.09. Seeds 533 and 536 to 547, and two soaks of 30 minutes (500 and 501), were still running when this was written.
+**Chaos, seeds 500 to 547,** one at a time on each of 12 machines of 8 cores. No check failed, no target was missed and no sample
+was unaccounted for, over 1,358 faults, 97,693 versions, 166 restores and 30,255,387 samples. Two double faults of seed 502 did not land.
+The longest block was 112 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 5.2 s, and the most sockets 34. Healed goodput
+ranged from 0.88 to 1.14.
+
+**Two soaks,** of 30 minutes and 45 faults, each on a machine of its own. No check failed, and no sample was unaccounted for. Gauges are in MiB,
+from the middle third to the last, for the process that rose most. The feeders were also read by the old gauge, from outside, and held to the same rule.
+
+| | Seed 500 | Seed 501 |
+|---|---|---|
+| Samples; versions; commits | 3,829,891; 29,080; 891 | 3,842,411; 29,180; 892 |
+| Longest block, ms | 5.6 (8.2 raw) | 22 (25 raw) |
+| Longest recovery, s; healed goodput | 0.66; 1.02 | 1.43; 0.94 |
+| Keeper's memory | 71.7 to 74.4 | 73.4 to 76.3 |
+| etcd's memory | 58.4 to 62.4, limit 65.3 | 54.7 to 57.3, limit 61.4 |
+| Stager's memory | 91.4 to 93.2 | 90.7 to 93.2 |
+| Feeder's memory | 66.5 to 67.1 | 66.0 to 67.1 |
+| The same by the old gauge | 57.5 to 61.6, limit 64.4 | 59.8 to 62.6, limit 66.8 |
 
 **Seed 305, repeated once after the fix,** passed, with 16 open ranges. A seed does not fix the timing, so that shows little.
 
@@ -484,21 +504,21 @@ closed, and every receipt must be in the ledger or in an [open range](../docs/le
 
 | The feeder that dies | Trials | Incarnations never heard of | Trials with puts in no range |
 |---|---|---|---|
-| Is running | 30 | 2 | 0 |
-| Is running, and the keepers are paused | 26 | 1 | 0 |
-| Was frozen just before the rank started | 17 | 17 | 0 |
-| Never reached a keeper, but another of its node did | 13 | 13 | 0 |
-| Never reached a keeper, nor did any of its node | 1 | 1 | 1, as [guarantees.md](../docs/guarantees.md#what-is-not-promised) allows |
+| Is running | 101 | 4 | 0 |
+| Is running, and the keepers are paused | 78 | 3 | 0 |
+| Was frozen just before the rank started | 57 | 57 | 0 |
+| Never reached a keeper, but another of its node did | 60 | 60 | 0 |
+| Never reached a keeper, nor did any of its node | 4 | 4 | 4, as [guarantees.md](../docs/guarantees.md#what-is-not-promised) allows |
 | Was frozen; the rank had finished its only incarnation, and starts on another node where other ranks run | 12 | 12 | **4** |
 | Was frozen; the rank's first process is still running | 12 | 12 | **11** |
 
-The first five rows are the first 87 trials drawn at random. The last two were forced, to try the assumptions in [open-ranges.md](open-ranges.md).
+The first five rows are 300 trials drawn at random. The last two were forced, to try the assumptions in [open-ranges.md](open-ranges.md).
 In the first of them, the eight that passed are those in which the rank started yet again. In the second, the process that lives on clears its rank.
-Each failure left 2 to 8 puts with no range. `fate` called them `open`, and the audit found nothing. But guarantees.md says that a rank which starts
-and dies with its feeder has a range, and excepts neither case. No failed trial was run again.
+Each failure left 2 to 8 puts with no range. `fate` called them `open`, and the audit found nothing. But guarantees.md said that a rank which starts
+and dies with its feeder has a range, and excepted neither case. No failed trial was run again.
 
-In the fourth row, 3 had no feeder before it; in the rest one was killed to make way for it, which may itself have given the range.
-In 6 of the 87, all on a node that had named no rank, a rank that ran undisturbed elsewhere was put in doubt too.
+In most of the fourth row a feeder was killed to make way for the one that never reached a keeper, which may itself have given the range.
+In 20 of the 300, a rank that ran undisturbed elsewhere was put in doubt too.
 
 ### The last changes to the checks, read by somebody else
 
@@ -511,3 +531,49 @@ They were read, and their tests were not run again.
 | The simulator's check on needless ranges | Stricter: the old condition is kept whole, beside a new one with a planted bug. |
 | The run at 3x overload with nothing planted, folded into another test | Yes. That test begins with the same run and the same assertion. |
 | The page's test kills a stager only once its buffers are full | For what is promised, yes: no assertion went. The live view of a kill at full speed is no longer tried, and can miss every lost sample. |
+
+## The sixth round, at commit 478dde9
+
+After the fix for a finished rank that moves, by a sixth person who read neither `src/` nor the clients' code. The machines were like the fifth
+round's, the seeds new, and no rule was changed. **That fix holds, but aimed kills broke P1 in a third case.**
+
+**Chaos, seeds 1000 to 1029.** No check failed, no target was missed and no sample was unaccounted for, over 849 faults, 59,612 versions,
+105 restores and 19,397,321 samples. One double fault of seed 1003 did not land. The longest block was 149 ms (9.0 s raw, in a run that pauses
+ranks), the longest recovery 4.3 s, and the most sockets 43. Healed goodput ranged from 0.825 to 1.23.
+
+**Two soaks** of 30 minutes, seeds 1000 and 1001, were still running when this was written.
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,203,014 samples 189,130 were used and none was
+unaccounted for, over 3,108 versions and 127 commits. The longest block was 7.4 ms raw, the most sockets 30, and no sample was on any
+remaining disk. After power was lost everywhere, the next version took 7.0 s from the order to start. With a keeper destroyed too it took
+8.8 s, and every trainer was back after 11.2 s. No partition that left a quorum stopped versions for more than 3.1 s.
+
+### The aimed kills again
+
+| Case | Trials | Incarnations never heard of | Trials with puts in no range |
+|---|---|---|---|
+| Drawn at random, as before | 188 | 72 | 0 |
+| The same, where no feeder of the node ever reached a keeper | 2 | 2 | 2, as guarantees.md allows |
+| The rank had finished, starts on another node where other ranks run, dies with its frozen feeder, and never comes back | 48 | 48 | 0 |
+| The rank had finished and never comes back; the rest is drawn at random | 48 | 24 | 0 |
+| The rank is killed or finishes **while its feeder is paused**, starts on another node, and dies with that one's frozen feeder | 18 | 18 | **18** |
+
+The last row tries what an earlier reading had guessed: that a page which is held up clears a rank that has moved. The first feeder was woken
+0.5 s or 8 s after the kill, or after the second's successor had started. Only then could it report the first incarnation's end, so the ledger
+seems to take that incarnation to have lasted. The rank had one process at a time. Each trial left 1 to 7 puts with no range; `fate` called
+them `open`, and the audit found nothing. No failed trial was run again.
+
+The fifth round's failed runs were read again with this commit. All 4 with a finished rank now have their range. Of the 11 with
+**two processes for one rank, 10 still have none**. That case was not fixed, but written into guarantees.md as an exception. The same edit
+widened another exception, from a start before its node's first feeder to one at any time when the node has no feeder.
+
+The fix has a price. A rank that ran undisturbed elsewhere was put in doubt in 77 of the 190 random trials, against 20 of 300 before. With no
+successor to the dead feeder, that was 28 of 29 trials in which the rank finished within about a second of the kill, and 2 of 20 in which it ran 6 s more.
+The random trials were stopped at 190 of the 288 planned, once the third case had been found.
+
+### Two more changed tests, read by somebody else
+
+| Change | As strict? |
+|---|---|
+| `ledger/test_unheard`: a finished rank is in doubt too | Yes. Three old cases wanted the very answer that broke P1. Every list is still exact, the old story is kept with the right answer, and a rank that ran on must still have no range. Two of the new cases fail at daea59a. None has a living feeder's page arrive late, so the failure above passes them. |
+| `cli/test_supervision`: the wait for feeders is cut to 0.1 s | Yes. Its feeders are `sleep` and never listen, and no assertion changed. The wait itself is tried in `system/test_late_feeder`; its limit of 20 s is not. |
