@@ -196,6 +196,7 @@ versions. Its learning rate never decayed. Now it does.
 |---|---|---|
 | **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
 | P1: the same, for a rank that had finished and then started on another rank's node | Kills aimed at the first fix | A finished rank is in doubt like any other |
+| P1: the same, if the rank's first feeder reported its end late | Kills aimed at the second fix | Feeders say which segment a rank outlived |
 | After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
 
 ## Tests that were wrong

@@ -19,13 +19,22 @@ The simulator had produced this all along, and its check excused it: it asked fo
 | Give one to every rank when any feeder is lost | One dead node of 4,096 would put 32,768 ranks in doubt. |
 | **Give one to the ranks that could have started while the ledger was blind to a node** | Chosen: `ledger/unheard.py` |
 
-The ledger is blind to a node from its feeder's last page until that feeder is found gone. Entries are counted for this, since
-nodes share no clock. A rank is cleared by an incarnation that was heard of on both sides of that spell: so a feeder that dies
+The ledger is blind to a node from its feeder's last page until that feeder is found gone. Segments are counted for this, since
+nodes share no clock. A rank is cleared by an incarnation that ran on both sides of that spell: so a feeder that dies
 alone casts no doubt, and neither does a node's death on ranks that ran on elsewhere.
 
 At first a rank that had finished its only incarnation was not suspected of moving in with other ranks, so that a node that died during
 the drain would not put all in doubt. That was a wrong trade: an outside check did just that, and broke P1 in 4 trials of 12. The
 exception is gone, and with it a third of the module. A needless range costs a line in a report; a missing one is a false account.
+
+The second mistake was to take a row's place in the ledger for the time of what it tells. A paused feeder reported its rank's end
+late, which cleared that rank of a spell in which it had already started elsewhere: 18 trials of 18. A place is only an upper bound. So
+lower bounds now come from cause and effect. Bulletins carry the last segment's number. A feeder that hears one and then finds the rank's
+socket open knows that the rank `Outlived` that segment, however late the bulletin came. In the same way each page says to which
+segment it is complete. Delay can then only widen a spell or shorten a life, and so add doubt. It costs a `poll` a rank a bulletin.
+
+We weighed giving up, and doubting every rank after any feeder's loss, which needs no clock. But the commonest fault of all, a feeder
+that restarts under running ranks and loses no record, would then leave every rank with a range.
 
 The range starts at step 0, because a restart may go back to any step. It is written with incarnation 0, and covers only
 incarnations that the ledger names nowhere. So it cannot excuse a missing record of a known one.

@@ -62,9 +62,18 @@ class Book:
         self.entries += entries
         return self
 
-    def write(self, writer, *rows):
+    @property
+    def now(self):
+        """The last segment's number, as `read` files them."""
+        return len(self.entries)
+
+    def write(self, writer, *rows, complete_to=0):
         self.pages[writer] += 1
-        return self.add(Page(writer, self.pages[writer], pack_rows(list(rows)), {}, [], [], False))
+        return self.add(
+            Page(
+                writer, self.pages[writer], pack_rows(list(rows)), {}, [], [], False, complete_to=complete_to
+            )
+        )
 
     def update(self, *spans, bundle=(), **decision):
         """`bundle` and `decision` overrule fields of what an honest keeper would write."""
@@ -98,7 +107,8 @@ class Book:
 
     def read(self, down=False, ranks=0):
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
-        return Ledger([Segment(1, None, 0.0, self.entries)], config, lambda c: self.files[c.file], down=down)
+        segments = [Segment(number, None, 0.0, [entry]) for number, entry in enumerate(self.entries, 1)]
+        return Ledger(segments, config, lambda c: self.files[c.file], down=down)
 
     def head(self, time=0.0):
         """Files the entries in segments, four to each."""

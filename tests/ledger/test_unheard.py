@@ -2,7 +2,17 @@
 
 import pytest
 
-from headrace.core.records import Followed, Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Superseded
+from headrace.core.records import (
+    Followed,
+    Joined,
+    Lost,
+    Outlived,
+    Phase,
+    RankClosed,
+    RankOpened,
+    SignedOff,
+    Superseded,
+)
 from headrace.feeder.trace import swap_trace
 from tests.ledger.book import FEEDER, Book
 
@@ -11,7 +21,13 @@ OTHER, SUCCESSOR, STRANGER = 12, 13, 14
 
 def two_nodes():
     book = Book().add(Joined(OTHER, "feeder", "feeder-1")).write(OTHER, RankOpened(1, 9))
-    return book.write(FEEDER)
+    return book.write(FEEDER, complete_to=book.now)
+
+
+def end(book, feeder, rank, incarnation, how):
+    """Its feeder has seen it running until just now."""
+    rows = Outlived(rank, incarnation, book.now), RankClosed(rank, incarnation, how)
+    return book.write(feeder, *rows, complete_to=book.now)
 
 
 def doubted(book):
@@ -26,24 +42,39 @@ def succeed(book, *rows):
 
 @pytest.mark.parametrize("ending", [[], [RankClosed(0, 7, "finished")]])
 def test_a_node_that_dies_leaves_its_own_ranks_in_doubt_and_none_that_ran_on(ending):
-    book = two_nodes().write(FEEDER, *ending).add(Lost(FEEDER))
+    book = two_nodes()
+    book.write(FEEDER, *ending, complete_to=book.now).add(Lost(FEEDER))
     succeed(book, Followed(FEEDER), RankOpened(0, 8), RankClosed(0, 8, "finished"))
-    assert doubted(book.write(OTHER, RankClosed(1, 9, "finished"))) == [0]
+    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0]
 
 
 def test_a_rank_that_outlives_its_feeder_cannot_have_started_meanwhile():
     book = succeed(two_nodes().add(Lost(FEEDER)), Followed(FEEDER), Superseded(FEEDER), RankOpened(0, 7))
-    assert doubted(book.write(OTHER, RankClosed(1, 9, "died"))) == []
+    assert doubted(end(end(book, SUCCESSOR, 0, 7, "finished"), OTHER, 1, 9, "died")) == []
 
 
 @pytest.mark.parametrize("how", ["died", "finished"])
 def test_a_rank_that_ended_elsewhere_may_have_started_on_the_lost_node(how):
-    assert doubted(two_nodes().write(OTHER, RankClosed(1, 9, how)).add(Lost(FEEDER))) == [0, 1]
+    assert doubted(end(two_nodes(), OTHER, 1, 9, how).add(Lost(FEEDER))) == [0, 1]
+
+
+def test_a_late_report_of_a_ranks_end_does_not_say_that_it_ran_until_then():
+    book = two_nodes()
+    late = Outlived(1, 9, book.now), RankClosed(1, 9, "died")
+    assert doubted(book.add(Lost(FEEDER)).write(OTHER, *late)) == [0, 1]
+
+
+def test_a_late_last_page_does_not_say_that_its_feeder_had_seen_nothing_else_until_then():
+    book = Book().add(Joined(OTHER, "feeder", "feeder-1"))
+    written_at = book.now
+    book.write(OTHER, RankOpened(1, 9)).write(FEEDER, complete_to=written_at).add(Lost(FEEDER))
+    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0, 1]
 
 
 def test_any_rank_that_had_ended_may_have_started_on_a_node_that_was_lost_before_it_named_one():
-    book = two_nodes().write(OTHER, RankClosed(1, 9, "finished")).add(Joined(STRANGER, "feeder", "spare"))
-    assert doubted(book.add(Lost(STRANGER)).write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())) == [1]
+    book = end(two_nodes(), OTHER, 1, 9, "finished").add(Joined(STRANGER, "feeder", "spare"))
+    book.write(STRANGER, complete_to=book.now).add(Lost(STRANGER))
+    assert doubted(end(book, FEEDER, 0, 7, "finished").write(FEEDER, SignedOff())) == [1]
 
 
 @pytest.mark.parametrize(("predecessor", "ranks"), [(FEEDER, []), (STRANGER, [0, 1])])
@@ -67,5 +98,8 @@ def test_each_feeder_finds_the_last_of_its_node_and_works_without_a_trace(tmp_pa
 
 
 def test_a_dead_feeders_last_page_clears_nobody_by_arriving_after_its_successors_first():
-    book = succeed(two_nodes(), Followed(FEEDER)).write(FEEDER, RankClosed(0, 7, "died")).add(Lost(FEEDER))
-    assert doubted(book.write(OTHER, RankClosed(1, 9, "finished"))) == [0]
+    book = two_nodes()
+    written_at = book.now
+    last_rows = Outlived(0, 7, written_at), RankClosed(0, 7, "died")
+    succeed(book, Followed(FEEDER)).write(FEEDER, *last_rows, complete_to=written_at).add(Lost(FEEDER))
+    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0]

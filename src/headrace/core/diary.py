@@ -30,6 +30,7 @@ class Diary:
         self.counts: Counter[str] = Counter()  # for the open page; see Page.counts
         self.open_page = 1  # the number that rows written now will have
         self.durable = 0  # every page up to this one is in the ledger
+        self.complete_to = 0  # for the open page; see Page.complete_to
         self.signed_off = False
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
@@ -117,6 +118,7 @@ class Diary:
             scores=tuple(scores),
             relayed=tuple(relayed),
             puts=tuple(self._puts.values()),
+            complete_to=self.complete_to,
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES

@@ -113,6 +113,14 @@ class RankClosed(Record):
     how: Literal["finished", "aborted", "died", "rewound"]
 
 
+class Outlived(Record):
+    """The rank's process was seen running after this segment had been filed."""
+
+    rank: int
+    incarnation: int
+    segment: Natural
+
+
 class Unrecorded(Record):
     """Steps dropped whole while even the ring's table of records was full: a closed range, with a count."""
 
@@ -171,7 +179,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | Followed | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    | Followed | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
@@ -192,6 +200,8 @@ class Page(Record):
     scores: tuple[Evaluated, ...] = ()
     relayed: tuple[tuple[Int31, Tally, Tally, bool], ...] = ()  # rank, stream, number, whether it is a step
     puts: tuple[Put, ...] = ()  # for the chronicle
+    # A feeder's pages, up to this one, name every rank that had come to it when this segment was filed.
+    complete_to: Natural = 0
 
 
 # Entries, written by the active keeper.

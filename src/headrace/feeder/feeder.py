@@ -40,6 +40,7 @@ class Feeder:
         self._steered = False  # the sender has seen the latest bulletin
         self._reading = False
         self._blocked_ms = 0.0
+        self._segment_at_report = 0
 
     def follow(self, predecessor: int) -> None:
         self._diary.write(Followed(predecessor))
@@ -96,6 +97,7 @@ class Feeder:
         for source in self._sources:
             source.steer(news.keep_rate, news.phase != Phase.RUNNING)
             source.confirm()
+            source.look(news.segment)
         if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._diary.signed_off:
             self._sign_off()
         if news.phase == Phase.CLOSED:
@@ -122,6 +124,10 @@ class Feeder:
         periods = [source.demand.step_s for source in running if source.demand.step_s]
         stopped = news is not None and news.phase != Phase.RUNNING
         unread = not self._diary.signed_off and any(source.reader.unread for source in running)
+        # One report behind, so that a ring offered before that bulletin has had time to be accepted.
+        if not unread and not self._diary.signed_off:
+            self._diary.complete_to = self._segment_at_report
+        self._segment_at_report = news.segment if news else 0
         keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
         demand = float(sum(source.demand.rate(now, keep_rate) for source in running))
         self._sender.step_bytes = demand * keep_rate * step_s

@@ -16,6 +16,7 @@ from headrace.core.records import (
     Dropped,
     Held,
     Offered,
+    Outlived,
     RankClosed,
     RankOpened,
     Reason,
@@ -64,6 +65,7 @@ class Source:
         self._predecessor = reader.take_over(diary.writer)
         self._incarnation = reader.incarnation
         self._opened = False
+        self._outlived = 0  # the last segment after which the rank was seen running
         if self._predecessor not in (0, diary.writer):
             diary.write(Superseded(self._predecessor))
 
@@ -80,6 +82,11 @@ class Source:
     def steer(self, keep_rate: float, stopped: bool) -> None:
         self._stopped = stopped
         self.reader.steer(keep_rate, stopped)
+
+    def look(self, segment: int) -> None:
+        """Asks the socket itself, since after a pause a bulletin may be heard before an earlier death."""
+        if segment > self._outlived and not (self.reader.ending or self.hung_up or self.has_gone()):
+            self._outlived = segment
 
     def read(self) -> bool:
         """Returns whether there is more to read at once."""
@@ -98,6 +105,7 @@ class Source:
                 self._take_lot(place, entry)
             elif isinstance(entry, OpenEntry):
                 if entry.previous:
+                    self._write_outlived(entry.previous)
                     self._diary.write(RankClosed(reader.rank, entry.previous, "rewound"))
                 self._open(entry.incarnation)
                 self._settle(place)
@@ -120,6 +128,7 @@ class Source:
                 self._write_tally(tally)
             self._pairs.give_up()
             if reader.complete and self._opened:
+                self._write_outlived(self._incarnation)
                 self._diary.write(RankClosed(reader.rank, self._incarnation, ending or "died"))
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
@@ -133,6 +142,8 @@ class Source:
             pass
         if not self.ended and (tally := self.reader.last_tally(self._incarnation)):
             self._write_tally(tally, so_far=True)
+        if not self.ended and self._opened:
+            self._write_outlived(self._incarnation)
         self.note_longest_block(last_chance=True)
 
     def note_longest_block(self, last_chance: bool) -> None:
@@ -148,6 +159,10 @@ class Source:
         """More of the diary has become durable."""
         while self._once_durable and self._once_durable[0][0] <= self._diary.durable:
             self._once_durable.popleft()[1]()
+
+    def _write_outlived(self, incarnation: int) -> None:
+        if self._outlived:
+            self._diary.write(Outlived(self.reader.rank, incarnation, self._outlived))
 
     def _open(self, incarnation: int) -> None:
         self._incarnation, self._opened = incarnation, True

@@ -98,6 +98,7 @@ class Feeders:
                 trainers=trainers,
                 feeders=len(self._heard_at),
                 block_bytes=self._block_bytes(max(1, trainers)),
+                segment=published.head.segment.number if published.head.segment else 0,
                 quiet=sorted(rounds.quiet),
                 durable={
                     f: pages[f] for f, report in self.reports.items() if pages.get(f, 0) > report.durable

@@ -116,7 +116,7 @@ class Fates:
         fold, starts = self._fold, self._open_from()
         vanished = [
             feeder
-            for feeder in fold.feeder_heard_at.keys() - fold.signed_off
+            for feeder in fold.complete_to.keys() - fold.signed_off
             if self._crashed or feeder in fold.gone_at
         ]
         unheard = set(

@@ -36,8 +36,8 @@ class LotFacts:
 
 @dataclass(slots=True)
 class Incarnation:
-    first_heard_at: int = 0  # as the fold counts entries
-    last_heard_at: int = 0
+    began_by: int = 0  # the segment that first named it
+    outlived: int = 0  # the last segment after which it was seen running
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
@@ -63,13 +63,14 @@ class Fold:
         self.superseded: set[int] = set()
         self.signed_off: set[int] = set()
         self.outlived: set[int] = set()  # they had joined when the run closed, and have not joined since
-        self.feeder_heard_at: dict[int, int] = {}  # each one's last page, or else its joining
-        self.gone_at: dict[int, int] = {}  # when a feeder was found lost, followed or outlived
-        self._entries = 0  # the only clock that all records share
+        self.complete_to: dict[int, int] = {}  # for each feeder: see Page.complete_to
+        self.gone_at: dict[int, int] = {}  # the segment in which a feeder was lost, followed or outlived
+        self._segment = 0  # the only clock that all nodes share
         self._receipts: dict[int, bytes] = {}  # filed ahead of the next version
 
     def add(self, segment: records.Segment) -> None:
         """Give each segment once, in order."""
+        self._segment = segment.number
         try:
             for entry in segment.entries:
                 self._add_entry(entry)
@@ -88,7 +89,6 @@ class Fold:
         self.trainer_events.append(event)
 
     def _add_entry(self, entry: records.Entry) -> None:
-        self._entries += 1
         if isinstance(entry, records.Page):
             self._add_page(entry)
             return
@@ -98,7 +98,7 @@ class Fold:
             if entry.role == "feeder" and entry.process not in self.superseded:
                 self.lost.discard(entry.process)
                 self.gone_at.pop(entry.process, None)
-                self.feeder_heard_at.setdefault(entry.process, self._entries)
+                self.complete_to.setdefault(entry.process, 0)
             return
         if isinstance(entry, records.Receipts):
             self._receipts |= entry.by_bundle
@@ -117,12 +117,12 @@ class Fold:
             # One that had signed off held nothing, so its loss excuses nothing.
             if entry.process not in self.signed_off:
                 self.lost.add(entry.process)
-                self.gone_at.setdefault(entry.process, self._entries)
+                self.gone_at.setdefault(entry.process, self._segment)
         elif isinstance(entry, PhaseChange):
             self.phase = entry.phase
             if entry.phase is Phase.CLOSED:
                 self.outlived.update(self.names)
-                self.gone_at = dict.fromkeys(self.feeder_heard_at, self._entries) | self.gone_at
+                self.gone_at = dict.fromkeys(self.complete_to, self._segment) | self.gone_at
 
     def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
         receipt = bundle.receipt or self._receipts.get(bundle.id)
@@ -146,8 +146,8 @@ class Fold:
                 self.flaws.append(f"{self.describe(page.writer)} wrote two different pages {page.number}.")
             return
         seen[page.number] = check
-        if page.writer in self.feeder_heard_at:
-            self.feeder_heard_at[page.writer] = self._entries
+        if page.writer in self.complete_to:
+            self.complete_to[page.writer] = page.complete_to
         try:
             rows = records.unpack_rows(page.rows)
         except ValueError as error:  # keepers file pages unopened, so this is one writer's fault alone
@@ -181,6 +181,9 @@ class Fold:
                 self._incarnation(rank, incarnation, writer).closed = how
             case records.Stalled(rank, step, blocked_ms):
                 self.stalls[rank, step] = max(blocked_ms, self.stalls.get((rank, step), 0.0))
+            case records.Outlived(rank, incarnation, segment):
+                life = self._incarnation(rank, incarnation, writer)
+                life.outlived = max(life.outlived, segment)
             case records.Relayed(rank, _, stream, number):
                 self.relayed[rank, stream][number] = row
             case records.Unrecorded(rank, incarnation, first, last, samples, so_far):
@@ -204,13 +207,13 @@ class Fold:
 
     def _follow(self, feeder: int) -> None:
         """Its node may have had no feeder until now."""
-        self.feeder_heard_at.setdefault(feeder, 0)
-        self.gone_at[feeder] = self._entries
+        self.complete_to.setdefault(feeder, 0)
+        self.gone_at[feeder] = self._segment
 
     def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:
         life = self.incarnations[rank, incarnation]
         life.feeders.add(feeder)
-        life.first_heard_at, life.last_heard_at = life.first_heard_at or self._entries, self._entries
+        life.began_by = life.began_by or self._segment
         return life
 
     def _fits(self, span: Span) -> bool:

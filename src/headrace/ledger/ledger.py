@@ -113,8 +113,9 @@ class Ledger:
         return self._fates.open_ranges(self._config.simulation.ranks)
 
     def unfinished_ranks(self) -> set[int]:
-        latest = sorted(self._fold.incarnations.items(), key=lambda item: item[1].first_heard_at)
-        endings = {rank: life.closed for (rank, _), life in latest}
+        endings = {
+            rank: life.closed for (rank, _), life in self._fold.incarnations.items()
+        }  # the latest wins
         return {rank for rank in (*range(self._config.simulation.ranks), *endings) if not endings.get(rank)}
 
     def endings(self) -> dict[tuple[int, int], str]:

@@ -2,7 +2,10 @@
 
 A rank can start, put and die between two pages of its feeder, and nothing then names that incarnation. What
 the ledger does know is when it was blind to a node: from a feeder's last page until that feeder was found
-gone. A rank is cleared of such a spell by one known incarnation that was heard of both before it and after.
+gone. A rank is cleared of such a spell by one known incarnation that ran both before it and after.
+
+Times are segments' numbers. A page may be filed long after it was written, so its place in the ledger shows
+only that something had happened by then. That something happened after a segment is a feeder's own word.
 
 journal/open-ranges.md has the reasons and the limits.
 """
@@ -26,14 +29,13 @@ def ranks_in_doubt(
     for (rank, _), life in fold.incarnations.items():
         lives[rank].append(life)
 
-    began = np.array([fold.feeder_heard_at[feeder] for feeder in vanished])
+    began = np.array([fold.complete_to[feeder] for feeder in vanished])
     ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
-    ended = np.maximum(ended, began + 1)  # a relay may deliver its last page after its successor's first
 
     for rank, own in lives.items():
         doubts = np.ones(len(vanished), bool)  # a rank may start on any node, also after it has finished
         for life in own:
-            until = life.last_heard_at if has_ended(life) else math.inf
-            doubts &= (began < life.first_heard_at) | (until < ended)
+            until = life.outlived if has_ended(life) else math.inf
+            doubts &= (began < life.began_by) | (until < ended)
         if doubts.any():
             yield rank

@@ -33,6 +33,7 @@ class Bulletin(Message):
     durable: dict[int, int]  # the last durable page of feeders under the receiver, itself included
     feeders: Int31 = 0
     block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
+    segment: Natural = 0  # the ledger's last. Whatever a feeder sees after this bulletin is later than that.
 
 
 class FeederReport(Struct, array_like=True):
