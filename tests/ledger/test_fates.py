@@ -67,16 +67,14 @@ def test_a_doubted_block_arrived_or_went_with_its_link_or_its_receiver():
 def test_a_silent_feeder_returns_and_a_successor_takes_over_what_is_left():
     book = (
         Book()
-        .write(
-            FEEDER, Offered(LATER, 1, 1.0, 1.0), Held(span(0, 4, LATER), 0, FEEDER), complete_to=Book().now
-        )
+        .write(FEEDER, Offered(LATER, 1, 1.0, 1.0), Held(span(0, 4, LATER), 0, FEEDER))
         .add(Lost(FEEDER))
     )
     assert story(book.read(), LATER) == ["lost"] * 4 and book.read().open_ranges() == [UNHEARD, (0, 7, 6)]
     book.add(Joined(FEEDER, "feeder", "feeder-0"))
     assert story(book.read(), LATER) == ["in_flight"] * 4 and book.read().open_ranges() == []
     book.write(12, Superseded(FEEDER), RankOpened(0, 7), Held(span(2, 4, LATER), 0, 12))
-    book.write(FEEDER, Held(span(0, 4, LATER), 0, FEEDER), complete_to=Book().now)  # delayed in the relays
+    book.write(FEEDER, Held(span(0, 4, LATER), 0, FEEDER))  # delayed in the relay tree
     assert story(book.read(), LATER) == ["lost"] * 2 + ["in_flight"] * 2 and book.read().open_ranges() == []
 
 

@@ -37,6 +37,7 @@ class LotFacts:
 @dataclass(slots=True)
 class Incarnation:
     began_by: int = 0  # the segment that first named it
+    first_feeder: int = 0  # and the feeder
     outlived: int = 0  # the last segment after which it was seen running
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
@@ -213,7 +214,8 @@ class Fold:
     def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:
         life = self.incarnations[rank, incarnation]
         life.feeders.add(feeder)
-        life.began_by = life.began_by or self._segment
+        if not life.first_feeder:
+            life.began_by, life.first_feeder = self._segment, feeder
         return life
 
     def _fits(self, span: Span) -> bool:

@@ -31,11 +31,15 @@ def ranks_in_doubt(
 
     began = np.array([fold.complete_to[feeder] for feeder in vanished])
     ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
+    spell_of = {feeder: spell for spell, feeder in enumerate(vanished)}
 
     for rank, own in lives.items():
         doubts = np.ones(len(vanished), bool)  # a rank may start on any node, also after it has finished
         for life in own:
             until = life.outlived if has_ended(life) else math.inf
-            doubts &= (began < life.began_by) | (until < ended)
+            too_late = began < life.began_by
+            if life.first_feeder in spell_of:  # it takes ranks in order, so it has named any earlier start
+                too_late[spell_of[life.first_feeder]] = False
+            doubts &= too_late | (until < ended)
         if doubts.any():
             yield rank
