@@ -164,11 +164,18 @@ The launcher set `MKL_NUM_THREADS` to a share of the cores even when the user ha
 former. So those trainers had five threads each, and every operation waited for the last of them to get a core. The other
 variables now follow the user's. No test was changed.
 
+## A fourth checkpoint file
+
+Soak 1001 saw four files in two keepers' checkpoint directories, for one reading, where it allows three. After a cut, one checkpoint took
+seconds to reach a second keeper. The interval counts from the asking, so the next was due at once and followed in 0.14 s, before
+the old files were removed. Now a timed checkpoint comes no sooner than 1 s after the last, or half an interval if that is less. One for a
+trainer that leaves, or for the run's end, still does not wait. The soak's rule is unchanged.
+
 ## On two cores
 
-`make test` was run on two cores of a busy machine, under `taskset`, at b2463b2, and chose one worker. After 48 minutes it had done 834 of
-1,035 tests: 789 passed, 44 needed a GPU and one failed. The directories that it had not finished (`slurm`, `stager`, `system`,
-`trainer`, `watch`, `wire`) were run on two other cores after the first fix below, and one more failed.
+`make test` was run on two cores of a busy machine, under `taskset`, at b2463b2, and chose one worker. It took 58 minutes:
+990 tests passed, 44 needed a GPU and one failed. `slurm`, `stager`, `system`, `trainer`, `watch` and `wire` were also run on
+two other cores, after the first fix below, and there one more failed.
 
 **A short simulation could lose everything, with no fault.** In the test of an ensemble of bridges, one bridge put its two steps, closed
 and exited before its feeder was listening. The ledger said so, with an open range from step 0, but a light load must lose nothing.

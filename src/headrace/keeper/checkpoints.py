@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 FIRST_TIMEOUT_S = 1.0
 RETRY_S = 0.2
 NO_STATE_ANYWHERE_S = 1.0
+TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
 
 class Checkpoints(Receiver):
@@ -171,7 +172,8 @@ class Checkpoints(Receiver):
         if not self._is_new(snapshot) or scribe.books.closed:
             return
         log.info("Committing version %d", file.number)
-        self._due_at = self._asked_at + self._config.training.checkpoint_every_s
+        every_s = self._config.training.checkpoint_every_s
+        self._due_at = max(self._asked_at + every_s, self._host.now() + min(TIDY_S, every_s / 2))
         self._entered = Commit(file, snapshot.state, self._host.wall())
         if snapshot.version < 0:
             scribe.enter(Version(Decision(0, restores=0), [], self._host.wall()))

@@ -1,0 +1,35 @@
+"""A checkpoint that was slow to store must not be followed at once by the next, or their files pile up."""
+
+from dataclasses import replace
+from itertools import pairwise
+
+import pytest
+from msgspec import structs
+
+from headrace.keeper.vault import Vault
+from tests.simulator.scenario import draw
+from tests.simulator.site import Site
+from tests.simulator.story import _undisturbed
+from tests.simulator.world import World
+
+
+@pytest.mark.parametrize("seed", [0, 20, 40])
+def test_keepers_get_time_to_remove_old_files_after_a_slow_commit(seed, monkeypatch):
+    put, asked_at = Vault.put, []
+
+    def every_other_is_slow(vault, file, *rest):
+        if file.kind != "checkpoint":
+            return put(vault, file, *rest)
+        asked_at.append(world.now)
+        return vault._host.after(3.0 * (len(asked_at) % 2 == 0), lambda: put(vault, file, *rest))
+
+    monkeypatch.setattr(Vault, "put", every_other_is_slow)
+    scenario = draw(seed)
+    training = structs.replace(scenario.config.training, checkpoint_every_s=2.0)
+    scenario = replace(scenario, config=structs.replace(scenario.config, training=training), faults_s=0.0)
+    world = World(seed, False)
+    site = Site(world, scenario)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        world.run(20)
+    after_slow_ones = [later - slow - 3.0 for slow, later in list(pairwise(asked_at))[1::2]]
+    assert len(after_slow_ones) >= 2 and all(1.0 <= rest_s < 2.0 for rest_s in after_slow_ones)
