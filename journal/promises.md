@@ -3,14 +3,16 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
-**The present state** is that of [the sixth round](#the-sixth-round-at-commit-478dde9). Chaos and fourteen machines found nothing.
-Kills aimed at a rank's start still find **puts that are in no open range**, against P1, in two cases. Neither is fixed:
+**The present state** is that of [the seventh round](#the-seventh-round-at-commit-5fa1fac). Chaos and fourteen machines broke no
+promise, and the two cases that were mended hold. These are still open:
 
-- The rank moves to another node and dies there with that node's feeder, while the feeder of its first node is paused.
-  [guarantees.md](../docs/guarantees.md#what-is-not-promised) does not except this.
-- A second process with a living rank's number dies with its feeder. guarantees.md now excepts this: the promise was narrowed.
-
-They also find it on a node from which no feeder ever reached a keeper, which was excepted before. No staged sample is affected in any of these.
+- **Flat memory and disk are not shown: two of the last four soaks failed, and neither cause is mended.** In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
+  while its trainer was paused, and kept that. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule allows three.
+- **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
+  (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
+- So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
+- After a feeder's death, a rank that ran undisturbed elsewhere [often gets a needless range](#needless-ranges): in 326 aimed trials of 600.
+- Two chaos seeds of 30 missed a target, one for recovery and one for healed goodput.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
@@ -28,8 +30,9 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
 | P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](#seed-305-failed) found puts in none, and passes since the fix. |
-| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#the-aimed-kills-again). **It fails if the feeder of the rank's first node is paused,** and is no longer promised for two processes with one rank. |
-| P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. That a feeder's death alone gives none is not checked. | `observer/test_planted`; tests: `ledger/test_unheard` |
+| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#the-aimed-kills-a-third-time). It holds since two fixes, but **fails for two processes with one rank,** for which it is no longer promised. |
+| P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. | `observer/test_planted` |
+| P1 A rank that ran on through a feeder's loss has no such range | A bystander in each aimed kill | [**Not always**](#needless-ranges); tests: `ledger/test_unheard` |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
 | P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines; but for the puts in no open range, above |
@@ -51,7 +54,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed) and [3001](#seed-3001-failed) failed,** on the checkpoints' peak and a stager's memory, and neither is mended. |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -535,18 +538,36 @@ They were read, and their tests were not run again.
 ## The sixth round, at commit 478dde9
 
 After the fix for a finished rank that moves, by a sixth person who read neither `src/` nor the clients' code. The machines were like the fifth
-round's, the seeds new, and no rule was changed. **That fix holds, but aimed kills broke P1 in a third case.**
+round's, the seeds new, and no rule was changed. **That fix holds, but aimed kills broke P1 in a third case, and a soak failed.**
 
 **Chaos, seeds 1000 to 1029.** No check failed, no target was missed and no sample was unaccounted for, over 849 faults, 59,612 versions,
 105 restores and 19,397,321 samples. One double fault of seed 1003 did not land. The longest block was 149 ms (9.0 s raw, in a run that pauses
 ranks), the longest recovery 4.3 s, and the most sockets 43. Healed goodput ranged from 0.825 to 1.23.
 
-**Two soaks** of 30 minutes, seeds 1000 and 1001, were still running when this was written.
+**Two soaks,** given as in the fifth round. The five promises held in both, and no sample was unaccounted for. [Seed 1001 failed](#seed-1001-failed) on one kind of gauge.
+
+| | Seed 1000 | Seed 1001 |
+|---|---|---|
+| Samples; versions; commits | 3,832,859; 28,586; 883 | 3,855,748; 27,180; 884 |
+| Longest block, ms | 25 (25 raw) | 34 (52 raw) |
+| Longest recovery, s; healed goodput | 1.22; 0.89 | 1.23; 0.95 |
+| Keeper's memory | 73.3 to 74.6 | 71.4 to 73.3 |
+| etcd's memory | 62.3 to 63.5, limit 69.4 | 54.4 to 59.6, limit 61.1 |
+| Stager's memory | 91.8 to 93.5 | 90.5 to 91.6 |
+| Feeder's memory; by the old gauge | 67.2 to 67.4; 60.1 to 60.5 | 66.1 to 67.0; 57.3 to 58.8 |
+| The checkpoints' peak | 4.1 to 4.1 | **4.1 to 5.5, limit 5.3** |
 
 **Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,203,014 samples 189,130 were used and none was
 unaccounted for, over 3,108 versions and 127 commits. The longest block was 7.4 ms raw, the most sockets 30, and no sample was on any
 remaining disk. After power was lost everywhere, the next version took 7.0 s from the order to start. With a keeper destroyed too it took
 8.8 s, and every trainer was back after 11.2 s. No partition that left a quorum stopped versions for more than 3.1 s.
+
+### Seed 1001 failed
+
+The checkpoint directories of two keepers reached 5.5 MiB, which is four files, in one reading of 806. Two seconds later they were back at their usual 2.8.
+Every node had just been muted for 9 s, during a checkpoint. The keeper then committed two versions within 0.14 s, which probably left no time to remove
+the older files. That is a spike and not growth, but the rule allows no new peak beyond three files. Neither the rule nor the system was changed for it,
+and the seed was not run again.
 
 ### The aimed kills again
 
@@ -577,3 +598,87 @@ The random trials were stopped at 190 of the 288 planned, once the third case ha
 |---|---|
 | `ledger/test_unheard`: a finished rank is in doubt too | Yes. Three old cases wanted the very answer that broke P1. Every list is still exact, the old story is kept with the right answer, and a rank that ran on must still have no range. Two of the new cases fail at daea59a. None has a living feeder's page arrive late, so the failure above passes them. |
 | `cli/test_supervision`: the wait for feeders is cut to 0.1 s | Yes. Its feeders are `sleep` and never listen, and no assertion changed. The wait itself is tried in `system/test_late_feeder`; its limit of 20 s is not. |
+
+## The seventh round, at commit 5fa1fac
+
+After the fix for a paused feeder's late page, by a seventh person who read neither `src/` nor the clients' code. The machines were like the fifth
+round's, the seeds new, and no rule was changed. No seed was run twice. **That fix holds, and puts were in no range only in the stated
+exceptions. But one of the two soaks failed.**
+
+**Chaos, seeds 3000 to 3029.** No check failed and no sample was unaccounted for, over 848 faults, 59,852 versions, 100 restores and
+19,534,726 samples. Two double faults of seed 3007 did not land. The longest block was 144 ms (2.0 s raw, in a run that pauses ranks), and the most
+sockets 37. Healed goodput had a median of 1.01, and a seed's longest recovery one of 2.5 s. **Two seeds missed a target:**
+
+- Seed 3001 had no version for **10.7 s**, against 10. By the logs, a keeper that had just been given an old disk was still joining etcd again when a split
+  of 9 s cut off another. So no side had a quorum until the split ended, which the benchmark does not allow for.
+- Seed 3026's healed goodput was **0.787**, against 0.8. Its machine was 31% busy before and 49% after. The cause was not found.
+
+**Two soaks,** given as before. The five promises held in both, and no sample was unaccounted for. [Seed 3001 failed](#seed-3001-failed) on one gauge.
+The feeders were not read by the old gauge this time.
+
+| | Seed 3000 | Seed 3001 |
+|---|---|---|
+| Samples; versions; commits | 3,847,811; 28,451; 886 | 3,848,094; 28,438; 890 |
+| Longest block, ms | 28 (28 raw) | 30 (4,005 raw, in a run that pauses ranks) |
+| Longest recovery, s; healed goodput | 1.43; 0.99 | 1.60; 0.97 |
+| Keeper's memory | 71.7 to 75.1 | 70.9 to 74.6 |
+| etcd's memory | 55.8 to 62.3, **close to its limit of 62.6** | 58.4 to 63.8, limit 65.3 |
+| Stager's memory | 93.6 to 93.7 | **93.6 to 115.4, limit 102.3** |
+| Trainer's memory | 357.9 to 357.9 | 357.9 to 372.3, limit 379.8 |
+| Feeder's memory | 67.0 to 68.2 | 66.3 to 67.2 |
+| The checkpoints' peak | 4.1 to 4.1 | 4.1 to 4.1 |
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,102,134 samples 146,847 were used and none was
+unaccounted for, over 2,599 versions and 116 commits. The longest block was 20 ms raw, the most sockets 31, and no sample was on any
+remaining disk. After power was lost everywhere, the next version took 7.9 s from the order to start. With a keeper destroyed too it took
+8.8 s, and every trainer was back after 12.2 s. No partition that left a quorum stopped versions for more than 4.1 s.
+
+### Seed 3001 failed
+
+In the soak's seventeenth minute a trainer was paused for 9 s. Its stager grew by 21.8 MiB in one step, and stayed there for the 13 minutes that were left.
+The trainer grew by 14 MiB on waking, and kept that too. The other stagers were flat. The step is close to this run's `update_log_mb` of 24, so it may be
+updates that waited for the trainer, whose memory was not given back. That is a guess. It looks like a high-water mark and not a slope, but the run had no second
+such pause to show whether it grows again. Neither the rule nor the system was changed for it, and the seed was not run again.
+
+### The aimed kills a third time
+
+Six trials ran at once on each machine of 8 cores, which kept it about 90% busy. In the forced cases, below the first two rows, the rank starts on another node,
+dies with that node's feeder, and never comes back.
+
+| Case | Trials | Incarnations never heard of | Trials with puts in no range |
+|---|---|---|---|
+| Drawn at random, as before | 594 | 242 | 0 |
+| The same, where no feeder of the node ever reached a keeper | 6 | 6 | 6, as guarantees.md allows |
+| The rank had finished: the fifth round's case | 18 | 18 | 0 |
+| It is killed or finishes while its feeder is paused, for 0.5 s or 8 s more: the sixth round's case | 48 | 48 | 0 |
+| It is killed, but a child that it forked lives on | 24 | 24 | 0 |
+| The keepers had given up the other node's feeder, frozen or dead, and a successor comes later | 48 | 48 | 0 |
+| The rank's first process is still running | 12 | 12 | **7**, as guarantees.md now allows |
+
+The exception for a node with no feeder was reworded again, and now takes in a feeder that is alive but has been given up. Half of the sixth row says little,
+since that node had no ranks and every rank was put in doubt.
+
+### Needless ranges
+
+A rank that ran undisturbed elsewhere was put in doubt in **326 of the 600** random trials, against 77 of 190 in the sixth round and 20 of 300 in the fifth.
+So each fix has made the range say less about which ranks were hit.
+
+| The feeder that dies | The bystander closes within about a second | It runs 6 s more |
+|---|---|---|
+| Is on record, and has had ranks | 153 of 280 | 0 of 127 |
+| Is on record, and has had none | 54 of 55 | 21 of 23 |
+| Never reached a keeper, and has a successor | 54 of 54 | 24 of 24 |
+| Never reached a keeper, and has none | 20 of 22 | 0 of 15 |
+
+The last page of a feeder with no ranks is probably older than every rank, so the second row may follow [the rule](../docs/ledger.md#open-ranges). But the second and third
+contradict the sentence that followed it at this commit, that a rank which ran on through the loss has no range. The error is on the safe side.
+
+### The tests changed with that fix, read by somebody else
+
+They were read, and not run.
+
+| Change | As strict? |
+|---|---|
+| `ledger/book`: a segment for each entry, and a page may say to which it is complete | Yes. It asserts nothing, and the default adds doubt. `read` no longer tries several entries in one segment; `head` still does. |
+| `ledger/test_unheard` | Yes. No expected list changed, and two cases are new: a late report of an end, and a late last page. The old stories were given the new `Outlived` rows, and in one the rank that outlives its feeder now closes. So none shows any more that a rank which never closes is cleared. |
+| `producer/test_faults`: a feeder that wakes does not vouch for a dead rank | It only adds a test, with real processes and an exact list. It gives the feeder a fixed second to hear a bulletin, so a slow machine could fail it wrongly. |
