@@ -6,8 +6,9 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 **The present state** is that of [the seventh round](#the-seventh-round-at-commit-5fa1fac). Chaos and fourteen machines broke no
 promise, and the two cases that were mended hold. These are still open:
 
-- **Flat memory and disk are not shown: two of the last four soaks failed, and neither cause is mended.** In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
-  while its trainer was paused, and kept that. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule allows three.
+- **Flat memory and disk are not shown: two of the last four soaks failed.** In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
+  while its trainer was paused, and kept that. It is not mended. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule
+  allows three. The keeper was changed for that in aee8ad7, **after the seventh round, so no outside check covers that commit.**
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
 - So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
@@ -54,7 +55,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed) and [3001](#seed-3001-failed) failed,** on the checkpoints' peak and a stager's memory, and neither is mended. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed) and [3001](#seed-3001-failed) failed,** on the checkpoints' peak and a stager's memory. The first has a fix that no soak has tried, and the second none. |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -566,8 +567,8 @@ remaining disk. After power was lost everywhere, the next version took 7.0 s fro
 
 The checkpoint directories of two keepers reached 5.5 MiB, which is four files, in one reading of 806. Two seconds later they were back at their usual 2.8.
 Every node had just been muted for 9 s, during a checkpoint. The keeper then committed two versions within 0.14 s, which probably left no time to remove
-the older files. That is a spike and not growth, but the rule allows no new peak beyond three files. Neither the rule nor the system was changed for it,
-and the seed was not run again.
+the older files. That is a spike and not growth, but the rule allows no new peak beyond three files. The rule stands, and the seed was not run again.
+The keeper was changed for it in aee8ad7, after the seventh round.
 
 ### The aimed kills again
 
