@@ -221,6 +221,11 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Seen, and not fixed
 
+- **A stager's memory stays at its high-water mark, which failed soak 3001** (at 5fa1fac). While its trainer was paused for 9 s, a stager went
+  from 93.6 to 115.4 MiB, against a limit of 102.3, and stayed there for the 13 minutes that were left. The step is about that run's
+  `update_log_mb` of 24, so it is probably the updates kept for that trainer; we did not trace it, nor show that a second pause adds nothing.
+  The arena (`wire/memory.py`) reuses freed pages but never returns them. Returning them as a ring does (`producer/footprint.py`) is not safe as
+  it stands: a CUDA trainer pins the arena, and its GPU would go on reading the old pages. The stager must first know that none has. Fix this first.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along

@@ -66,4 +66,8 @@ A range can also be needless, since it says only that the ledger cannot rule suc
 all now accept this kind, and only this: a feeder that is frozen before its first word of a rank, and two in which false feeders
 join and vanish. They still check that every put is on record.
 
-Seed 305's kept records, judged again with this reader, show no violation: 16 open ranges, and nothing unaccounted for.
+That is common. In 600 aimed trials at 5fa1fac, short runs on busy machines, an undisturbed rank was doubted in 326. Of those that ran 6 s
+past the kill, it was none of 127 if the lost feeder had ranks on record, 21 of 23 if it had none, and all 24 if only its successor named it.
+A feeder with nothing to say writes no page, so an empty page now and then would narrow the second kind.
+
+Seed 305's kept records, judged again with the first of these readers, show no violation: 16 open ranges, and nothing unaccounted for.
