@@ -36,5 +36,8 @@ million parameters, 8 trainers of which two stall now and then. Only two pairs o
 | Seed 0 | 154, 239 | 0.0303, 0.0269 | not taken |
 | Seed 1 | 265, 239 | 0.0262, 0.0277 | 0.0305, 0.0316 |
 
+A whole run at 5fa1fac, three seeds of 30 s on a quiet machine of 8 cores, agrees: bfloat16 made 1.00 of float32's versions, with 0.997
+of its loss at equal time and 0.993 at an equal version.
+
 Neither wins: the loss followed the number of versions, and that followed the machine's load. So float32 stays the
 default, since it rounds nothing that the user did not ask for, and bfloat16 is for models whose step is mostly exchange.

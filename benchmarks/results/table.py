@@ -8,7 +8,7 @@ from typing import NamedTuple
 from benchmarks.results.records import DOCS, Series, scaling, series
 
 HEAD = "| Benchmark | Figure | Target | Median | Range | Runs | Commit, machine | |\n" + "|---" * 8 + "|\n"
-MACHINES = {"epyc": "EPYC", "xeon": "Xeon", "separate": "separate"}
+MACHINES = {"epyc": "EPYC", "xeon": "Xeon", "small": "small EPYC", "separate": "separate"}
 MEETS = {"≤": operator.le, "<": operator.lt, "≥": operator.ge}
 
 
@@ -33,6 +33,7 @@ def goodput() -> list[Row]:
     watched = series(name, key, "--no-peer --watched")
     return [
         Row(name, "`goodput_mb_s`", ours),
+        Row(name, "Alternating with the baseline, MB/s", series(name, key, "--no-peer")),
         Row(name, "The baseline's MB/s", baseline),
         figure(name, f"peer.{key}", label="SST into DDP, MB/s", args=""),
         figure(name, "peer_ratio", "≥ 1.25", args=""),
