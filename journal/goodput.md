@@ -76,3 +76,10 @@ The share is a miss. Two things would move it, and both change what a user gets.
 could step the optimizer for its own slice and send out weights, so that a node does a sixteenth of that work; that
 rules out optimizers that are not element-wise, and replicas would no longer check each other. On real trainer nodes, each
 with its own memory, most of this table shrinks by itself: see [scaling.md](scaling.md).
+
+## On the other machine, the lead is smaller
+
+Every run with pauses beside the peer had been on an EPYC, where we led by 1.33. At 5fa1fac, three on the Xeon gave 1.13, 1.17 and 1.18, which
+misses 1.25. We make more there, 740 MB/s against 688, but the peer makes 632 against 513: its step takes 25 to 28 ms in place of 44 to 47, and
+ours 37 in place of 42. The all-reduce alone shows the same, at 0.91 of Gloo's time for 1 MB where it had been 0.52. We had taken a ratio
+within one run to hold on any machine, and it does not.
