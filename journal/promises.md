@@ -3,17 +3,18 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
-**The present state** is that of [the seventh round](#the-seventh-round-at-commit-5fa1fac). Chaos and fourteen machines broke no
-promise, and the two cases that were mended hold. These are still open:
+**The present state** is that of [the eighth round](#the-eighth-round-at-commit-aee8ad7), after the last change to `src/`. Chaos and fourteen machines broke no
+promise. The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
 
-- **Flat memory and disk are not shown: two of the last four soaks failed.** In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
+- **Flat memory and disk are not shown: three of the last six soaks failed.** In [seed 6000](#seed-6000-failed), at the present commit, a rank grew by 22 MiB
+  at a step larger than every buffer, and kept that. It is not mended. In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
   while its trainer was paused, and kept that. It is not mended. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule
-  allows three. The keeper was changed for that in aee8ad7, **after the seventh round, so no outside check covers that commit.**
+  allows three. The keeper was changed for that in aee8ad7. The two soaks since then kept to three, but neither drew that fault.
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
 - So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
 - After a feeder's death, a rank that ran undisturbed elsewhere [often gets a needless range](#needless-ranges): in 326 aimed trials of 600.
-- Two chaos seeds of 30 missed a target, one for recovery and one for healed goodput.
+- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. In the eighth none of 24 did, but nothing was changed for them.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
@@ -55,7 +56,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed) and [3001](#seed-3001-failed) failed,** on the checkpoints' peak and a stager's memory. The first has a fix that no soak has tried, and the second none. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Only the first has a fix. |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -683,3 +684,43 @@ They were read, and not run.
 | `ledger/book`: a segment for each entry, and a page may say to which it is complete | Yes. It asserts nothing, and the default adds doubt. `read` no longer tries several entries in one segment; `head` still does. |
 | `ledger/test_unheard` | Yes. No expected list changed, and two cases are new: a late report of an end, and a late last page. The old stories were given the new `Outlived` rows, and in one the rank that outlives its feeder now closes. So none shows any more that a rank which never closes is cleared. |
 | `producer/test_faults`: a feeder that wakes does not vouch for a dead rank | It only adds a test, with real processes and an exact list. It gives the feeder a fixed second to hear a bulletin, so a slow machine could fail it wrongly. |
+
+## The eighth round, at commit aee8ad7
+
+After the change that makes a timed checkpoint wait a moment after a slow one, by an eighth person who read neither `src/` nor the clients' code. The machines were
+like the fifth round's, the seeds new, and no rule was changed. No seed was run twice, and the aimed kills were not repeated. **One of the two soaks failed.**
+
+**Chaos, seeds 6000 to 6023.** No check failed, no target was missed and no sample was unaccounted for, over 678 faults, 45,091 versions, 84 restores and
+17,058,585 samples. Two double faults of seed 6007 did not land. The longest block was 155 ms (4.0 s raw), and the most sockets 34. Healed goodput ranged
+from 0.88 to 1.13. A seed's longest recovery had a median of 2.4 s, and the worst was **9.8 s, close to the target of 10.** That was seed 6003,
+in a split of 9 s just after a keeper was given an empty disk, much as in chaos seed 3001.
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,080,059 samples 121,213 were used and none was
+unaccounted for, over 2,173 versions and 111 commits. The longest block was 16 ms raw, the most sockets 31, and no sample was on any
+remaining disk. After power was lost everywhere, the next version took 7.8 s from the order to start, and every trainer was back after 14.0 s. With a keeper destroyed too
+these took 9.8 s and 13.0 s. No partition that left a quorum stopped versions for more than 2.0 s.
+
+**Two soaks,** given as before. The five promises held in both, and no sample was unaccounted for. [Seed 6000 failed](#seed-6000-failed) on one gauge.
+
+| | Seed 6000 | Seed 6001 |
+|---|---|---|
+| Samples; versions; commits | 3,910,215; 26,555; 897 | 3,871,879; 26,033; 895 |
+| Longest block, ms | 48 (48 raw) | 41 (41 raw) |
+| Longest recovery, s; healed goodput | 0.43; 1.05 | 0.71; 1.02 |
+| Keeper's memory | 70.8 to 74.4 | 73.3 to 74.2 |
+| etcd's memory | 54.4 to 59.4, limit 61.1 | 53.6 to 55.3, limit 60.3 |
+| Stager's memory | 91.8 to 93.7 | 91.7 to 93.5 |
+| Trainer's memory | 357.0 to 357.9 | 356.7 to 357.1 |
+| Feeder's memory | 66.4 to 67.3 | 67.4 to 68.2 |
+| Rank's memory | **45.7 to 68.7, limit 52.0** | 48.0 to 48.8 |
+| The checkpoints' peak | 4.1 to 4.1 | 4.1 to 4.1 |
+
+Neither soak muted every node for 9 s, as seed 1001 did, so they show little about its fix. In seed 6001 a trainer was paused for 9 s and no stager kept
+a step of memory, though nothing was changed for seed 3001.
+
+### Seed 6000 failed
+
+Rank 0 twice put a step larger than every buffer. The first left it 2 MiB larger. The second, in the nineteenth minute, took it from 46.8 to 74.7 MiB. Nine seconds
+later it was at 68.7, where it stayed for the 11 minutes that were left. Four such steps in the other ranks left about 4 MiB or less each. It looks like a high-water mark
+and not a slope. Whether the producer keeps that memory, or the allocator keeps the observer's own large arrays, was not found. Neither the rule nor the system was
+changed for it, and the seed was not run again.
