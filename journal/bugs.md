@@ -226,6 +226,8 @@ versions. Its learning rate never decayed. Now it does.
   `update_log_mb` of 24, so it is probably the updates kept for that trainer; we did not trace it, nor show that a second pause adds nothing.
   The arena (`wire/memory.py`) reuses freed pages but never returns them. Returning them as a ring does (`producer/footprint.py`) is not safe as
   it stands: a CUDA trainer pins the arena, and its GPU would go on reading the old pages. The stager must first know that none has. Fix this first.
+- **A rank's memory stayed high, which failed soak 6000** (at aee8ad7). It went from 45.7 to 68.7 MiB, against a limit of 52.0, at its second step
+  larger than every buffer, and then stayed level. Whether the producer or the observer's own arrays hold it is not known.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along

@@ -34,11 +34,11 @@ def panel(axes: Axes, title: str, bars: list[Bar]) -> None:
 def goodput() -> list[Bar]:
     ours = figures("goodput", "goodput_mb_s", "")
     return [
-        ("SST into\nDDP", figures("goodput", "peer.goodput_mb_s", ""), None),
-        ("Headrace", ours, 0.7 * figures("goodput", "ideal_mb_s")[0]),
+        ("SST,\nDDP", figures("goodput", "peer.goodput_mb_s", ""), None),
+        ("Ours", ours, 0.7 * figures("goodput", "ideal_mb_s")[0]),
         ("watched", figures("goodput", "goodput_mb_s", "--no-peer --watched"), 0.98 * median(ours)),
-        ("Baseline,\nin turn", records.series("goodput", "goodput_mb_s", baseline=True).values, None),
-        ("Headrace,\nin turn", figures("goodput", "goodput_mb_s", "--no-peer"), None),
+        ("Base,\nin turn", records.series("goodput", "goodput_mb_s", baseline=True).values, None),
+        ("Ours,\nin turn", figures("goodput", "goodput_mb_s", "--no-peer"), None),
     ]
 
 
