@@ -8,7 +8,7 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG1"
+#define RING_MAGIC "HEADRNG2" /* a new one for every change of layout */
 enum { SLOTS = 8192, NAMES_BYTES = 1 << 20, NO_SLOT = -1, PAGE_BYTES = 4096 };
 typedef enum { OPEN_ENTRY = 1, LOT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;

@@ -14,7 +14,7 @@ import xxhash
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG1", "little")
+MAGIC = int.from_bytes(b"HEADRNG2", "little")  # a new one for every change of layout
 PAGE_BYTES = 4096
 
 # The header's words, written by the rank,
