@@ -67,11 +67,13 @@ def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):
 
 
 def test_a_feeder_that_wakes_does_not_vouch_for_a_rank_that_died_during_its_pause(world):
+    world.keeper.confirming = False
     feeder = world.spawn()
     rank = world.spawn_rank("import sys, time; out = Producer(sys.argv[1], node='node'); time.sleep(300)")
     world.until(lambda: world.keeper.of(RankOpened))
     world.keeper.bulletin.segment = 5
-    world.run_for(1.0)
+    world.keeper.confirming = True  # in the same bulletin: a durable page then shows that it was heard
+    world.until(lambda: any(report.durable for report in world.keeper.reports.values()))
     feeder.send_signal(signal.SIGSTOP)
     os.waitpid(feeder.pid, os.WUNTRACED)
     world.run_for(0.2)  # so that the keeper's link is ready before the rank's
