@@ -8,6 +8,7 @@ import logging
 from collections import deque
 from collections.abc import Callable
 from functools import partial
+from typing import Literal
 
 from headrace.core.columns import Bytes
 from headrace.core.config import DropSettings
@@ -37,6 +38,7 @@ from headrace.producer.ring import (
     NO_SLOT,
     STREAM_ENDED,
     ChunkEntry,
+    Ending,
     LotEntry,
     OpenEntry,
     RelayedEntry,
@@ -105,8 +107,7 @@ class Source:
                 self._take_lot(place, entry)
             elif isinstance(entry, OpenEntry):
                 if entry.previous:
-                    self._write_outlived(entry.previous)
-                    self._diary.write(RankClosed(reader.rank, entry.previous, "rewound"))
+                    self._close(entry.previous, "rewound")
                 self._open(entry.incarnation)
                 self._settle(place)
             elif isinstance(entry, TallyEntry):
@@ -128,8 +129,7 @@ class Source:
                 self._write_tally(tally)
             self._pairs.give_up()
             if reader.complete and self._opened:
-                self._write_outlived(self._incarnation)
-                self._diary.write(RankClosed(reader.rank, self._incarnation, ending or "died"))
+                self._close(self._incarnation, ending or "died")
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
         elif self._stopped:
@@ -168,6 +168,10 @@ class Source:
         self._incarnation, self._opened = incarnation, True
         self._pairs.reach(incarnation, 0)
         self._diary.write(RankOpened(self.reader.rank, incarnation))
+
+    def _close(self, incarnation: int, how: Ending | Literal["rewound", "died"]) -> None:
+        self._write_outlived(incarnation)
+        self._diary.write(RankClosed(self.reader.rank, incarnation, how))
 
     def _write_tally(self, tally: TallyEntry, so_far: bool = False) -> None:
         self._pairs.skip(tally)

@@ -7,6 +7,7 @@ and each ticket takes the fate of the first claim that covers it. The last claim
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import groupby, pairwise
 from typing import Literal, NamedTuple
 
@@ -110,25 +111,24 @@ class Fates:
             return DROPPED[Reason.RING_FULL]
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN
-        return OPEN if self._open_from().get((rank, incarnation), math.inf) <= step else UNACCOUNTED
+        return OPEN if self._open_from.get((rank, incarnation), math.inf) <= step else UNACCOUNTED
 
     def open_ranges(self, declared_ranks: int) -> list[OpenRange]:
-        fold, starts = self._fold, self._open_from()
+        fold = self._fold
         vanished = [
             feeder
             for feeder in fold.complete_to.keys() - fold.signed_off
             if self._crashed or feeder in fold.gone_at
         ]
-        unheard = set(
-            ranks_in_doubt(fold, vanished, lambda life: bool(life.closed) or self._is_cut_off(life))
-        )
+        unheard = set(ranks_in_doubt(fold, vanished, self._life_is_over))
         if fold.phase is Phase.CLOSED or self._crashed or vanished:
             unheard |= set(range(declared_ranks)) - {rank for rank, _ in fold.incarnations}
-        starts |= {(rank, 0): 0 for rank in unheard}
-        return sorted(OpenRange(*key, step) for key, step in starts.items())
+        starts = self._open_from | {(rank, 0): 0 for rank in unheard}
+        return sorted(OpenRange(rank, incarnation, step) for (rank, incarnation), step in starts.items())
 
+    @cached_property
     def _open_from(self) -> dict[tuple[int, int], int]:
-        """For the incarnations that the ledger has heard of."""
+        """For the incarnations that the ledger has heard of. Worked out once: the fold must be whole."""
         fold = self._fold
         # The last step on record is included, since it may have had more kinds.
         starts = {
@@ -143,10 +143,13 @@ class Fates:
                 starts[key] = min(starts.get(key, last_heard), lot.step)
         return starts
 
-    def _is_cut_off(self, life: Incarnation) -> bool:
-        return not life.closed and all(map(self._has_ended, life.feeders))
+    def _life_is_over(self, life: Incarnation) -> bool:
+        return bool(life.closed) or self._is_cut_off(life)
 
-    def _has_ended(self, process: int) -> bool:
+    def _is_cut_off(self, life: Incarnation) -> bool:
+        return not life.closed and all(map(self._is_lost_or_done, life.feeders))
+
+    def _is_lost_or_done(self, process: int) -> bool:
         return self._is_lost(process) or self._is_done(process)
 
     def _in_custody(self, process: int, certain: bool) -> Fate:
@@ -162,7 +165,7 @@ class Fates:
 
     def _is_done(self, process: int) -> bool:
         fold = self._fold
-        return process in fold.signed_off or process in fold.outlived or fold.phase is Phase.CLOSED
+        return process in fold.signed_off or process in fold.left_at_close or fold.phase is Phase.CLOSED
 
 
 def reached(facts: LotFacts, hop: int) -> int:

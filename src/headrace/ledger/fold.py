@@ -38,7 +38,7 @@ class LotFacts:
 class Incarnation:
     began_by: int = 0  # the segment that first named it
     first_feeder: int = 0  # and the feeder
-    outlived: int = 0  # the last segment after which it was seen running
+    ran_past: int = 0  # the last segment after which it was seen running
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
@@ -63,9 +63,11 @@ class Fold:
         self.lost: set[int] = set()
         self.superseded: set[int] = set()
         self.signed_off: set[int] = set()
-        self.outlived: set[int] = set()  # they had joined when the run closed, and have not joined since
+        self.left_at_close: set[int] = set()  # had joined when the run closed, and have not joined since
         self.complete_to: dict[int, int] = {}  # for each feeder: see Page.complete_to
-        self.gone_at: dict[int, int] = {}  # the segment in which a feeder was lost, followed or outlived
+        # The segment that ends the ledger's blindness to a feeder's node: the feeder was lost or followed, or
+        # the run closed. It says nothing of samples: only `lost` writes those off.
+        self.gone_at: dict[int, int] = {}
         self._segment = 0  # the only clock that all nodes share
         self._receipts: dict[int, bytes] = {}  # filed ahead of the next version
 
@@ -95,7 +97,7 @@ class Fold:
             return
         if isinstance(entry, records.Joined):
             self.names[entry.process] = entry.name
-            self.outlived.discard(entry.process)
+            self.left_at_close.discard(entry.process)
             if entry.role == "feeder" and entry.process not in self.superseded:
                 self.lost.discard(entry.process)
                 self.gone_at.pop(entry.process, None)
@@ -122,7 +124,7 @@ class Fold:
         elif isinstance(entry, PhaseChange):
             self.phase = entry.phase
             if entry.phase is Phase.CLOSED:
-                self.outlived.update(self.names)
+                self.left_at_close.update(self.names)
                 self.gone_at = dict.fromkeys(self.complete_to, self._segment) | self.gone_at
 
     def _add_receipt(self, version: int, bundle: records.Bundle) -> None:
@@ -184,7 +186,7 @@ class Fold:
                 self.stalls[rank, step] = max(blocked_ms, self.stalls.get((rank, step), 0.0))
             case records.Outlived(rank, incarnation, segment):
                 life = self._incarnation(rank, incarnation, writer)
-                life.outlived = max(life.outlived, segment)
+                life.ran_past = max(life.ran_past, segment)
             case records.Relayed(rank, _, stream, number):
                 self.relayed[rank, stream][number] = row
             case records.Unrecorded(rank, incarnation, first, last, samples, so_far):

@@ -113,16 +113,15 @@ class Ledger:
         return self._fates.open_ranges(self._config.simulation.ranks)
 
     def unfinished_ranks(self) -> set[int]:
-        endings = {
-            rank: life.closed for (rank, _), life in self._fold.incarnations.items()
-        }  # the latest wins
-        return {rank for rank in (*range(self._config.simulation.ranks), *endings) if not endings.get(rank)}
+        latest = {rank: life for (rank, _), life in self._fold.incarnations.items()}  # in the ledger's order
+        never_heard_of = set(range(self._config.simulation.ranks)) - latest.keys()
+        return never_heard_of | {rank for rank, life in latest.items() if not life.closed}
 
     def endings(self) -> dict[tuple[int, int], str]:
         return {key: life.closed for key, life in self._fold.incarnations.items() if life.closed}
 
     def skipped_steps(self) -> list[Skip]:
-        return skips(self._fold, {*self.endings(), *(gap[:2] for gap in self.open_ranges())})
+        return skips(self._fold, self.open_ranges())
 
     def max_block_ms(self) -> float:
         puts = (facts.offered.blocked_ms for facts in self._fold.lots.values() if facts.offered)

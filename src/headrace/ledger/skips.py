@@ -9,6 +9,7 @@ from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 from headrace.core.records import Relayed
+from headrace.ledger.fates import OpenRange
 from headrace.ledger.fold import Fold
 
 
@@ -29,8 +30,9 @@ class Skip(NamedTuple):
         return 0 if self.last is None else self.last - self.first + 1
 
 
-def skips(fold: Fold, gone: set[tuple[int, int]]) -> list[Skip]:
-    """`gone` has each (rank, incarnation) that will write no more."""
+def skips(fold: Fold, open_ranges: list[OpenRange]) -> list[Skip]:
+    gone = {key for key, life in fold.incarnations.items() if life.closed}  # these will write no more
+    gone |= {(gap.rank, gap.incarnation) for gap in open_ranges}
     found: list[Skip] = []
     for (rank, stream), by_number in sorted(fold.relayed.items()):
         rows = [by_number[number] for number in sorted(by_number)]

@@ -20,7 +20,7 @@ from headrace.ledger.fold import Fold, Incarnation
 
 
 def ranks_in_doubt(
-    fold: Fold, vanished: list[int], has_ended: Callable[[Incarnation], bool]
+    fold: Fold, vanished: list[int], life_is_over: Callable[[Incarnation], bool]
 ) -> Iterator[int]:
     """`vanished` are the feeders that ended without signing off."""
     if not vanished:
@@ -36,7 +36,7 @@ def ranks_in_doubt(
     for rank, own in lives.items():
         doubts = np.ones(len(vanished), bool)  # a rank may start on any node, also after it has finished
         for life in own:
-            until = life.outlived if has_ended(life) else math.inf
+            until = life.ran_past if life_is_over(life) else math.inf
             too_late = began < life.began_by
             if life.first_feeder in spell_of:  # it takes ranks in order, so it has named any earlier start
                 too_late[spell_of[life.first_feeder]] = False

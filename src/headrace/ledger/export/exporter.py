@@ -115,8 +115,7 @@ class Exporter:
         tables["trainer_events"].extend((e.trainer, e.name, e.what, e.version) for e in fold.trainer_events)
         gaps = [gap for gap in fates.open_ranges(self._config.simulation.ranks) if gap.rank in chosen.ranks]
         tables["open_ranges"].extend(gap for gap in gaps if chosen.steps.meets(gap.from_step, math.inf))
-        gone = {key for key, life in fold.incarnations.items() if life.closed} | {gap[:2] for gap in gaps}
-        tables["skipped_steps"].extend(skip for skip in skips(fold, gone) if skip.rank in chosen.ranks)
+        tables["skipped_steps"].extend(skip for skip in skips(fold, gaps) if skip.rank in chosen.ranks)
         tables["unrecorded"].extend(
             (rank, incarnation, first, last, samples)
             for (rank, incarnation), life in fold.incarnations.items()
