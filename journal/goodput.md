@@ -83,3 +83,25 @@ Every run with pauses beside the peer had been on an EPYC, where we led by 1.33.
 misses 1.25. We make more there, 740 MB/s against 688, but the peer makes 632 against 513: its step takes 25 to 28 ms in place of 44 to 47, and
 ours 37 in place of 42. The all-reduce alone shows the same, at 0.91 of Gloo's time for 1 MB where it had been 0.52. We had taken a ratio
 within one run to hold on any machine, and it does not.
+
+## Four small ideas, measured within one run
+
+To reach 1.25 on the Xeon a round must lose 6 ms. Between runs on a shared machine that much is noise, so each idea was switched on or off by a
+hash of the version, all in one run of 640 rounds at a518bca, and a round's length was regressed on the four switches. The slowest 15% of rounds
+were capped. Other work took five cores. The standard error is 0.4 ms.
+
+| Idea | Change in a round of 93 ms |
+|---|---|
+| An owner spreads nothing along its row until it has all of its own slices | 0.0 |
+| The next batch is copied while etcd decides, not while slices are scattered | 0.0 |
+| A second thread writes the gradient while the digest is checked | -1.1 |
+| The optimizer reads the mean in the stager's memory, with no copy | -1.0 |
+
+Neither gain was kept. Each is 1%; one puts a thread into the user's process, and the other lets a hook that writes to a gradient spoil the
+update for other replicas. A finer trace found no timer hiding in the round, only a chain: 3 ms from the last offer to the plan, 9 to 10 for the sum,
+4.5 for etcd and 1.4 to say so.
+
+Sixteen replicas with no exchange at all spend 15 ms a round: 8.5 in the optimizer, 5 on two digests and 1.8 writing the gradient. Huge pages under
+their tensors took 1.1 to 2.7 ms off that, in three pairs; a user can ask glibc for those, and so can the peer. A share of 0.7 leaves 21 ms for
+everything, and the slowest trainer's own work takes about that. **So no exchange, however fast, reaches 0.7 on this machine** while each replica steps
+the whole optimizer.
