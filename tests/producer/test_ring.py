@@ -1,5 +1,6 @@
 """The rank and its reader over a plain bytearray, with a clock that ticks each time that it is read."""
 
+import tracemalloc
 from itertools import count
 from random import Random
 
@@ -161,3 +162,15 @@ def test_demand_follows_whole_steps_and_fades():
     assert demand.rate(81, keep_rate=0.05) == demand.rate(99, keep_rate=0.05) == pytest.approx(100)
     assert demand.rate(81, keep_rate=0.5) == pytest.approx(60)  # the favoured kind is all kept already
     assert demand.rate(480, keep_rate=0.05) == pytest.approx(10)
+
+
+def test_a_strided_array_is_copied_without_a_large_temporary_that_malloc_would_keep():
+    rank, _ = make_rank(16 * MB)
+    tiles = np.asfortranarray(np.ones((2000, 32, 32), "f4"))
+    tracemalloc.start()
+    try:
+        receipt = rank.put(0, "tiles", {"phi": tiles})
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert receipt.kept == len(tiles) and peak < MB

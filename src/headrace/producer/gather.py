@@ -19,6 +19,7 @@ from headrace.core.tickets import MAX_COUNT
 CHUNK_BYTES = 4 << 20
 LONG_LIST_ROWS = 64  # from here on, a slice for each list beats an index for each row
 LARGE_ITEM_BYTES = 16 << 10  # from here on, a copy for each item beats a temporary array
+TEMPORARY_BYTES = 256 << 10  # malloc would keep the room of a larger array, in the simulation's heap
 NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more than streaming saves
 LIST_BATCH = 1 << 14
 
@@ -51,7 +52,9 @@ class Items:
             for position, index in enumerate(indices.tolist()):
                 target[position] = self.raw[index]
         else:
-            target[...] = self.raw[indices]
+            at_once = TEMPORARY_BYTES // size
+            for at in range(0, len(indices), at_once):
+                target[at : at + at_once] = self.raw[indices[at : at + at_once]]
 
     def take_runs(self, starts: Indices, lengths: Indices, out: Bytes) -> None:
         if self._flat is not None:
