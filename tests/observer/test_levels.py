@@ -4,11 +4,14 @@ import mmap
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
+from headrace.launch.rundir import create_run
 from observer.levels import Levels
 
+ROOT = Path(__file__).parents[2]
 PEAK = "keeper-0/checkpoint, its peak", "disk MiB"
 LEAKER = """
 import os, sys
@@ -19,6 +22,25 @@ for line in sys.stdin:
     if line.strip() != "leak":
         _, *descriptors = kept.pop()
         [os.close(fd) for fd in descriptors]
+    print(flush=True)
+"""
+RANK = """
+import sys, headrace
+from observer.simulation import Rank
+
+class Producer(headrace.Producer):
+    kept = []
+
+    def put(self, step, **arrays):
+        if "phi" in arrays and sys.argv[1] != "as it is":
+            self.kept.append(arrays["density"].copy())
+            if sys.argv[1] != "leaks":
+                self.kept.clear()
+        return super().put(step, **arrays)
+
+rank, out = Rank(), Producer()
+for line in sys.stdin:
+    rank.put_step(out, int(line))
     print(flush=True)
 """
 
@@ -82,3 +104,22 @@ def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_
             leaked = memory_mib()
             del leak
     assert [reserved - before, read - reserved, leaked - read] == pytest.approx([64, 0, 64], abs=4)
+
+
+@pytest.mark.parametrize("producer", ["as it is", "leaks", "leaves its temporary copies to malloc"])
+def test_steps_larger_than_every_buffer_raise_a_ranks_memory_only_if_its_producer_does(tmp_path, producer):
+    create_run(tmp_path, {"simulation": {"ring_mb": 1}})
+    (tmp_path / "orders").mkdir()
+    env = {"HEADRACE_RUN": str(tmp_path), "HEADRACE_RANK": "0", "OBSERVER_RECORDS": str(tmp_path)}
+    levels = Levels(tmp_path)
+    with subprocess.Popen(
+        [sys.executable, "-c", RANK, producer],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=os.environ | env, cwd=ROOT,
+    ) as process:  # fmt: skip
+        for second in range(12):
+            if second in (8, 9):
+                (tmp_path / "orders/giant").touch()
+            print(second, file=process.stdin, flush=True)
+            assert process.stdout.readline()
+            levels.sample({"rank-0": process.pid}, second)
+    assert grown(levels) == (set() if producer == "as it is" else {("rank-0", "memory MiB")})
