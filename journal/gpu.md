@@ -69,3 +69,7 @@ first stager sent, for each of its trainers' gradients and in units of one, over
 
 Autocast caches its casts of the weights until its block ends. A loop that is wholly inside one would train on the old weights
 under a new version's number, and the digest could not see it. The replica now clears that cache whenever it moves.
+
+A review by reading found that a load left on the host whatever PyTorch does not move for itself: a module's extra state, and a
+learning rate that is a tensor. The constructor's trial loads, so making a `Trainer` was enough to take them off their GPU. A
+loaded tensor now goes to the device of the one that it replaces. The test that runs without a GPU uses the meta device.

@@ -57,6 +57,35 @@ def test_a_joiner_becomes_the_same_replica_and_stays_so(device, build, optimizer
     assert first[1].digest() != joiner[1].digest()
 
 
+class Shift(torch.nn.Linear):
+    def __init__(self):
+        super().__init__(4, 2)
+        self.shift = {"by": torch.rand(2)}
+
+    def get_extra_state(self):
+        return self.shift
+
+    def set_extra_state(self, state):
+        self.shift = state
+
+
+@pytest.mark.parametrize("place", ["meta", "gpu"])  # without a GPU, meta stands for another device
+def test_extra_state_and_a_learning_rate_stay_on_their_device_through_a_load(place, request):
+    device = request.getfixturevalue("gpu") if place == "gpu" else torch.device("meta")
+    model = Shift()
+    optimizer = optim.SGD(model.parameters(), torch.tensor(0.1))
+    replica = TorchReplica(model, optimizer)
+    saved, (group,) = replica.save(), optimizer.param_groups
+
+    def move(*_):
+        model.shift, group["lr"] = {"by": model.shift["by"].to(device)}, group["lr"].to(device)
+
+    optimizer.register_step_post_hook(move)
+    train([(model, replica)], torch.device("cpu"))
+    replica.load(saved)
+    assert model.shift["by"].device == group["lr"].device == device
+
+
 def test_a_cpu_can_check_a_saved_state_against_its_digest_but_cannot_pass_for_a_gpu(gpu):
     trained, (_, checker) = make(lambda: Zoo().to(gpu)), make(Zoo)
     train([trained], gpu)

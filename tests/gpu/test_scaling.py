@@ -49,6 +49,12 @@ def test_hopeless_samples_are_given_up_and_do_not_cost_the_scale(device, loss, r
     assert loop.scaler.get_scale() == 2.0**10
 
 
+def test_a_first_scale_that_is_an_integer_comes_back_too(device):
+    loop = Loop(device, init_scale=4)
+    assert [loop.step(math.nan) for _ in range(11)] == [False] * 10 + [True]
+    assert loop.scaler.get_scale() == 4
+
+
 def test_the_loop_may_unscale_for_itself_and_may_then_skip_the_step(device):
     loop = Loop(device, init_scale=4.0)
     loop.scaling.forget()

@@ -66,9 +66,10 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
     return node(value)
 
 
-def decode(tree: Any, other: Callable[[str, Any], Any], like: Any = ABSENT) -> Any:
+def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT) -> Any:
     """Local values come from `like`. Where it has none, a dictionary omits them and a list holds None.
 
+    `other` makes the caller's own kinds of value, from a tag, a payload and what `like` has in that place.
     A tree that `encode` did not make may raise any of ValueError, TypeError and LookupError.
     """
     if not isinstance(tree, list):
@@ -103,4 +104,4 @@ def decode(tree: Any, other: Callable[[str, Any], Any], like: Any = ABSENT) -> A
             dtype, shape, text = payload
             array = np.frombuffer(bytearray.fromhex(text), np.dtype(dtype))
             return array[0] if shape is None else array.reshape(shape)
-    return other(tag, payload)
+    return other(tag, payload, like)

@@ -125,6 +125,8 @@ class TorchReplica:
 
     def load(self, data: Bytes | bytes) -> None:
         own = self._state()
+        # Weights are copied into place, so a GPU need not hold them twice.
+        own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
         state = snapshot.loads(data, like=own)
         if not isinstance(state, dict) or state.keys() != own.keys() or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model, optimizer or scheduler")

@@ -33,7 +33,7 @@ class Scaling:
         self._trained = [p for p in parameters_of(optimizer) if p.requires_grad]
         if scaler.is_enabled() and any(p.dtype == torch.float16 for p in self._trained):
             raise ValueError("A GradScaler needs float32 weights: leave float16 to torch.autocast.")
-        self._first_scale, self._best_scale = scaler.get_scale(), 0.0
+        self._first_scale, self._best_scale = float(scaler.get_scale()), 0.0
 
     def unscale(self, loss: float) -> bool:
         """Make the gradients true. False if they overflowed, and a smaller scale may cure that."""

@@ -39,7 +39,15 @@ def dumps(state: Any) -> bytes:
 
 
 def loads(data: Bytes | bytes, like: Any = tree.ABSENT) -> Any:
-    """The state, in tensors of its own on the CPU. Raises ValueError if the data is damaged or foreign."""
+    """The state, in tensors of its own: each on the device of its counterpart in `like`, or on the CPU.
+
+    Raises ValueError if the data is damaged or foreign.
+    """
+
+    def placed(tag: str, payload: Any, counterpart: Any) -> Tensor:
+        tensor = _rebuild(tensors, tag, payload)
+        return tensor.to(counterpart.device) if isinstance(counterpart, Tensor) else tensor
+
     whole = bytes(data)
     try:
         named = safetensors.torch.load(whole)
@@ -48,7 +56,9 @@ def loads(data: Bytes | bytes, like: Any = tree.ABSENT) -> Any:
         tensors = [named[str(number)] for number in range(len(named))]
         if _checksum(bytes(contents.tree), tensors) != contents.check:
             raise ValueError("its checksum does not match")
-        return tree.decode(msgspec.json.decode(contents.tree), lambda *node: _rebuild(tensors, *node), like)
+        return tree.decode(msgspec.json.decode(contents.tree), placed, like)
+    except torch.OutOfMemoryError:
+        raise
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
         raise ValueError(f"not a saved state: {error!r}") from None
 
