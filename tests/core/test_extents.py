@@ -10,6 +10,8 @@ from headrace.core.extents import ALIGNMENT, Extents, aligned
 def test_pieces_never_overlap_and_every_gap_can_be_taken(capacity, moves):
     extents, held = Extents(capacity), []
     for move in moves:
+        if move % 5 == 0:
+            extents.draw_line(4 * move)
         if move >= 0:
             fits = aligned(move) <= extents.largest_free
             offset = extents.take(move)
@@ -31,3 +33,12 @@ def test_the_smallest_hole_that_fits_is_used_before_untouched_space():
     extents.give_back(large, 1024)
     extents.give_back(small, 256)
     assert (extents.take(200), extents.take(200)) == (small, large)
+
+
+def test_a_hole_below_the_line_is_used_before_a_better_fit_above():
+    extents = Extents(1 << 20)
+    large, _, small, _ = (extents.take(size) for size in (1024, 64, 256, 64))
+    extents.give_back(large, 1024)
+    extents.give_back(small, 256)
+    extents.draw_line(small)
+    assert (extents.take(256), extents.take(768), extents.take(256)) == (large, large + 256, small)

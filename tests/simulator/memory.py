@@ -42,6 +42,11 @@ class Memory:
     def warm(self, nbytes: int) -> None:
         """A first touch takes no simulated time."""
 
+    def age(self) -> None:
+        """The poison already stands for whatever may become of a free page."""
+
+    shed = keep_pages = age
+
     def abandon(self) -> None:
         """The stager has died, and its trainers may go on reading what it left."""
         self._loans.clear()

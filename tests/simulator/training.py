@@ -104,7 +104,7 @@ class TrainingLoop(Receiver):
             return
         if found := self._find_stager():
             self._link = self._process.dial(found[0], self)
-            self.follower.connected(self._link.send, found[1])
+            self.follower.connected(self._link.send, found[1], pins=False)
         else:
             self._wake(self._process.now() + RECONNECT_S)
 

@@ -30,7 +30,7 @@ def sit(model, evaluate, version=20):
     replica, sent = TorchReplica(model, torch.optim.SGD(model.parameters(), 0.1)), []
     examiner = examiner_for(model, evaluate, TrainingSettings(held_out_share=0.1))
     follower = Follower(1, "t", replica, time.monotonic, lambda deal, memory: X, None, examiner)
-    follower.connected(sent.append, NOTHING)
+    follower.connected(sent.append, NOTHING, pins=False)
     follower.want(4)
     follower.on_message(Keep(20, replica.digest()), NOTHING)
     follower.on_message(Exam(version, Deal(0, [], {}, 0)), NOTHING)

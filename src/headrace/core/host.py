@@ -15,6 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.messages import Message
 
 NOTHING: Bytes = np.empty(0, np.uint8)
+IDLE_AGES = 4  # see Memory.shed
 
 
 class Link(Protocol):
@@ -86,6 +87,15 @@ class Memory(Protocol):
 
     def warm(self, nbytes: int) -> None:
         """This much will soon be in use. A page's first touch costs ten times its copy, so do that now."""
+
+    def age(self) -> None:
+        """Another stretch of time has passed."""
+
+    def shed(self) -> None:
+        """Give back a few of the pages that have been free for IDLE_AGES whole stretches, unless warmed."""
+
+    def keep_pages(self) -> None:
+        """From now on give none back, ever: a device that has pinned a page would go on using the old one."""
 
 
 class AwakeClock:

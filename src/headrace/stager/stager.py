@@ -10,6 +10,7 @@ from headrace.core.layout import Layout, Member
 from headrace.core.messages import Hello, Message, Order, Status
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
+from headrace.stager.ebb import Ebb
 from headrace.stager.exams import Exams
 from headrace.stager.gauge import Gauge
 from headrace.stager.offers import Offers
@@ -52,6 +53,7 @@ class Stager(Receiver):
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)
         self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate)
+        self._ebb = Ebb(view)
         self._statuses = 0
         self._status_due = self._ended = False
         self._page_at = 0.0
@@ -110,6 +112,7 @@ class Stager(Receiver):
         view, buffer = self.view, self._dealer.buffer
         view.host.after(TICK_S, self._tick)
         self._warm()
+        self._ebb.tick()
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
         self._reducer.links.tick()
         self.trainers.tick()

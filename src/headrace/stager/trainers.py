@@ -252,6 +252,8 @@ class Trainers(Receiver):
             self._view.changed()
 
     def _attach(self, link: Link, message: Attach) -> None:
+        if message.pins:  # for good: neither a closed link nor a death shows that its GPU has let go
+            self._view.memory.keep_pages()
         for old in [old for old, seat in self.seats.items() if seat.trainer == message.trainer]:
             old.close()  # it hung up before it dialled again, so what is unread there must stay so
             self.on_down(old)

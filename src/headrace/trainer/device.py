@@ -14,6 +14,8 @@ from headrace.wire import snapshot
 
 
 class Device:
+    pins = False  # whether it may pin the memory that is shared with it, whose pages must then stay
+
     def gradients(self, parameters: list[Tensor], sparse: bool, halved: bool) -> Gradients:
         return Gradients(parameters, sparse, halved)
 

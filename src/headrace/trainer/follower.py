@@ -94,11 +94,12 @@ class Follower(Generic[BatchT]):
         known = self._outcome
         return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
 
-    def connected(self, send: Callable[..., None], memory: Bytes) -> None:
+    def connected(self, send: Callable[..., None], memory: Bytes, pins: bool) -> None:
         self._send, self._memory, self._asked = send, memory, False
         orphaned = self._offers if self._outcome is None else 0
         version = self.version if self._sound else -1
-        send(Attach(self.id, self._name, self._replica.spec, version, self._state, orphaned, self.version))
+        spec = self._replica.spec
+        send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, pins))
         self.want(self._size)
 
     def disconnected(self) -> None:

@@ -257,7 +257,7 @@ class Trainer:
         assert connection.shared_fd is not None
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
-        self._follower.connected(self._send, memory)
+        self._follower.connected(self._send, memory, self._device.pins)
         return connection
 
     def _disconnect(self) -> None:

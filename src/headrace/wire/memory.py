@@ -3,8 +3,12 @@
 It costs only the pages that were touched, never has to be grown or mapped again, and vanishes with
 the last process that holds it. Python's reference counts say when a piece is free, so a block that a
 buffer, a batch and a link all hold needs no bookkeeping by any of them.
+
+What a burst needed goes back once it has lain unused. That is done in small parts on the thread that takes,
+so no page is ever on its way out while a piece is taken, or once `keep_pages` has returned.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import mmap
@@ -18,10 +22,12 @@ import numpy as np
 
 from headrace.core.columns import Bytes
 from headrace.core.extents import Extents
+from headrace.wire.disuse import GRAIN_BYTES, Disuse
 
 RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
+SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
 
 
 class _Loan(weakref.ref[Bytes]):
@@ -48,6 +54,8 @@ class Arena:
         self._returned: deque[_Loan] = deque()
         self._warmed = 0
         self._warmer: threading.Thread | None = None
+        self._disuse = Disuse()
+        self._keeping = False
 
     @property
     def in_use(self) -> int:
@@ -59,6 +67,7 @@ class Arena:
         offset = self._extents.take(nbytes)
         if offset is None:
             raise MemoryError(f"shared memory has no room for {nbytes} more bytes")
+        self._disuse.note(offset, nbytes)
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
@@ -77,6 +86,21 @@ class Arena:
             offsets, self._warmed = range(self._warmed, nbytes, WARM_BYTES), nbytes
             self._warmer = threading.Thread(target=_touch, args=(self._map, offsets), daemon=True)
             self._warmer.start()
+
+    def age(self) -> None:
+        if not self._keeping:
+            # What outlives a burst is left where the burst put it, unless its successors are drawn down.
+            self._extents.draw_line(max(self._warmed, self.in_use))
+            self._disuse.age(self._extents.free(GRAIN_BYTES))
+
+    def shed(self) -> None:
+        if not self._keeping:
+            for idle in self._disuse.due(self._warmed, SHED_BYTES):
+                with contextlib.suppress(OSError):  # a sandbox may refuse, and then the pages stay
+                    self._map.madvise(mmap.MADV_REMOVE, idle.start, len(idle))
+
+    def keep_pages(self) -> None:
+        self._keeping = True
 
     def _collect(self) -> None:
         while self._returned:

@@ -19,6 +19,7 @@ class Attach(Message):
     state: int
     orphaned_offer: int  # an offer whose verdict it never heard, or 0
     furthest: int = -1  # the latest version that it has ever held
+    pins: bool = True  # it may pin the shared memory, though not before it is told an offset
 
 
 class WantBatch(Message):

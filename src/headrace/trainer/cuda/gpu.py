@@ -18,6 +18,8 @@ from headrace.trainer.gradients import Gradients
 
 
 class Gpu(Device):
+    pins = True
+
     def __init__(self, device: torch.device) -> None:
         self._device, self._digester, self._pinning = device, Digester(device), Pinning(device)
 

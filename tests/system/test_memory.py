@@ -1,0 +1,77 @@
+"""A paused trainer holds a log's worth of old updates. Its stager's memory must not stay that high."""
+
+import os
+import signal
+import sys
+from pathlib import Path
+
+import headrace
+from tests.system.rig import ENV, until
+
+MIB = 1 << 20
+SIMULATION = """
+import headrace, itertools, numpy, time
+with headrace.Producer() as out:
+    for step in itertools.count():
+        out.put(step, x=numpy.ones((8, 512), "f4"))
+        time.sleep(0.03)
+"""
+TRAINING = """
+import headrace, os, torch
+from headrace.trainer.device import Device
+Device.pins = os.environ["HEADRACE_NAME"] == "trainer-0"  # all that a stager can tell of a GPU
+model = torch.nn.Linear(512, 512)  # 1 MiB
+trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 1e-4))
+for batch in trainer.batches(4):
+    loss = model(batch["x"]).square().mean()
+    loss.backward()
+    trainer.step(loss)
+"""
+
+
+def shared_bytes(pid):
+    """What the file holds, whoever has it mapped."""
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        if "headrace-arena" in os.path.realpath(descriptor):
+            return 512 * descriptor.stat().st_blocks
+    return 0
+
+
+def level_before_a_pause(run, node):
+    """Pauses that node's trainer until its stager's memory has risen by most of a log."""
+    stager, trainer = run.pid(f"stager-{node}"), run.pid(f"trainer-{node}")
+    before = shared_bytes(stager)
+    os.kill(trainer, signal.SIGSTOP)
+    try:
+        until(lambda: shared_bytes(stager) > before + 12 * MIB, "for memory to rise")
+    finally:
+        os.kill(trainer, signal.SIGCONT)
+    return before
+
+
+def see_both_train(run, versions):
+    start = until(run.status).get("version", 0)
+    until(lambda: (now := run.status()).get("trainers") == 2 and now["version"] > start + versions)
+
+
+def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
+    with headrace.LocalRun(
+        tmp_path,
+        simulation=[sys.executable, "-c", SIMULATION],
+        training=[sys.executable, "-c", TRAINING],
+        stagers=2,
+        trainers=2,
+        env=ENV,
+        settings={
+            "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
+            "training": {"update_log_mb": 24, "checkpoint_every_s": 2},
+        },
+    ) as run:
+        see_both_train(run, 50)
+        level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
+        pinned = shared_bytes(run.pid("stager-0"))
+        see_both_train(run, 30)
+        usual = level_before_a_pause(run, 1)
+        until(lambda: shared_bytes(run.pid("stager-1")) < usual + 4 * MIB, "for memory to go back")
+        see_both_train(run, 10)
+        assert shared_bytes(run.pid("stager-0")) >= pinned
