@@ -134,7 +134,7 @@ def test_a_queue_that_a_burst_pushed_up_comes_down_to_what_was_warmed():
     held = [filled(arena, MIB) for _ in range(16)]
     log = deque((filled(arena, MIB) for _ in range(8)), maxlen=8)
     held.clear()
-    for _ in range(IDLE_AGES + 2):
+    for _ in range(IDLE_AGES + 3):
         pass_time(arena, 1)
         log.extend(filled(arena, MIB) for _ in range(20))
     assert resident(arena) == 10 * MIB

@@ -28,6 +28,7 @@ RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
+SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 
 class _Loan(weakref.ref[Bytes]):
@@ -55,6 +56,7 @@ class Arena:
         self._warmed = 0
         self._warmer: threading.Thread | None = None
         self._disuse = Disuse()
+        self._peak = 0  # in use, in this age
         self._keeping = False
 
     @property
@@ -68,6 +70,7 @@ class Arena:
         if offset is None:
             raise MemoryError(f"shared memory has no room for {nbytes} more bytes")
         self._disuse.note(offset, nbytes)
+        self._peak = max(self._peak, self._extents.in_use)
         # Built on the mapping, not sliced from a larger array: only then do its views keep it alive.
         array: Bytes = np.ndarray(nbytes, np.uint8, self._map, offset)
         self._loans[offset] = loan = _Loan(array, self._returned.append)
@@ -89,8 +92,11 @@ class Arena:
 
     def age(self) -> None:
         if not self._keeping:
-            # What outlives a burst is left where the burst put it, unless its successors are drawn down.
-            self._extents.draw_line(max(self._warmed, self.in_use))
+            self._collect()
+            needed, self._peak = max(self._warmed, self._peak), self._extents.in_use
+            # A queue stays where a burst pushed it, unless its new pieces are drawn down. At other times
+            # a line only does harm: blocks split the holes that vectors need.
+            self._extents.draw_line(needed if self._extents.top > SPREAD * needed else RAM_BYTES)
             self._disuse.age(self._extents.free(GRAIN_BYTES))
 
     def shed(self) -> None:
