@@ -206,6 +206,12 @@ versions. Its learning rate never decayed. Now it does.
 | P1: the same, if the rank's first feeder reported its end late | Kills aimed at the second fix | Feeders say which segment a rank outlived |
 | After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
 
+## A stager's memory stayed at its high-water mark
+
+This failed soak 3001, at 5fa1fac. While its trainer was paused for 9 s, a stager went from 93.6 to 115.4 MiB, against a limit of 102.3,
+and stayed there. It had kept a second log's worth of updates for that trainer, in shared memory that never returned a page.
+Now it does, except under a CUDA trainer: see [arena.md](arena.md).
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
@@ -221,11 +227,6 @@ versions. Its learning rate never decayed. Now it does.
 
 ## Seen, and not fixed
 
-- **A stager's memory stays at its high-water mark, which failed soak 3001** (at 5fa1fac). While its trainer was paused for 9 s, a stager went
-  from 93.6 to 115.4 MiB, against a limit of 102.3, and stayed there for the 13 minutes that were left. The step is about that run's
-  `update_log_mb` of 24, so it is probably the updates kept for that trainer; we did not trace it, nor show that a second pause adds nothing.
-  The arena (`wire/memory.py`) reuses freed pages but never returns them. Returning them as a ring does (`producer/footprint.py`) is not safe as
-  it stands: a CUDA trainer pins the arena, and its GPU would go on reading the old pages. The stager must first know that none has. Fix this first.
 - **A rank's memory stayed high, which failed soak 6000** (at aee8ad7). It went from 45.7 to 68.7 MiB, against a limit of 52.0, at its second step
   larger than every buffer, and then stayed level. Whether the producer or the observer's own arrays hold it is not known.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
