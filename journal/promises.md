@@ -8,7 +8,7 @@ promise. The aimed kills were last made in [the seventh](#the-seventh-round-at-c
 
 - **Flat memory and disk are not shown: three of the last six soaks failed.** In [seed 6000](#seed-6000-failed), at the present commit, a rank grew by 22 MiB
   at a step larger than every buffer, and kept that. It is not mended. In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
-  while its trainer was paused, and kept that. It is not mended. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule
+  while its trainer was paused, and kept that. That has since been [mended](arena.md), except under CUDA. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule
   allows three. The keeper was changed for that in aee8ad7. The two soaks since then kept to three, but neither drew that fault.
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
@@ -641,6 +641,7 @@ In the soak's seventeenth minute a trainer was paused for 9 s. Its stager grew b
 The trainer grew by 14 MiB on waking, and kept that too. The other stagers were flat. The step is close to this run's `update_log_mb` of 24, so it may be
 updates that waited for the trainer, whose memory was not given back. That is a guess. It looks like a high-water mark and not a slope, but the run had no second
 such pause to show whether it grows again. Neither the rule nor the system was changed for it, and the seed was not run again.
+It was later [traced and mended](arena.md).
 
 ### The aimed kills a third time
 

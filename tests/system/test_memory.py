@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import headrace
@@ -32,9 +33,10 @@ for batch in trainer.batches(4):
 def shared_bytes(pid):
     """What the file holds, whoever has it mapped."""
     for descriptor in Path(f"/proc/{pid}/fd").iterdir():
-        if "headrace-arena" in os.path.realpath(descriptor):
-            return 512 * descriptor.stat().st_blocks
-    return 0
+        with suppress(FileNotFoundError):  # a link that has just closed
+            if "headrace-arena" in os.readlink(descriptor):
+                return 512 * descriptor.stat().st_blocks
+    raise AssertionError("the stager has no shared memory")
 
 
 def level_before_a_pause(run, node):

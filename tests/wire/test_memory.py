@@ -132,12 +132,13 @@ def test_a_queue_that_a_burst_pushed_up_comes_down_to_what_was_warmed():
     arena = Arena()
     arena.warm(10 * MIB)
     held = [filled(arena, MIB) for _ in range(16)]
+    lasting = filled(arena, 1000)  # or the log's free places would join the hole below
     log = deque((filled(arena, MIB) for _ in range(8)), maxlen=8)
     held.clear()
     for _ in range(IDLE_AGES + 3):
         pass_time(arena, 1)
         log.extend(filled(arena, MIB) for _ in range(20))
-    assert resident(arena) == 10 * MIB
+    assert 10 * MIB <= resident(arena) <= 10 * MIB + GRAIN_BYTES and lasting.all()
 
 
 def test_nothing_goes_back_once_pages_must_stay_not_even_what_was_due():
