@@ -106,6 +106,6 @@ def _as_bfloat16(packed: NDArray[Any]) -> Tensor:
 
 
 def _norm(values: NDArray[Any]) -> float:
-    """Summed in a fixed order, which PyTorch's and BLAS's reductions do not promise."""
+    """The same bits everywhere: PyTorch and BLAS promise no order, and `sum` changed in Python 3.12."""
     chunks = (values[at : at + NORM_CHUNK] for at in range(0, len(values), NORM_CHUNK))
-    return math.sqrt(sum(float(np.square(chunk, dtype=np.float64).sum()) for chunk in chunks))
+    return math.sqrt(math.fsum(float(np.square(chunk, dtype=np.float64).sum()) for chunk in chunks))

@@ -51,4 +51,4 @@ def _norm(values: Tensor) -> float:
         lanes[: len(chunk)].add_(chunk.double().square())
     while len(lanes) > FOLDED_LANES:
         lanes = torch.add(*lanes.chunk(2))
-    return math.sqrt(sum(lanes.tolist()))
+    return math.sqrt(math.fsum(lanes.tolist()))
