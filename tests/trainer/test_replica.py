@@ -195,6 +195,35 @@ def test_a_gradient_that_could_spoil_the_sum_is_refused(value, finite):
     assert replica.write_gradient(vector, 2) == finite
 
 
+def test_a_buffer_in_si_units_is_averaged_and_each_element_over_those_who_moved_it():
+    def build():
+        model = mlp()
+        model.register_buffer("peak", torch.tensor([1e20, 1e20, 1e20, math.inf, 0]))
+        return model
+
+    (one, first), (other, second) = pairs = [make(build) for _ in range(2)]
+    one.peak.copy_(torch.tensor([2e20, 1e20, 8e24, 0, 7e19]))
+    other.peak[1:3] = torch.tensor([3e20, 1e24])
+    train_together(pairs, 1)  # with 3 and 4 samples
+    torch.testing.assert_close(one.peak, torch.tensor([2e20, 3e20, 4e24, 0, 3e19]))
+    assert first.digest() == second.digest()
+    for value in (math.nan, 1e37):
+        one.peak[0] = value
+        assert not first.write_gradient(np.empty(first.spec.elements, "f4"), 2)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit")
+def test_a_scripted_model_trains_as_the_plain_one_does():
+    def build():
+        return nn.Sequential(mlp(), nn.BatchNorm1d(2))
+
+    pairs = [make(build), make(lambda: torch.jit.script(build()), seed=1)]
+    pairs[1][1].load(pairs[0][1].save())
+    train_together(pairs, 2)
+    assert pairs[0][1].digest() == pairs[1][1].digest()
+    assert pairs[1][0].state_dict()["1.num_batches_tracked"] == 2
+
+
 def test_half_gradients_are_widened_before_they_are_weighted():
     model, replica = make(lambda: nn.Linear(1, 1, bias=False).half(), optim.SGD)
     model.weight.grad = torch.full_like(model.weight, 60000)

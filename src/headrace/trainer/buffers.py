@@ -3,7 +3,7 @@
 Each persistent buffer has a *settled* copy on the host: its value at the version. The vector carries the
 change from that, so an element that nobody touched stays exact, whatever it holds. No change can be
 measured from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries
-the new value, and each buffer has one more element for the weight of those who sent one.
+the new value. A floating buffer's part therefore has a second half: the weight of those who sent one.
 """
 
 from typing import Any
@@ -17,22 +17,23 @@ from headrace.core.errors import HeadraceError
 from headrace.trainer.gradients import as_real
 
 SENTINEL_FROM = 1e12
-ALMOST_ZERO = 1e-30  # stands for a new value of 0, since 0 means no change
+MOST_SUMMED = 1 << 14  # this many trainers' vectors must add up without overflowing
 
 
 class Buffer:
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor) -> None:
         self.name, self._module, self._key, self._home = name, module, key, tensor
         self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
-        self.elements = as_real(self.settled).numel() + 1
+        self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
+        self.elements = self._count if self._whole else 2 * self._count
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
 
     @property
     def current(self) -> Tensor:
         """A forward pass may have put another tensor in the first one's place."""
-        tensor = self._module._buffers.get(self._key)
+        tensor = self._module._buffers[self._key]
         if tensor is None or tensor.shape != self.settled.shape:
             raise HeadraceError(
                 f"The buffer {self.name} changed its shape: give it its final shape before making the "
@@ -40,30 +41,32 @@ class Buffer:
             )
         return tensor
 
-    def write(self, out: NDArray[Any], samples: int) -> None:
+    def write(self, out: NDArray[Any], samples: int) -> bool:
+        """Returns whether what was written can be summed."""
         now, before = self._wide(self.current), self._wide(self.settled)
         out[:] = 0
         if now.tobytes() == before.tobytes():
-            return
+            return True
         change = now - before
         if not self._whole and (sentinel := ~(np.abs(before) < SENTINEL_FROM)).any():
             replaced = sentinel & (now != before) & ~(np.isnan(now) & np.isnan(before))
             change[sentinel] = 0
-            change[replaced] = np.where(now[replaced] == 0, ALMOST_ZERO, now[replaced])
-            out[-1] = samples * replaced.any()
-        out[:-1] = change * float(samples)
+            change[replaced] = now[replaced]
+            out[self._count :] = replaced * float(samples)
+        out[: self._count] = change * float(samples)
+        return bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
 
     def advance(self, mean: NDArray[Any]) -> None:
         """Move the settled value on by the mean change."""
-        change, senders = mean[:-1].astype(np.float64), float(mean[-1])
-        moved = np.flatnonzero(change)
+        moved = np.flatnonzero(mean.reshape(-1, self._count or 1).any(axis=0))
         if not len(moved):
             return
-        before, change = self._wide(self.settled)[moved], change[moved]
-        after = before + (np.rint(change).astype(np.int64) if self._whole else change)
-        if senders:
-            after = np.where(np.abs(before) < SENTINEL_FROM, after, change / senders)
-            after[np.abs(after) <= 2 * ALMOST_ZERO] = 0
+        before, change = self._wide(self.settled)[moved], mean[moved].astype(np.float64)
+        if self._whole:
+            after = before + np.rint(change).astype(np.int64)
+        else:
+            senders = mean[self._count + moved]
+            after = np.divide(change, senders, out=before + change, where=senders != 0)
         flat = as_real(self.settled).view(-1)
         flat[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat)
 

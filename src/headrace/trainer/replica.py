@@ -98,12 +98,9 @@ class TorchReplica:
                 "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
             )
         with np.errstate(all="ignore"):
-            squares = self._gradients.write(vector, samples)
-            for buffer, place in self._buffers:
-                buffer.write(vector[place], samples)
-            changes = vector[self._gradients.elements :]
-            # If even the squares have a finite sum, no sum of such vectors can overflow.
-            return math.isfinite(squares + np.einsum("i,i->", changes, changes))
+            # If even the squares have a finite sum, no sum of such gradients can overflow.
+            finite = math.isfinite(self._gradients.write(vector, samples))
+            return finite and all(buffer.write(vector[place], samples) for buffer, place in self._buffers)
 
     def discard(self) -> None:
         self._clear_gradients()
