@@ -212,6 +212,18 @@ This failed soak 3001, at 5fa1fac. While its trainer was paused for 9 s, a stage
 and stayed there. It had kept a second log's worth of updates for that trainer, in shared memory that never returned a page.
 Now it does, except under a CUDA trainer: see [arena.md](arena.md).
 
+## Odd workloads
+
+Found by about 60 small runs of unusual models, arrays and settings, most written from the documents alone, and each judged against
+its own record of puts and batches.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| If the latest version's loss was NaN or infinite, with finite gradients, `head.json` held a null and could not be read. A run that closed so had no audit and no export, and a restarted keeper took it for no note. | A loop that reports such a loss | The file spells those numbers out |
+| A buffer in SI units, such as a running mean density of 10<sup>19</sup>, had 2,200 of 2,208 samples dropped as `non_finite`: its square overflowed | A model that normalises its input | Only a buffer's size is checked; none were dropped |
+| Two trainers that changed different huge or infinite elements of one buffer each got a part of their value | Reading, for that fix | Each element has its own weight, which doubles a floating buffer's part of the vector |
+| A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,

@@ -1,10 +1,11 @@
+import math
 import os
 
 import numpy as np
 import pytest
 
 from headrace.core.columns import checksum
-from headrace.core.records import FileRef, Head
+from headrace.core.records import Decision, FileRef, Head
 from headrace.keeper.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
 
 
@@ -95,6 +96,13 @@ def test_the_last_note_stays(loop, disk, tmp_path):
     assert all(results)
     assert disk.noted() is None
     assert FileDisk(tmp_path, loop.host).noted() == Head(serial=99)
+
+
+@pytest.mark.parametrize("loss", [math.nan, math.inf, -math.inf])
+def test_a_note_can_be_read_whatever_the_latest_loss(loop, disk, tmp_path, loss):
+    head = Head(serial=7, decision=Decision(3, update=2**64 - 1, loss=loss))
+    loop.call(disk.note, head)
+    assert repr(FileDisk(tmp_path, loop.host).noted()) == repr(head)
 
 
 @pytest.mark.parametrize("content", [b"", b'{"serial": 3', b'{"serial": "x"}', b'{"phase": "\xff"}'])

@@ -5,6 +5,7 @@ keeper never opens a page. It files pages, with its own entries, in *segments*: 
 naming the one before. The *head*, one key in etcd, names the last segment.
 """
 
+import json
 import zlib
 from enum import StrEnum
 from typing import Literal, TypeVar
@@ -325,6 +326,18 @@ class Head(Struct, frozen=True):
     state: int = 0  # that version's digest, or 0 while it is not on record
     commit: Commit | None = None
     segment: FileRef | None = None
+
+    def to_json(self) -> bytes:
+        """A loss may be NaN or infinite, which msgspec's JSON would turn into a null that it cannot read."""
+        return json.dumps(msgspec.to_builtins(self), separators=(",", ":")).encode()
+
+    @staticmethod
+    def from_json(content: bytes) -> "Head":
+        """Raises ValueError if it is not one."""
+        try:
+            return msgspec.convert(json.loads(content), Head)
+        except (msgspec.ValidationError, RecursionError) as error:
+            raise ValueError(str(error)) from None
 
 
 MAX_PAGE_BYTES = 1 << 30  # unpacked

@@ -16,7 +16,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
 
-import msgspec
 import numpy as np
 
 from headrace.core.columns import Bytes, checksum
@@ -135,7 +134,7 @@ class FileDisk:
         if self._noting or not self._next_note:
             return
         (head, waiting), self._next_note, self._noting = self._next_note, None, True
-        content = memoryview(msgspec.json.encode(head))
+        content = memoryview(head.to_json())
 
         def written(succeeded: bool) -> None:
             self._noting = False
@@ -161,8 +160,8 @@ def list_files(directory: Path, kind: Kind) -> list[FileRef]:
 
 def read_head(directory: Path) -> Head | None:
     try:
-        return msgspec.json.decode((directory / HEAD_FILE).read_bytes(), type=Head)
-    except (OSError, ValueError, msgspec.DecodeError, RecursionError):
+        return Head.from_json((directory / HEAD_FILE).read_bytes())
+    except (OSError, ValueError):
         return None
 
 

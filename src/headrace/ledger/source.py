@@ -34,10 +34,10 @@ def heads_on_disk(run: Run) -> list[Head]:
     heads, problem = [], None
     for path in paths:
         try:
-            head = msgspec.json.decode(path.read_bytes(), type=Head)
+            head = Head.from_json(path.read_bytes())
         except FileNotFoundError:
             continue
-        except (OSError, ValueError, msgspec.MsgspecError) as error:
+        except (OSError, ValueError) as error:
             problem = (
                 f"Cannot read {path} ({error}): start the keepers, or copy in another keeper's directory."
             )
