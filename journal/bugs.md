@@ -237,10 +237,16 @@ its own record of puts and batches.
   It now waits for that exit.
 - The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
 
+## A rank's memory stayed high
+
+This failed soak 6000, at aee8ad7: from 45.7 to 68.7 MiB, against a limit of 52.0. malloc had kept the room of one of the observer's own arrays,
+as it does with no producer at all. The observer now maps those, and its rule is the same. The Python producer made malloc keep 3 MiB more, and now
+copies through a smaller temporary. See [high-water-marks.md](high-water-marks.md).
+
 ## Seen, and not fixed
 
-- **A rank's memory stayed high, which failed soak 6000** (at aee8ad7). It went from 45.7 to 68.7 MiB, against a limit of 52.0, at its second step
-  larger than every buffer, and then stayed level. Whether the producer or the observer's own arrays hold it is not known.
+- **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
+  keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along

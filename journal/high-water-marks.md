@@ -1,0 +1,67 @@
+# What stays raised after a fault
+
+**The problem.** Soak after soak failed on a new high-water mark, half an hour at a time, since each draws only 45 faults.
+
+## A rank after a giant step
+
+Soak 6000's rank went from 45.7 to 68.7 MiB at its second step larger than every buffer. Three such steps do it in seconds, with either
+library, and the rise is anonymous memory: the ring's 6 MiB go back. Then the observer's rank was run **with no producer at all**:
+
+| Giant steps | 0 | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Anonymous memory, MiB | 17.5 | 20.0 | 41.0 | 41.0 |
+| In use, by `mallinfo2` | 5.8 | 5.8 | 5.8 | 5.8 |
+| Free, at the top of the heap | 0.3 | 2.8 | 23.7 | 23.7 |
+| Anonymous, with `MALLOC_MMAP_THRESHOLD_` fixed at 4 MiB | 17.8 | 17.8 | 17.8 | 17.8 |
+| Anonymous, now | 17.9 | 18.6 | 18.8 | 18.8 |
+
+It is the observer's own `density`, 12,000 tiles of 16-bit numbers, or 23.4 MiB. glibc maps the first. Freeing that raises its threshold,
+so the second comes from the heap, which is then trimmed only beyond twice that size.
+
+**The observer was changed, and its rule was not.** It works tiles out in small pieces, into arrays that it maps itself if they are large.
+Their bytes and strides are as before, and a giant takes 0.06 s to make instead of 0.2. Fixing malloc's threshold would have been one
+line, but would also have hidden what a producer makes malloc keep. `tests/observer/test_levels.py` plants that, and a leak, and both are
+found. So was a leak of 4 MiB a giant step, planted round either library in a real run.
+
+**The Python producer did keep some:** 3.3 MiB, which showed once the rest was gone. It copied strided samples through a temporary array as large as
+a chunk. That is now 256 KiB, and 1.1 MiB stay. A chunk of Fortran-ordered tiles took 9.6 and 11.2 ms, against 8.7 and 9.4; three other
+layouts were as fast or faster. The C library has no such temporary.
+
+## Every fault, three times
+
+Each run had the soak's workload for a minute, then one fault three times (for 9, 4 and 9 s), then 48 s of calm. The levels before and
+after were compared by the soak's rule. A sweep was 72 runs: every single fault that a soak can draw, 14 of its pairs at random, and two
+with no fault. Three runs shared each machine of 8 cores, which was busy. Of the two sweeps' 420 faults 413 landed, and the rest hit one victim twice at once.
+No other check of the observer failed.
+
+| The largest rise, MiB | At a518bca | At 72e531e | Allowed |
+|---|---|---|---|
+| Rank | **28.5**, a giant step | 2.1 | 6 |
+| Stager | **24.5**, a paused trainer | 2.8: see [arena.md](arena.md) | 8 |
+| Trainer | 21.1, the same | 2.5 | 21.8 |
+| Feeder | 3.1 | 3.6 | 7 |
+| Keeper | 3.8 | 4.2 | 7 |
+| etcd | **14.6** | **14.3** | 6 |
+
+Descriptors rose by 3 at most, and threads by 2, which the rule allows. Small rises from different faults may add up, which only a soak shows.
+
+## etcd, which is not mended
+
+etcd broke the rule in 21 runs of the second sweep, each with a fault among the keepers. It was still filling then, by 3 MiB in the runs with no fault.
+So three members alone were given 8,000 swaps, and then 20 a second. A round of faults paused the leader twice, and killed one member twice.
+These are the two members that were never killed, in five runs:
+
+| Rounds | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|---|
+| Median rise, MiB | From 52 to 55 | 6.0 | 7.3 | 9.2 | 11.5 | 10.4 | 11.4 | 11.8 |
+| The largest | | 8.4 | 12.6 | 14.8 | 13.0 | 14.3 | 13.4 | 16.0 |
+
+It levels off near 65 MiB, and is no leak. Go's goal for the heap stayed at 40 or 41 MiB throughout, and what it holds at 42 to 47. At first
+some 10 MiB of that have never been touched. Those are probably [the peers' queues](etcd.md#where-a-members-memory-levels-off), which a new leader uses and a new link replaces.
+
+- **`GOGC` does not cure it.** After two rounds 6 members of 10 were over the limit at 50, 9 at 25, and 3 at 10, which took a sixth more CPU.
+- **Touching the heap at the start** would pass the rule and save nothing. Go has no setting for it, and doing it from the keeper means
+  reaching into the memory of the store that every promise rests on. It was not built.
+
+**So a soak can still fail on it,** if its keepers are spared in the first half and struck in the second. None of the eight whose readings we looked at did,
+but seed 3000 came within 0.2 MiB.
