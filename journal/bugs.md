@@ -222,6 +222,7 @@ its own record of puts and batches.
 | If the latest version's loss was NaN or infinite, with finite gradients, `head.json` held a null and could not be read. A run that closed so had no audit and no export, and a restarted keeper took it for no note. | A loop that reports such a loss | The file spells those numbers out |
 | A buffer in SI units, such as a running mean density of 10<sup>19</sup>, had 2,200 of 2,208 samples dropped as `non_finite`: its square overflowed | A model that normalises its input | Only a buffer's size is checked; none were dropped |
 | Two trainers that changed different huge or infinite elements of one buffer each got a part of their value | Reading, for that fix | Each element has its own weight, which doubles a floating buffer's part of the vector |
+| A rank that outran its ring's table lost 5% of a run's samples, yet the audit showed every rank 100% used, and `--sample` said that there was no such sample | 20,000 tiny steps in a tight loop | The audit names such ranks, and gives those samples' fate |
 | A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
 
 ## Tests that were wrong

@@ -1,5 +1,7 @@
 import pytest
+from rich.console import Console
 
+from headrace.cli import report
 from headrace.core.records import (
     Doubted,
     Dropped,
@@ -124,6 +126,15 @@ def test_a_closed_incarnation_has_no_open_range_and_its_unrecorded_steps_count()
     assert (ledger.totals()["offered"], ledger.totals()["dropped"]["ring_full"]) == (40, 30)
     assert ledger.fate((0, 7, 8, "tiles", 0)).reason == "ring_full"
     assert ledger.fate((0, 7, 9, "tiles", 0)).state == "unaccounted"
+
+
+def test_the_audit_tells_of_unrecorded_steps(capsys):
+    ledger = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30), RankClosed(0, 7, "finished")).read()
+    assert ledger.unrecorded() == [(0, 7, 6, 8, 30)]
+    report.tell_fate(ledger, "0:8:0", None, Console())
+    assert "dropped, reason ring_full" in capsys.readouterr().out
+    report.audit(ledger, Console())
+    assert "rank 0 dropped 30 sample(s)" in capsys.readouterr().out
 
 
 def test_a_tally_that_was_still_growing_is_counted_once():

@@ -42,6 +42,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     _tell_of_ranks(ledger, console)
     if totals["offered"]:
         console.print(Padding(_bias(ledger), (1, 0), expand=False))
+    _tell_of_unrecorded(ledger, console)
 
     violations = ledger.audit()
     for violation in violations[:MOST_SHOWN]:
@@ -71,6 +72,9 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         console.print(f"{sample} ({identity.kind}, incarnation {identity.incarnation}): {fate.state}{known}")
     if found:
         return
+    if any(gap.rank == rank and gap.first_step <= step <= gap.last_step for gap in ledger.unrecorded()):
+        console.print(f"{sample}: dropped, reason ring_full, if it was offered; only a count was recorded")
+        return
     if not any(rank == gap.rank and step >= gap.from_step for gap in ledger.open_ranges()):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
@@ -89,6 +93,15 @@ def _tell_of_ranks(ledger: "headrace.Ledger", console: Console) -> None:
         console.print(
             f"Bridges skipped {sum(skip.steps for skip in skips):,} step(s), in {len(skips):,} gap(s)."
         )
+
+
+def _tell_of_unrecorded(ledger: "headrace.Ledger", console: Console) -> None:
+    """The bias that the table cannot show, as these steps have no kind and no keep rate."""
+    by_rank: Counter[int] = Counter()
+    for steps in ledger.unrecorded():
+        by_rank[steps.rank] += steps.samples
+    for rank, samples in by_rank.most_common(MOST_SHOWN):
+        console.print(f"Not in that table: rank {rank} dropped {samples:,} sample(s) whole, as ring_full.")
 
 
 def _bias(ledger: "headrace.Ledger") -> Table:

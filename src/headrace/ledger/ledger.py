@@ -35,6 +35,14 @@ class KnownLot(NamedTuple):
     count: int  # type: ignore[assignment]
 
 
+class UnrecordedSteps(NamedTuple):
+    rank: int
+    incarnation: int
+    first_step: int
+    last_step: int
+    samples: int
+
+
 class Ledger:
     """The records as they stood when it was made."""
 
@@ -99,15 +107,18 @@ class Ledger:
                     dropped[fate.reason] += count
                 else:
                     states[fate.state] += count
-        for life in self._fold.incarnations.values():
-            for _, _, samples in life.unrecorded:
-                dropped[Reason.RING_FULL.value] += samples
+        for steps in self.unrecorded():
+            dropped[Reason.RING_FULL.value] += steps.samples
         return {
             "offered": states.total() + dropped.total(),
             "staged": sum(reached(facts, hop=1) for facts in self._fold.lots.values()),
             **{state: states[state] for state in ("used", "held_out", "in_flight", "open", "unaccounted")},
             "dropped": dict(sorted(dropped.items())),
         }
+
+    def unrecorded(self) -> list[UnrecordedSteps]:
+        lives = self._fold.incarnations.items()
+        return sorted(UnrecordedSteps(*who, *tally) for who, life in lives for tally in life.unrecorded)
 
     def open_ranges(self) -> list[OpenRange]:
         return self._fates.open_ranges(self._config.simulation.ranks)
