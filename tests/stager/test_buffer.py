@@ -7,7 +7,7 @@ import pytest
 from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings
 from headrace.core.records import Reason
-from headrace.core.tickets import Lot, Span
+from headrace.core.tickets import Lot, Lottery, Span
 from headrace.stager.buffer import Draw, ReplayBuffer
 
 SAMPLE_BYTES = 1024
@@ -63,6 +63,19 @@ def test_eviction_favours_neither_heavy_ranks_nor_early_arrivals():
     kept_share = 1 - lost.total() / 96000
     assert kept_share == pytest.approx(32 * MB / (96000 * SAMPLE_BYTES), rel=0.1)
     assert [1 - count / 24000 for count in lost.values()] == pytest.approx([kept_share] * 4, abs=0.04)
+
+
+def test_eviction_spares_lots_of_one_sample_as_much_as_large_ones_when_the_ranks_shed_too():
+    shop, staged = Shop(unseen_mb=4), Counter()
+    schema = encode_schema([("x", np.dtype("u1"), (8,), False)])
+    for step in range(10000):
+        for lot in (Lot(0, 1, step, "k", 1), Lot(1, 1, step, "k", 10))[: 1 + (step % 2)]:
+            for ticket in range(Lottery(0, lot).kept(0.2)):
+                shop.buffer.add(Span(lot, ticket, ticket + 1), Columns(schema, 1, np.empty(8, "u1")), 1, step)
+                staged[lot.rank] += 1
+    lost = Counter(draw.span.lot.rank for draw, _ in shop.dropped)
+    assert lost[1] > staged[1] / 2
+    assert lost[0] / staged[0] == pytest.approx(lost[1] / staged[1], abs=0.04)
 
 
 def test_half_of_a_batch_is_replayed_from_the_whole_run():

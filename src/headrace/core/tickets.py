@@ -70,6 +70,10 @@ class Lottery:
         """How many tickets win when each sample's chance is `share`."""
         return self._samples if share >= 1 else min(self._samples, int(share * self.count + self.dither))
 
+    def share_to_win(self, ticket: int) -> float:
+        """The least share at which `kept` includes this ticket. It ranks tickets of lots of any size."""
+        return (ticket + 1 - self.dither) / self.count
+
     def indices(self, lo: int, hi: int) -> NDArray[np.int64]:
         """The indices of the samples that hold tickets lo..hi-1, in ticket order."""
         return (np.arange(lo, hi, dtype=np.int64) * self.stride + self.start) % self.count

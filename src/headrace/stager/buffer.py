@@ -13,7 +13,7 @@ from random import Random
 from headrace.core.columns import Columns
 from headrace.core.config import MB, Config
 from headrace.core.records import Reason
-from headrace.core.tickets import Span
+from headrace.core.tickets import Lottery, Span
 
 MIX = 16  # blocks that each half of a batch is drawn from
 BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
@@ -114,7 +114,8 @@ class ReplayBuffer:
 
     def add(self, span: Span, columns: Columns, hop: int, born: float) -> None:
         lot = span.lot
-        ticket = self._random.uniform(span.lo, span.hi) / lot.count
+        drawn = min(span.hi - 1, int(self._random.uniform(span.lo, span.hi)))
+        ticket = Lottery(self._config.run.seed, lot).share_to_win(drawn)
         ticket /= self._config.drops.weight(lot.rank, lot.kind)
         self.schemas[lot.kind] = columns.schema
         self.ready += len(span)
