@@ -223,6 +223,8 @@ its own record of puts and batches.
 | A buffer in SI units, such as a running mean density of 10<sup>19</sup>, had 2,200 of 2,208 samples dropped as `non_finite`: its square overflowed | A model that normalises its input | Only a buffer's size is checked; none were dropped |
 | Two trainers that changed different huge or infinite elements of one buffer each got a part of their value | Reading, for that fix | Each element has its own weight, which doubles a floating buffer's part of the vector |
 | A rank that outran its ring's table lost 5% of a run's samples, yet the audit showed every rank 100% used, and `--sample` said that there was no such sample | 20,000 tiny steps in a tight loop | The audit names such ranks, and gives those samples' fate |
+| Under overload, ranks that put one sample a step had 6% used, and those that put 600 had 13%. A stager took a lone sample's ticket to be uniform up to 1, though it had won below the keep rate, and evicted it first. | Very uneven ranks, and `Ledger.bias()` | A ticket counts as the least share at which it wins: 14.0% and 13.3%, in one run |
+| A 15 s stream had not drained after 70 s: two trainers sat idle while one that was 20 times slower worked through its stager's stock | Trainers of three speeds | Once no more samples are coming, its stager hands them on: 37 s. Only within its group, so a group of nothing but slow trainers still holds up the end. |
 | A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
 
 ## Tests that were wrong
