@@ -227,6 +227,18 @@ its own record of puts and batches.
 | A 15 s stream had not drained after 70 s: two trainers sat idle while one that was 20 times slower worked through its stager's stock | Trainers of three speeds | Once no more samples are coming, its stager hands them on: 37 s. Only within its group, so a group of nothing but slow trainers still holds up the end. |
 | A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
 
+## A run's life
+
+Found by starting, stopping, copying and damaging small runs from the command line.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A launch that ended while draining left the run to close under the next launch's simulation, which was killed at step 130 of 200. 83% was dropped as `run_ended`, and `headrace run` exited with 0. | A training script with a typo, then put right | `LocalRun` sees that close through first, and opens the run again |
+| A copy of a run directory, launched beside the original, had its ranks' 349 samples trained into the original's model | `cp -a` | The launcher claims the secret on its machine |
+| With etcd's data gone, `headrace run` waited for ever and printed nothing | Deleting it; listing three keepers for a run of one | It ends with the keepers' error |
+| Keepers on consecutive ports of one host were accepted, though each needs three | `init --keepers` | Refused |
+| `export -o .` ended in a traceback | Odd paths | One sentence |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,

@@ -1,6 +1,7 @@
 """LocalRun as a supervisor. The roles are swapped for `sleep`, since only their lives matter here."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -135,6 +136,15 @@ def test_a_directory_takes_one_launcher_at_a_time(tmp_path):
         headrace.LocalRun(tmp_path, wrap=asleep),
     ):
         pass
+
+
+def test_a_copy_of_a_run_is_not_launched_beside_it(tmp_path):
+    with headrace.LocalRun(tmp_path / "first", wrap=asleep):
+        copy = shutil.copytree(tmp_path / "first", tmp_path / "copy")
+        with pytest.raises(headrace.HeadraceError, match="same secret"), headrace.LocalRun(copy, wrap=asleep):
+            pass
+    with headrace.LocalRun(copy, wrap=asleep) as run:
+        assert run.pids()
 
 
 LAUNCHER = """

@@ -14,9 +14,12 @@ import safetensors.torch
 import torch
 
 import headrace
+from headrace.core.records import Phase
 from headrace.examples.turbulence.evaluate import score
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.examples.turbulence.surrogate import Surrogate
+from headrace.ledger.vigil import phase_on_disk
+from headrace.wire.run import Run
 
 EXAMPLE = [sys.executable, "-m"]
 SIMULATION = [*EXAMPLE, "headrace.examples.turbulence.simulate", "--steps=4", "--wait-for-trainers=1"]
@@ -53,6 +56,7 @@ def wait_until(condition):
         (["feeder", "{}/nowhere"], "headrace init"),
         (["init", "{}"], "edit it"),
         (["init", "{}/new", "--keepers", "a:1,b:2"], "1, 3 or 5"),
+        (["init", "{}/new", "--keepers", "a:1,a:2,a:3"], "3 apart"),
         (["keeper", "{}", "--index", "1"], "from 0 to 0"),
         (["run", "{}", "--simulation", "no-such-program"], "python sim.py"),
         (["run", "{}", "--keepers", "2"], "1, 3 or 5"),
@@ -129,6 +133,20 @@ def test_the_run_closes_when_its_last_rank_is_killed(tmp_path):
         os.kill(run.pid("rank-0"), signal.SIGKILL)
         run.wait()
     assert headrace.Ledger.open(tmp_path).closed
+
+
+def test_a_run_cut_short_while_draining_is_open_for_the_next_simulation(tmp_path):
+    put = "import headrace, numpy\nwith headrace.Producer() as out: out.put(0, x=numpy.zeros(3))"
+    idle = {"training": ["sleep", "300"], "settings": {"run": {"lost_after_s": 1}}}
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", put], **idle):
+        wait_until(lambda: phase_on_disk(Run.open(tmp_path)) is Phase.DRAINING)
+    with headrace.LocalRun(tmp_path, simulation=["sleep", "300"], **idle) as run:
+        wait_until(lambda: run.status().get("live"))
+        assert run.status()["phase"] == "running"
+
+    shutil.rmtree(tmp_path / "keeper-0" / "etcd")
+    hopeless = headrace_command("run", tmp_path)
+    assert hopeless.returncode == 2 and "lost etcd's data" in hopeless.stderr
 
 
 def test_a_trainer_may_work_on_after_its_loop(tmp_path):

@@ -7,7 +7,9 @@ from contextlib import contextmanager
 from rich.console import Console
 from rich.live import Live
 
+from headrace.core.messages import Ask
 from headrace.launch.local import LocalRun
+from headrace.ledger.keepers import ask
 from headrace.watch import terminal
 from headrace.watch.overview import Overview, Watcher
 from headrace.wire.run import Run
@@ -27,6 +29,8 @@ def follow(run: LocalRun, console: Console) -> Iterator[Overview]:
                     break
                 show(seen)
                 yield seen
+            elif ask(watcher.run, Ask(), REFRESH_S).error:  # no keeper can ever take charge
+                break
             time.sleep(REFRESH_S)
     run.wait()
 

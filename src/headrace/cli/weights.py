@@ -1,6 +1,7 @@
 """Writes a checkpoint's weights in a form that loads without Headrace."""
 
 import json
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ except ImportError:
 
 def write_weights(weights: dict[str, Any], path: Path) -> None:
     """As safetensors if the name says so, and else for `torch.load(weights_only=True)`."""
-    draft = path.with_name(path.name + ".new")
+    draft = Path(f"{path}.new")
     try:
         with draft.open("wb") as file:
             if path.suffix == ".safetensors":
@@ -26,7 +27,8 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
     except OSError as error:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
     finally:
-        draft.unlink(missing_ok=True)
+        with suppress(OSError):
+            draft.unlink()
 
 
 def _as_safetensors(weights: dict[str, Any]) -> bytes:

@@ -26,10 +26,15 @@ class RunSettings(Section, frozen=True):
     def __post_init__(self) -> None:
         if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):
             raise ValueError("list 1, 3 or 5 different keepers")
+        taken: set[tuple[str, int]] = set()
         for address in self.keepers:
             host, _, port = address.rpartition(":")
             if not host or not port.isdecimal() or not 0 < int(port) < 65534:
                 raise ValueError(f"write the keeper {address!r} as host:port")
+            ports = {(host, int(port) + offset) for offset in range(3)}
+            if ports & taken:
+                raise ValueError("set the ports of one host's keepers 3 apart, as etcd takes the next two")
+            taken |= ports
 
 
 class SimulationSettings(Section, frozen=True):

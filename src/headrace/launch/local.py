@@ -13,13 +13,14 @@ from pathlib import Path
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
 from headrace.launch.aftermath import see_out
 from headrace.launch.children import Children, command_of
 from headrace.launch.ports import free_keepers
-from headrace.launch.rundir import Settings, claim_directory, create_run
+from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger import client
-from headrace.ledger.vigil import last_close
+from headrace.ledger.vigil import last_close, phase_on_disk
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
@@ -65,6 +66,8 @@ class LocalRun:
         self._leaving = threading.Event()
 
     def __enter__(self) -> Self:
+        if self._ranks and (self.directory / "run.toml").exists():
+            self._finish_earlier_close(Run.open(self.directory))
         with contextlib.ExitStack() as exits:
             self._prepare(exits)
             everybody = self._ranks + self._trainers + self._feeders + self._stagers + 2 * self._keepers
@@ -149,6 +152,17 @@ class LocalRun:
         except (HeadraceError, OSError):
             return {}
 
+    def _finish_earlier_close(self, run: Run) -> None:
+        """A launch that was cut short while draining left a run that would close under the new simulation."""
+        if phase_on_disk(run) not in (Phase.DRAINING, Phase.CLOSING):
+            return
+        with LocalRun(self.directory, feeders=0, stagers=0, env=self._env, wrap=self._wrap) as keepers:
+            # If it had closed after all, they have opened it again.
+            while not keepers.closed and phase_on_disk(run) is not Phase.RUNNING:
+                if error := keepers.status().get("error"):
+                    raise HeadraceError(error)
+                time.sleep(0.25)
+
     def _prepare(self, exits: contextlib.ExitStack) -> None:
         exits.enter_context(claim_directory(self.directory))
         (self.directory / "logs").mkdir(exist_ok=True)
@@ -159,6 +173,7 @@ class LocalRun:
             simulation = {"ranks": self._ranks, **self._settings.get("simulation", {})}
             create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
         check_settled(opened := Run.open(self.directory))
+        exits.enter_context(claim_secret(opened))
         config = opened.config
         if 0 < config.simulation.ranks < self._ranks:
             raise HeadraceError(

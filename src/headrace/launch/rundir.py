@@ -1,6 +1,7 @@
 """Makes a run directory: the secret, and a run.toml that explains itself."""
 
 import json
+import socket
 from collections.abc import Mapping
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -11,7 +12,7 @@ import msgspec
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.wire.locks import locked
-from headrace.wire.run import create_secret
+from headrace.wire.run import Run, create_secret
 
 Settings = Mapping[str, Mapping[str, Any]]
 
@@ -45,6 +46,20 @@ NOTES = {
 def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
     """Makes the directory if need be, and keeps other launchers out of it during the block."""
     return locked(directory / LAUNCHER_LOCK, "stop that run, or choose another path", patience_s)
+
+
+def claim_secret(run: Run) -> AbstractContextManager[object]:
+    """Processes find each other by the secret, so a second run that has it would feed and train the first."""
+    claim = socket.socket(socket.AF_UNIX)
+    try:
+        claim.bind(f"\0headrace-launcher-{run.key('launcher').hex()[:32]}")
+    except OSError:
+        claim.close()
+        raise HeadraceError(
+            f"A run on this machine has the same secret as {run.directory}, which may be a copy of it: "
+            "wait for it to end, or give this one a new secret and, by `headrace move`, other ports."
+        ) from None
+    return claim
 
 
 def create_run(directory: Path, settings: Settings) -> None:

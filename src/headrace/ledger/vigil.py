@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
-from headrace.core.records import FileRef, Phase
+from headrace.core.records import FileRef, Head, Phase
 from headrace.ledger.source import heads_on_disk
 from headrace.wire.run import Run
 
@@ -23,10 +23,18 @@ FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
 
 def last_close(run: Run) -> FileRef | None:
     """The ledger's final segment, if the disks here say that the run is closed. Each close has its own."""
+    head = _latest_head(run)
+    return head.segment if head and head.phase is Phase.CLOSED else None
+
+
+def phase_on_disk(run: Run) -> Phase | None:
+    head = _latest_head(run)
+    return head.phase if head else None
+
+
+def _latest_head(run: Run) -> Head | None:
     with contextlib.suppress(HeadraceError):
-        head = max(heads_on_disk(run), key=lambda head: head.serial, default=None)
-        if head and head.phase is Phase.CLOSED:
-            return head.segment
+        return max(heads_on_disk(run), key=lambda head: head.serial, default=None)
     return None
 
 
