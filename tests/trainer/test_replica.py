@@ -274,6 +274,71 @@ def test_the_fingerprint_tells_different_training_apart():
     assert len({make(**variant)[1].spec.fingerprint for variant in variants}) == len(variants)
 
 
+class Optimistic(optim.SGD):
+    """Keeps each gradient, uncopied, for the next step."""
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data -= 0.2 * parameter.grad - 0.1 * self.state[parameter].get("last", 0)
+            self.state[parameter]["last"] = parameter.grad.detach()
+
+
+class Rotating(optim.SGD):
+    """Keeps a basis in the column order that `eigh` gives it, as SOAP does."""
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            grad, state = parameter.grad.reshape(len(parameter), -1), self.state[parameter]
+            basis = state.setdefault("basis", torch.linalg.eigh(grad @ grad.T)[1])
+            parameter.data -= 0.1 * (basis @ (basis.T @ grad)).view_as(parameter)
+
+
+@pytest.mark.parametrize("optimizer", [Optimistic, Rotating, optim.Adafactor])
+def test_an_unusual_optimizer_steps_as_it_does_alone_after_a_load_and_under_autocast(optimizer):
+    def build():
+        return nn.Sequential(nn.Linear(4, 67), nn.Linear(67, 3))
+
+    (model, replica), (_, joiner) = (make(build, optimizer, seed=seed) for seed in (0, 1))
+    plain = copy.deepcopy(model)
+    alone = optimizer(plain.parameters(), lr=0.01)
+    for x in torch.randn(3, 4, 4):
+        joiner.load(replica.save())
+        mean = offer(model, replica, x) / 4
+        replica.apply(mean, 0.0)
+        with torch.autocast("cpu"):
+            joiner.apply(mean, 0.0)
+        assert joiner.digest() == replica.digest()
+        plain(x).square().mean().backward()
+        alone.step()
+        alone.zero_grad()
+    torch.testing.assert_close(model.state_dict(), plain.state_dict())
+
+
+def test_a_buffer_that_shrinks_a_long_way_keeps_its_digits():
+    def build():
+        model = mlp()
+        model.register_buffer("scale", torch.tensor([1, 1e10, 7, 7]))
+        return model
+
+    (one, _), (other, _) = pairs = [make(build) for _ in range(2)]
+    one.scale.copy_(torch.tensor([1e-9, 0.1, 0, 0]))
+    other.scale.copy_(torch.tensor([8e-9, 0.8, 7, 14]))
+    train_together(pairs, 1)  # with 3 and 4 samples
+    torch.testing.assert_close(one.scale, torch.tensor([5e-9, 0.5, 4, 8]), rtol=1e-6, atol=0)
+
+
+def test_a_buffer_that_appears_late_or_turns_floating_is_refused():
+    model, replica = make()
+    model.register_buffer("late", torch.ones(1))
+    for call in (replica.save, lambda: offer(model, replica, torch.randn(3, 4))):
+        with pytest.raises(HeadraceError, match="gained or lost late"):
+            call()
+    model, replica = make(Zoo)
+    model.calls = model.calls * 0.5
+    with pytest.raises(HeadraceError, match="calls became floating"):
+        offer(model, replica, torch.randn(3, 4))
+
+
 class Noisy(optim.SGD):
     def step(self):
         for parameter in self.param_groups[0]["params"]:

@@ -44,7 +44,8 @@ _decode_schema = msgspec.json.Decoder(Listed | Described).decode
 
 def encode_schema(fields: Iterable[tuple[str, np.dtype[Any], tuple[int, ...], bool]]) -> bytes:
     """Fields are (name, dtype, shape, ragged). Give them sorted by name, so that ranks agree."""
-    return msgspec.json.encode([(n, dtype_to_descr(d), shape, ragged) for n, d, shape, ragged in fields])
+    listed = [(name, dtype_to_descr(dtype), shape, ragged) for name, dtype, shape, ragged in fields]
+    return msgspec.json.encode(listed, enc_hook=str)  # a name may be one of NumPy's strings
 
 
 @lru_cache(maxsize=1024)

@@ -58,7 +58,7 @@ class Children:
 
 
 def command_of(command: Sequence[str] | None) -> list[str]:
-    argv = shlex.split(command) if isinstance(command, str) else [os.fspath(word) for word in command or ()]
+    argv = shlex.split(command) if isinstance(command, str) else [*map(str, command or ())]
     if argv and not shutil.which(argv[0]):
         raise HeadraceError(f"Cannot run {argv[0]!r}: give a program's name or path, as in `python sim.py`.")
     return argv

@@ -60,7 +60,8 @@ class LocalRun:
             raise ValueError("Give one feeder to ranks that start together, since they share a node.")
         self._mpi = mpi
         self._feeders, self._stagers, self._keepers = feeders, stagers, keepers
-        self._settings, self._env = dict(settings or {}), dict(env or {})
+        self._settings = dict(settings or {})
+        self._env = {variable: str(value) for variable, value in (env or {}).items()}
         self._restart_ranks, self._wrap = restart_ranks, wrap
         self._exits = contextlib.ExitStack()
         self._leaving = threading.Event()

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
@@ -90,4 +91,4 @@ def render(settings: Settings) -> str:
 def _toml(value: object) -> str:
     if isinstance(value, Mapping):
         return "{" + ", ".join(f"{_toml(str(key))} = {_toml(item)}" for key, item in value.items()) + "}"
-    return json.dumps(value, ensure_ascii=False)
+    return json.dumps(value.item() if isinstance(value, np.generic) else value, ensure_ascii=False)

@@ -145,7 +145,7 @@ def declare(
         tuple(map(bool, _each(periodic, axes))),
         0 if bunch is None else _integer("bunch", bunch, 1),
         0 if target_after is None else _integer("target_after", target_after, 1),
-        match or "",
+        str(match or ""),
     )
     origin = (0,) * cut.axes if origin is None else _each(origin, 1)
     if len(origin) != cut.axes:

@@ -3,7 +3,8 @@
 Each persistent buffer has a *settled* copy on the host: its value at the version. The vector carries the
 change from that, so an element that nobody touched stays exact, whatever it holds. No change can be
 measured from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries
-the new value. A floating buffer's part therefore has a second half: the weight of those who sent one.
+the new value. It does so too where a value has shrunk so far that the change would round it away. A
+floating buffer's part therefore has a second half: the weight of those who sent a value.
 """
 
 from typing import Any
@@ -17,6 +18,7 @@ from headrace.core.errors import HeadraceError
 from headrace.trainer.gradients import as_real
 
 SENTINEL_FROM = 1e12
+SHRUNK_TO = 1 / 16
 MOST_SUMMED = 1 << 14  # this many trainers' vectors must add up without overflowing
 
 
@@ -39,6 +41,8 @@ class Buffer:
                 f"The buffer {self.name} changed its shape: give it its final shape before making the "
                 "Trainer, or register it with persistent=False."
             )
+        if self._whole and tensor.is_floating_point():
+            raise HeadraceError(f"The buffer {self.name} became floating: register it so, as 0.0 and not 0.")
         return tensor
 
     def write(self, out: NDArray[Any], samples: int) -> bool:
@@ -48,9 +52,10 @@ class Buffer:
         if now.tobytes() == before.tobytes():
             return True
         change = now - before
-        if not self._whole and (sentinel := ~(np.abs(before) < SENTINEL_FROM)).any():
-            replaced = sentinel & (now != before) & ~(np.isnan(now) & np.isnan(before))
-            change[sentinel] = 0
+        size = np.abs(before)
+        if not self._whole and (far := ~(size < SENTINEL_FROM) | (np.abs(now) < size * SHRUNK_TO)).any():
+            replaced = far & (now != before) & ~(np.isnan(now) & np.isnan(before))
+            change[far] = 0
             change[replaced] = now[replaced]
             out[self._count :] = replaced * float(samples)
         out[: self._count] = change * float(samples)
@@ -64,9 +69,12 @@ class Buffer:
         before, change = self._wide(self.settled)[moved], mean[moved].astype(np.float64)
         if self._whole:
             after = before + np.rint(change).astype(np.int64)
+        elif (senders := mean[self._count + moved].astype(np.float64)).any():
+            with np.errstate(all="ignore"):
+                ordinary = np.abs(before) < SENTINEL_FROM
+                after = np.where(ordinary, before * (1 - senders) + change, change / senders)
         else:
-            senders = mean[self._count + moved]
-            after = np.divide(change, senders, out=before + change, where=senders != 0)
+            after = before + change
         flat = as_real(self.settled).view(-1)
         flat[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat)
 

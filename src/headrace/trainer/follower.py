@@ -5,6 +5,7 @@ has run, it checks that the replica is still what it was before anything of it i
 built on. A replica that fails the check holds no version until it is given a snapshot.
 """
 
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeVar
@@ -35,6 +36,8 @@ from headrace.core.messages import (
 )
 from headrace.trainer.examiner import Examiner
 from headrace.trainer.interfaces import Replica
+
+log = logging.getLogger(__name__)
 
 BatchT = TypeVar("BatchT")
 MAX_CHANGES_IN_A_ROW = 5
@@ -281,6 +284,11 @@ class Follower(Generic[BatchT]):
                         "The training loop keeps changing the weights or the optimizer by itself: "
                         "leave that to trainer.step, or do it in a scheduler or an optimizer's step hook."
                     )
+                log.warning(
+                    "The weights, optimizer or scheduler changed outside trainer.step at version %d, "
+                    "so they will be reloaded and the change lost.",
+                    self.version,
+                )
         return self._sound
 
     def _go_blank(self, answers: bool = True) -> None:

@@ -6,7 +6,7 @@ are packed two to an element; the flags never are.
 """
 
 import math
-from functools import cached_property
+import weakref
 from typing import Any
 
 import numpy as np
@@ -35,24 +35,19 @@ class Gradients:
         for real in reals:
             self._slots.append((count, count + real.numel(), tuple(real.shape)))
             count += real.numel()
+        self._placings = [(lo, s, torch.empty(s, device="meta").stride()) for lo, _, s in self._slots]
         self.pairs = -(-count // 2) if halved and self._dtype == torch.float32 else 0
         self._flags_at = self.pairs or count
         self.elements = self._flags_at + len(parameters)
 
-        self._flat = flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device=device)
+        self._flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device=device)
         self.dtype = np.dtype(np.float64 if self._dtype == torch.float64 else np.float32)
-        self._views = [flat[lo:hi].view(shape) for lo, hi, shape in self._slots]
+        self._lent: weakref.ref[NDArray[Any]] | None = None
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
-        self._grads = [
-            view
-            if p.dtype == self._dtype and p.device == device and p.stride() == view.stride()
-            else torch.empty_like(p)
-            for p, view in zip(parameters, self._views, strict=True)
+        self._viewable = [
+            p.dtype == self._dtype and p.device == device and p.stride() == view.stride()
+            for p, view in zip(parameters, self._views_of(self._flat), strict=True)
         ]
-
-    @cached_property
-    def _mean(self) -> NDArray[Any]:
-        return self._flat.numpy()
 
     def write(self, out: NDArray[Any], samples: int) -> float:
         """Returns the sum of the squares of what was written, which is taken while each chunk is in cache."""
@@ -60,7 +55,7 @@ class Gradients:
         flags[:] = samples
         values = out[: self._flags_at].view(np.uint16) if self.pairs else out[: self._flags_at]
         values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
-        squares = 0.0
+        squares, scratch = 0.0, self._room()
         for number, (parameter, (lo, hi, _)) in enumerate(zip(self.parameters, self._slots, strict=True)):
             grad = parameter.grad
             if grad is None:
@@ -72,7 +67,7 @@ class Gradients:
             source, target = grad.numpy(force=True).reshape(-1), values[lo:hi]
             for at in range(0, hi - lo, WRITE_CHUNK):
                 place = target[at : at + WRITE_CHUNK]
-                scaled = self._mean[: len(place)] if self.pairs else place
+                scaled = scratch[: len(place)] if self.pairs else place
                 np.multiply(source[at : at + WRITE_CHUNK], samples, out=scaled)
                 squares += float(np.einsum("i,i->", scaled, scaled))
                 if self.pairs:
@@ -81,22 +76,35 @@ class Gradients:
 
     def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
         """Make a copy of the mean the parameters' gradients."""
-        values = mean[: self._flags_at]
+        values, room = mean[: self._flags_at], self._room()
         if self.pairs:
             self._flat.copy_(_as_bfloat16(values))
-            values = self._mean
+            values = room
         scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
         if scale < 1:
-            np.multiply(values, scale, out=self._mean)
+            np.multiply(values, scale, out=room)
         elif not self.pairs:
-            np.copyto(self._mean, values)
-        self._hand_out(mean)
+            np.copyto(room, values)
+        self._lent = weakref.ref(room)
+        self._hand_out(mean, torch.from_numpy(room))
 
-    def _hand_out(self, mean: NDArray[Any]) -> None:
-        flags = mean[self._flags_at : self.elements].tolist()
-        for parameter, grad, view, flag in zip(self.parameters, self._grads, self._views, flags, strict=True):
+    def _room(self) -> NDArray[Any]:
+        """The same memory every time, unless an optimizer or a hook has kept some of the last gradients."""
+        if self._lent and self._lent() is not None:
+            self._flat, self._lent = torch.empty_like(self._flat), None
+        return self._flat.numpy()
+
+    def _views_of(self, flat: Tensor) -> list[Tensor]:
+        return [flat.as_strided(shape, strides, lo) for lo, shape, strides in self._placings]
+
+    def _hand_out(self, mean: NDArray[Any], flat: Tensor) -> None:
+        flags, views = mean[self._flags_at : self.elements].tolist(), self._views_of(flat)
+        for parameter, view, viewable, flag in zip(
+            self.parameters, views, self._viewable, flags, strict=True
+        ):
             if flag:
-                if grad is not view:
+                grad = view if viewable else torch.empty_like(parameter)
+                if not viewable:
                     as_real(grad).copy_(view)
                 parameter.grad = grad.to_sparse(1) if self._sparse else grad
 

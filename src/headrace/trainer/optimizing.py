@@ -2,7 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from importlib import import_module
 from typing import Any
 
@@ -37,6 +37,16 @@ def step_on_one_thread(optimizer: Optimizer) -> None:
         optimizer.step()
     finally:
         torch.set_num_threads(threads)
+
+
+@contextmanager
+def autocast_suspended() -> Iterator[None]:
+    """A version is applied inside `step` by some trainers and inside `batches` by others."""
+    with ExitStack() as stack:
+        for device in ("cpu", "cuda"):
+            if torch.is_autocast_enabled(device):
+                stack.enter_context(torch.autocast(device, enabled=False))
+        yield
 
 
 def step_scheduler(scheduler: Any, loss: float) -> None:
@@ -74,7 +84,7 @@ def _exact(saved: Any, loaded: Any, parameter: Tensor) -> Any:
     if saved.shape == parameter.shape and saved.layout is torch.strided and not parameter.is_contiguous():
         # Other strides would select other kernels, which round differently.
         return torch.empty_like(parameter, dtype=saved.dtype, device=loaded.device).copy_(saved)
-    return saved.to(loaded.device)
+    return saved.to(loaded.device, copy=True)  # aligned as a new tensor is, on which BLAS may depend
 
 
 def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:

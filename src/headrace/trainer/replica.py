@@ -72,6 +72,7 @@ class TorchReplica:
             if type(module).set_extra_state is not nn.Module.set_extra_state
         }
 
+        self._names, self._has_offered = set(model.state_dict()), False
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
             [
@@ -97,6 +98,9 @@ class TorchReplica:
             raise HeadraceError(
                 "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
             )
+        if not self._has_offered:  # most such changes are made by the first forward pass
+            self._check_names()
+            self._has_offered = True
         with np.errstate(all="ignore"):
             # If even the squares have a finite sum, no sum of such gradients can overflow.
             finite = math.isfinite(self._gradients.write(vector, samples))
@@ -117,7 +121,13 @@ class TorchReplica:
         optimizing.step_scheduler(self._scheduler, loss)
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
 
+    def start(self) -> None:
+        """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
+        self._settle()
+        self.discard()
+
     def save(self) -> bytes:
+        self._check_names()
         return snapshot.dumps(self._state())
 
     def load(self, data: Bytes | bytes) -> None:
@@ -137,6 +147,14 @@ class TorchReplica:
         if self._scheduler is not None:
             optimizing.load_scheduler(self._scheduler, state["scheduler"])
         self._settle()
+
+    def _check_names(self) -> None:
+        """No new replica could load a state with other entries."""
+        if changed := self._names.symmetric_difference(self._model.state_dict()):
+            raise HeadraceError(
+                f"The model's state_dict gained or lost {min(changed)}: create it before making the Trainer, "
+                "or register it with persistent=False."
+            )
 
     def _state(self) -> dict[str, Any]:
         """Of the version, even between a forward pass and its step, which it leaves undisturbed."""
@@ -175,10 +193,11 @@ class TorchReplica:
 
     def _step_optimizer(self, vector: NDArray[Any]) -> None:
         self._gradients.install(vector, self._clip_norm)
-        if self._thread_proof:
-            self._optimizer.step()
-        else:
-            optimizing.step_on_one_thread(self._optimizer)
+        with optimizing.autocast_suspended():
+            if self._thread_proof:
+                self._optimizer.step()
+            else:
+                optimizing.step_on_one_thread(self._optimizer)
         self._clear_gradients()
 
     def _fingerprint(self) -> int:

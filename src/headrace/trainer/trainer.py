@@ -11,6 +11,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from numbers import Integral
 from typing import Any
 
 from headrace.core.columns import Bytes
@@ -61,11 +62,11 @@ class Trainer:
         self._vigil = Vigil(self._run, f"`headrace stager` on node {self._node}")
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
-        replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
+        self._replica = replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
         placement = self._device.placement if fetch_to_device else Placement
-        name = (name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
+        name = str(name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
         offer_logging("trainer", f"{name}@{self._node}")
         self._follower = Follower(
             self.id,
@@ -93,11 +94,11 @@ class Trainer:
 
     def batches(self, size: int) -> Iterator[Batch]:
         """Batches of at most `size` samples, until the stream has drained."""
-        if not isinstance(size, int) or size < 1:
+        if not isinstance(size, Integral) or size < 1:
             raise ValueError(f"Give batches() a whole number of samples, 1 or more, not {size!r}.")
         if self._closed:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
-        return self._batches(min(size, LARGEST_BATCH))
+        return self._batches(min(int(size), LARGEST_BATCH))
 
     def step(self, loss: Any) -> Outcome:
         """Offer the gradient, wait for the round, and apply what was decided."""
@@ -150,6 +151,8 @@ class Trainer:
 
     def _batches(self, size: int) -> Iterator[Batch]:
         why = "unused"
+        if self.version < 0:
+            self._replica.start()
         while True:
             with self._starting_over_if_interrupted():
                 self._put_down(why)

@@ -82,6 +82,8 @@ def flatten(state: Any, canonical: bool) -> tuple[bytes, list[Tensor]]:
                 "sparse",
                 [str(value.layout), [*value.shape], node(entries.indices()), node(entries.values())],
             ]
+        if not canonical and value.dim() > 1 and not value.is_contiguous() and value.mT.is_contiguous():
+            return ["transposed", node(value.mT)]  # as from `eigh` or `qr`; products would round otherwise
         if value.is_complex():
             tensors.append(torch.view_as_real(value.detach().resolve_conj()))
             return ["complex_tensor", len(tensors) - 1]
@@ -96,6 +98,8 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
         return tensors[int(payload)]
     if tag == "complex_tensor":
         return torch.view_as_complex(tensors[payload])
+    if tag == "transposed":
+        return _rebuild(tensors, *payload).mT
     if tag == "sparse":
         layout, shape, indices, values = payload
         entries = torch.sparse_coo_tensor(

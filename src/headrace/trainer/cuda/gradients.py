@@ -16,7 +16,7 @@ NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 class DeviceGradients(Gradients):
     def __init__(self, parameters: list[Tensor], sparse: bool, halved: bool, pinning: Pinning) -> None:
         super().__init__(parameters, sparse, halved, pinning.device)
-        self._pinning = pinning
+        self._pinning, self._views = pinning, self._views_of(self._flat)
         self._wire = torch.empty_like(self._flat, dtype=torch.bfloat16) if self.pairs else self._flat
 
     @torch.no_grad()
@@ -40,7 +40,7 @@ class DeviceGradients(Gradients):
             self._flat.copy_(self._wire)
         if clip_norm is not None and (scale := clip_norm / (_norm(self._flat) + 1e-6)) < 1:
             self._flat.mul_(scale)
-        self._hand_out(mean)
+        self._hand_out(mean, self._flat.clone())  # an optimizer or a hook may keep them
 
 
 def _norm(values: Tensor) -> float:
