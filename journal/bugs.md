@@ -226,6 +226,14 @@ its own record of puts and batches.
 | Under overload, ranks that put one sample a step had 6% used, and those that put 600 had 13%. A stager took a lone sample's ticket to be uniform up to 1, though it had won below the keep rate, and evicted it first. | Very uneven ranks, and `Ledger.bias()` | A ticket counts as the least share at which it wins: 14.0% and 13.3%, in one run |
 | A 15 s stream had not drained after 70 s: two trainers sat idle while one that was 20 times slower worked through its stager's stock | Trainers of three speeds | Once no more samples are coming, its stager hands them on: 37 s. Only within its group, so a group of nothing but slow trainers still holds up the end. |
 | A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
+| Each version's gradients overwrote the last, so an optimizer that kept `p.grad` was refused as not reproducible | An optimistic SGD | The memory is used again only if nothing refers to it; a GPU hands out a copy (run on a CPU only) |
+| An optimizer that kept a basis from `eigh` was refused too: a load made it row-major, and products rounded differently | One like SOAP | A snapshot keeps a matrix transposed |
+| Adafactor gave other bits on a trainer whose `step` was inside `autocast` than on one that was catching up | Reading | The optimizer steps outside autocast |
+| Buffers loaded between `Trainer()` and the loop were left out of version 0, and a warm-up's gradient was added to the first | Reading | The loop starts from the model as it is then, with no gradient |
+| A scale that went from 1 to 10<sup>-9</sup>, or a minimum from 10<sup>10</sup> to 0.003, became 0: the change was rounded to float32 | Comparing with one process | An element that shrinks 16-fold travels as its value |
+| A buffer first made in a forward pass was not shared, and no new trainer could load the checkpoint. An integer one that became floating was rounded. | The same | Both raise at the first step |
+| A learning rate set by hand was undone without a word | Reading | The trainer warns |
+| `batches`, `LocalRun` and fields' names refused NumPy's scalars, and a number in `env` killed the supervisor's thread | Passing them to every call | They are converted |
 
 ## A run's life
 
