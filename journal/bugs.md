@@ -244,6 +244,9 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | A launch that ended while draining left the run to close under the next launch's simulation, which was killed at step 130 of 200. 83% was dropped as `run_ended`, and `headrace run` exited with 0. | A training script with a typo, then put right | `LocalRun` sees that close through first, and opens the run again |
 | A copy of a run directory, launched beside the original, had its ranks' 349 samples trained into the original's model | `cp -a` | The launcher claims the secret on its machine |
 | With etcd's data gone, `headrace run` waited for ever and printed nothing | Deleting it; listing three keepers for a run of one | It ends with the keepers' error |
+| Just after a closed run was launched again, `status` said `closed`, and `stop` returned at once and stopped nothing | A script that stops what it has resumed | `LocalRun` starts the ranks, and returns, once the run is open |
+| With `checkpoint/` deleted under two running keepers, nothing was ever committed again. With `logs/` deleted, the next restart ended the whole run. | `rm -r` | They are made again |
+| Under `ulimit -f` or `-v` a stager ended in a traceback. With a full disk, `status` advised restarting keepers that were all up. | Low limits; a small tmpfs | Each names its cause |
 | Keepers on consecutive ports of one host were accepted, though each needs three | `init --keepers` | Refused |
 | `export -o .` ended in a traceback | Odd paths | One sentence |
 
@@ -270,6 +273,8 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
+- In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
+- While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along

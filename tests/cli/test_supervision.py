@@ -27,7 +27,7 @@ def asleep(name, argv):
 
 @pytest.fixture(autouse=True)
 def _no_wait_for_sleeping_feeders(monkeypatch):
-    monkeypatch.setattr("headrace.launch.local.FEEDERS_START_S", 0.1)
+    monkeypatch.setattr("headrace.launch.local.ROLES_START_S", 0.1)
 
 
 def until(condition, timeout_s=60):
@@ -107,6 +107,14 @@ def test_a_crash_loop_ends_the_wait_with_the_logs_tail(tmp_path):
         pytest.raises(headrace.HeadraceError, match=r"(?s)trainer-0 keeps exiting.*no such column"),
     ):
         run.wait()
+
+
+def test_a_process_is_restarted_after_the_logs_were_deleted(tmp_path):
+    with headrace.LocalRun(tmp_path, wrap=asleep) as run:
+        shutil.rmtree(tmp_path / "logs")
+        os.kill(first := run.pid("stager-0"), signal.SIGKILL)
+        until(lambda: run.closed or run.pid("stager-0") not in (None, first))
+        assert (tmp_path / "logs" / "stager-0.log").exists()
 
 
 def test_logs_are_cut_back(tmp_path):

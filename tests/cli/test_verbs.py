@@ -141,7 +141,6 @@ def test_a_run_cut_short_while_draining_is_open_for_the_next_simulation(tmp_path
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", put], **idle):
         wait_until(lambda: phase_on_disk(Run.open(tmp_path)) is Phase.DRAINING)
     with headrace.LocalRun(tmp_path, simulation=["sleep", "300"], **idle) as run:
-        wait_until(lambda: run.status().get("live"))
         assert run.status()["phase"] == "running"
 
     shutil.rmtree(tmp_path / "keeper-0" / "etcd")
@@ -166,3 +165,20 @@ def test_the_demo_survives_its_faults_and_learns(tmp_path):
     untrained = score(model, seed=0).by_region
     model.load_state_dict(ledger.state_dict())
     assert all(loss < untrained[region] for region, loss in score(model, seed=0).by_region.items())
+
+
+def test_a_stager_under_a_limit_on_file_size_says_which_limit_to_lift(tmp_path):
+    succeed("init", tmp_path)
+    argv = [
+        "sh",
+        "-c",
+        'ulimit -f 1000; exec "$@"',
+        "-",
+        sys.executable,
+        "-m",
+        "headrace",
+        "stager",
+        tmp_path,
+    ]
+    result = subprocess.run(argv, capture_output=True, text=True, timeout=240, check=False)
+    assert result.returncode == 2 and "lift `ulimit -f`" in result.stderr

@@ -32,6 +32,13 @@ def test_a_file_outlives_its_keeper_and_litter_does_not(loop, disk, tmp_path, nb
     assert os.listdir(tmp_path / "segment") == ["notes.txt"]
 
 
+def test_a_directory_that_was_deleted_under_the_keeper_is_made_again(loop, disk, tmp_path):
+    (tmp_path / "checkpoint").rmdir()
+    file, data = new_file("checkpoint")
+    assert loop.call(disk.write, file, data)
+    assert list_files(tmp_path, "checkpoint") == [file]
+
+
 def listed(disk, directory, kind):
     """A keeper remembers its checkpoints, and none of its ever more segments."""
     there = list_files(directory, kind)

@@ -87,7 +87,7 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._lanes[file.kind].add(lambda: _matches(file, data) and replace_durably(path, data.data), written)
+        self._lanes[file.kind].add(lambda: _store(path, file, data), written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         path = self._path(file)
@@ -167,6 +167,13 @@ def read_head(directory: Path) -> Head | None:
 
 def _matches(file: FileRef, data: Bytes) -> bool:
     return data.nbytes == file.nbytes and checksum(data) == file.digest
+
+
+def _store(path: Path, file: FileRef, data: Bytes) -> bool:
+    with contextlib.suppress(OSError):  # it is there, unless somebody has deleted it under a running keeper
+        path.parent.mkdir()
+        _sync_directory(path.parent.parent)
+    return _matches(file, data) and replace_durably(path, data.data)
 
 
 def _load(path: Path, file: FileRef) -> Bytes | None:

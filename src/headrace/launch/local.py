@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Phase
+from headrace.core.records import FileRef, Phase
 from headrace.launch.aftermath import see_out
 from headrace.launch.children import Children, command_of
 from headrace.launch.ports import free_keepers
@@ -25,7 +25,7 @@ from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
-FEEDERS_START_S = 20.0  # the longest that ranks are held back
+ROLES_START_S = 20.0  # the longest that ranks are held back
 
 
 class LocalRun:
@@ -85,7 +85,7 @@ class LocalRun:
                 *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
             )
             if self._ranks:
-                self._await_feeders(opened)
+                self._await_roles(opened, to_reopen)
                 self._supervisor.add(*map(self._rank, range(1 if self._mpi else self._ranks)))
             threading.Thread(target=self._follow, name="headrace-follower", daemon=True).start()
             self._exits = exits.pop_all()
@@ -166,7 +166,6 @@ class LocalRun:
 
     def _prepare(self, exits: contextlib.ExitStack) -> None:
         exits.enter_context(claim_directory(self.directory))
-        (self.directory / "logs").mkdir(exist_ok=True)
         if not (self.directory / "run.toml").exists():
             run = dict(self._settings.get("run", {}))
             if "keepers" not in run:
@@ -182,9 +181,16 @@ class LocalRun:
             )
         self._keepers = len(config.run.keepers)
 
-    def _await_feeders(self, run: Run) -> None:
-        """A rank waits for nobody, so one that exits before its feeder listens loses its samples."""
-        give_up_at = time.monotonic() + FEEDERS_START_S
+    def _await_roles(self, run: Run, to_reopen: FileRef | None) -> None:
+        """A rank waits for nobody, so one that exits before its feeder listens loses its samples.
+
+        And until a closed run is open again, `status` and `stop` would take the old close for this one's.
+        """
+        give_up_at = time.monotonic() + ROLES_START_S
+        while to_reopen and last_close(run) == to_reopen and time.monotonic() < give_up_at:
+            if self._supervisor.failure:
+                return
+            time.sleep(0.02)
         for feeder in self._all("feeder"):
             address = run.local_address("feeder", feeder.name)
             while time.monotonic() < give_up_at and not (feeder.done or self._sees(feeder, address)):

@@ -124,6 +124,7 @@ class Supervisor:
 
     def _start(self, child: Child) -> None:
         argv = child.later_argv() if child.starts and child.later_argv else child.argv
+        child.log.parent.mkdir(exist_ok=True)  # somebody may have cleared the logs away
         with child.log.open("ab") as log:
             child.process = subprocess.Popen(
                 [*self._tether, *argv],

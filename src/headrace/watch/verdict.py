@@ -74,6 +74,8 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     advice = "start the keepers again"
     if answering or replies.silent:
         advice = f"{answering} of {len(run.config.run.keepers)} answer, so restart any that is down or frozen"
+    if answering == len(run.config.run.keepers):
+        advice = "all answer, so look in their logs for what holds up etcd, such as a full disk"
     if seen["committed"] >= 0:
         advice += f", and training resumes from version {seen['committed']:,} or later"
     return _verdict("critical", Finding("no_keeper", "Out of touch", evidence, advice))

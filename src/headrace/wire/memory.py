@@ -10,17 +10,20 @@ so no page is ever on its way out while a piece is taken, or once `keep_pages` h
 
 import contextlib
 import ctypes
+import errno
 import fcntl
 import mmap
 import os
 import threading
 import weakref
 from collections import deque
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
 from headrace.wire.disuse import GRAIN_BYTES, Disuse
 
@@ -44,7 +47,8 @@ class Arena:
         self.fd = os.memfd_create("headrace-arena", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
         weakref.finalize(self, os.close, self.fd)
         os.fchmod(self.fd, 0o600)
-        os.ftruncate(self.fd, RAM_BYTES)
+        with _explaining_limits():
+            os.ftruncate(self.fd, RAM_BYTES)
         # A trainer that shrank the file would kill the stager with SIGBUS.
         fcntl.fcntl(self.fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
         self._map = _map(self.fd)
@@ -129,8 +133,22 @@ def _touch(mapping: mmap.mmap, offsets: range) -> None:
         madvise(ctypes.c_void_p(start + offset), ctypes.c_size_t(WARM_BYTES), MADV_POPULATE_WRITE)
 
 
+@contextlib.contextmanager
+def _explaining_limits() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EFBIG, errno.ENOMEM):
+            raise
+        raise HeadraceError(
+            f"Cannot map a sparse file as large as this machine's memory ({error.strerror}): "
+            "lift `ulimit -f` and `ulimit -v` for stagers and trainers."
+        ) from None
+
+
 def _map(fd: int) -> mmap.mmap:
-    mapping = mmap.mmap(fd, 0)
+    with _explaining_limits():
+        mapping = mmap.mmap(fd, 0)
     mapping.madvise(mmap.MADV_DONTDUMP)  # a core dump would put samples on a disk
     return mapping
 
