@@ -274,6 +274,7 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
+- With `--resume` on only one of three keepers, another can take charge first and dismiss everybody. The first then waits alone.
 - While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
