@@ -232,6 +232,9 @@ its own record of puts and batches.
 | Buffers loaded between `Trainer()` and the loop were left out of version 0, and a warm-up's gradient was added to the first | Reading | The loop starts from the model as it is then, with no gradient |
 | A scale that went from 1 to 10<sup>-9</sup>, or a minimum from 10<sup>10</sup> to 0.003, became 0: the change was rounded to float32 | Comparing with one process | An element that shrinks 16-fold travels as its value |
 | A buffer first made in a forward pass was not shared, and no new trainer could load the checkpoint. An integer one that became floating was rounded. | The same | Both raise at the first step |
+| A step hook that added noise to the gradient split two replicas at every version: 3,128 of 3,136 samples were rolled back | Such a hook | PyTorch's CPU generator is seeded from the update |
+| Reading `optimizer.state[p]` for a weight with no state yet counted as corruption | Reading | Empty entries are left out |
+| A thread that fetched batches ahead, or closed the trainer, crashed in `poll` | Such threads | The first is refused in plain words, and `close` waits for the other thread's call |
 | A learning rate set by hand was undone without a word | Reading | The trainer warns |
 | `batches`, `LocalRun` and fields' names refused NumPy's scalars, and a number in `env` killed the supervisor's thread | Passing them to every call | They are converted |
 
@@ -271,6 +274,8 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 
 ## Seen, and not fixed
 
+- **A step hook that is not reproducible is not refused,** as the trial runs without hooks. One that took a large tensor's mean, on two trainers with
+  different numbers of threads, had 3,096 of 3,136 samples rolled back. The ledger is right and the keeper warns, but the run does not stop.
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.

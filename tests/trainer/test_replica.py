@@ -339,6 +339,33 @@ def test_a_buffer_that_appears_late_or_turns_floating_is_refused():
         offer(model, replica, torch.randn(3, 4))
 
 
+def test_a_step_hook_adds_the_same_noise_on_every_replica_and_leaves_the_loop_its_own():
+    def noisy(parameters, lr):
+        def add_noise(*_):
+            noises.append(torch.randn(2))
+            optimizer.param_groups[0]["params"][-1].grad += noises[-1]
+
+        optimizer = optim.SGD(parameters, lr)
+        optimizer.register_step_pre_hook(add_noise)
+        return optimizer
+
+    noises, pairs = [], [make(optimizer=noisy) for _ in range(2)]
+    train_together(pairs, 2)
+    assert pairs[0][1].digest() == pairs[1][1].digest() and not torch.equal(noises[0], noises[2])
+    before = torch.get_rng_state()
+    pairs[0][1].apply(np.ones(pairs[0][1].spec.elements, "f4"), 0.0)
+    assert torch.equal(torch.get_rng_state(), before)
+
+
+def test_looking_at_the_optimizers_state_for_an_unused_weight_changes_no_version():
+    model = mlp()
+    optimizer = optim.Adam(model.parameters())
+    replica = TorchReplica(model, optimizer)
+    before = replica.digest()
+    assert optimizer.state[model[0].bias].get("exp_avg") is None
+    assert replica.digest() == before
+
+
 class Noisy(optim.SGD):
     def step(self):
         for parameter in self.param_groups[0]["params"]:

@@ -200,6 +200,8 @@ class Checkpoints(Receiver):
             else:
                 why = "Replicas are evenly split on" if rounds.disputed else "No trainer holds"
                 log.warning("%s version %d; going back to %d", why, version, commit.file.number)
+                if rounds.disputed:
+                    log.warning("If that recurs, a step hook gives different results on different trainers")
                 rounds.restore(restored)
 
         self._restoring = True

@@ -49,6 +49,17 @@ def autocast_suspended() -> Iterator[None]:
         yield
 
 
+@contextmanager
+def random_numbers_from(seed: int) -> Iterator[None]:
+    """PyTorch's, on the CPU. The loop's own sequence goes on afterwards as if nothing had been drawn."""
+    state = torch.default_generator.get_state()
+    torch.default_generator.manual_seed(seed)
+    try:
+        yield
+    finally:
+        torch.default_generator.set_state(state)
+
+
 def step_scheduler(scheduler: Any, loss: float) -> None:
     if isinstance(scheduler, ReduceLROnPlateau):
         scheduler.step(loss)

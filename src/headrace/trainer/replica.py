@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer, SparseAdam
 
-from headrace.core.columns import Bytes
+from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.trainer import optimizing
@@ -26,7 +26,7 @@ from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.wire import snapshot
 
-TRIAL_STEPS = 3
+TRIAL_STEPS, SEED_ELEMENTS = 3, 256
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
 
@@ -117,8 +117,11 @@ class TorchReplica:
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
         self.discard()
-        self._step_optimizer(vector)
-        optimizing.step_scheduler(self._scheduler, loss)
+        # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
+        seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
+        with optimizing.random_numbers_from(seed):
+            self._step_optimizer(vector)
+            optimizing.step_scheduler(self._scheduler, loss)
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
 
     def start(self) -> None:
@@ -179,7 +182,10 @@ class TorchReplica:
 
     def _optimizing_state(self) -> dict[str, Any]:
         scheduler = None if self._scheduler is None else self._scheduler.state_dict()
-        return {"optimizer": self._optimizer.state_dict(), "scheduler": scheduler}
+        optimizer = dict(self._optimizer.state_dict())
+        if isinstance(state := optimizer.get("state"), dict):  # merely looking one up makes an empty entry
+            optimizer["state"] = {k: v for k, v in state.items() if not isinstance(v, dict) or v}
+        return {"optimizer": optimizer, "scheduler": scheduler}
 
     def _settle(self) -> None:
         torch.clear_autocast_cache()  # inside autocast, the next pass would use casts of the old weights

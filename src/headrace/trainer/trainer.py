@@ -8,6 +8,7 @@ import contextlib
 import logging
 import os
 import random
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -81,7 +82,7 @@ class Trainer:
         self._connection: Connection | None = None
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._in_batch = self._has_skipped = self._closed = False
-        self._pid = os.getpid()
+        self._pid, self._in_use = os.getpid(), threading.RLock()
         atexit.register(self.close)
 
     @property
@@ -130,11 +131,14 @@ class Trainer:
             return
         self._closed = True
         atexit.unregister(self.close)
+        if not self._in_use.acquire(timeout=LEAVE_TIMEOUT_S):  # another thread's call ends on seeing that
+            return
         try:
             with contextlib.suppress(HeadraceError):
                 self._leave()
         finally:
             self._disconnect()
+            self._in_use.release()
 
     def _leave(self) -> None:
         follower, version = self._follower, self._follower.version
@@ -192,12 +196,19 @@ class Trainer:
 
         Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
         """
+        if not self._in_use.acquire(blocking=False):
+            raise HeadraceError(
+                "Another thread is using this trainer: take each batch only after the last one's step. "
+                "The next is fetched ahead for you."
+            )
         try:
             yield
         except BaseException:
             self._disconnect()
             self._abandon("unused")  # or the next backward pass would add to what is left
             raise
+        finally:
+            self._in_use.release()
 
     def _put_down(self, why: Any) -> None:
         if self._in_batch:

@@ -1,8 +1,11 @@
-"""A script that prepares its model after making the Trainer, and takes its arguments from NumPy."""
+"""A Trainer in the test's own process, used in ways that the examples do not."""
 
 import copy
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 import torch
 
 import headrace
@@ -34,3 +37,21 @@ def test_training_starts_from_the_model_as_it_is_when_the_loop_begins(tmp_path):
     torch.testing.assert_close(first["state"], plain.state_dict())
     torch.optim.SGD(plain.parameters(), 0.1).step()
     torch.testing.assert_close(headrace.Ledger.open(tmp_path).state_dict(), dict(plain.state_dict()))
+
+
+def test_a_second_thread_is_refused_but_may_close_the_trainer(tmp_path):
+    model = torch.nn.Linear(2, 1)
+    with headrace.LocalRun(tmp_path), ThreadPoolExecutor(1) as pool:
+        inside = threading.Event()
+        optimizer = torch.optim.SGD(model.parameters())
+        trainer = headrace.Trainer(
+            model, optimizer, on_version=lambda *_: inside.set(), run=tmp_path, node="stager-0"
+        )
+        waiting = pool.submit(list, trainer.batches(4))
+        try:
+            assert inside.wait(60)
+            with pytest.raises(headrace.HeadraceError, match="Another thread"):
+                next(trainer.batches(4))
+        finally:
+            trainer.close()
+        assert waiting.result(60) == []
