@@ -253,6 +253,17 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | Keepers on consecutive ports of one host were accepted, though each needs three | `init --keepers` | Refused |
 | `export -o .` ended in a traceback | Odd paths | One sentence |
 
+Then the simulation's side, with 40 random declarations checked against a plain reference, and the Parquet export
+against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **P1: the ledger counted 70 of 100 offered samples.** When a full ring twice counted equally large kinds of one step, the second row was taken for a repeat. | Reading `Ledger.unrecorded` | The row has the ring's serial |
+| **P1: with 2,000 kinds, a step blocked for 0.67 s, and with 4,000 for 3.5 s.** Each put looped over all the step's kinds, and all unsettled puts. | A kind for each patch of a mesh | Running sums, and fewer looks: 0.21 s and 0.39 s, on a busy machine |
+| **P1: a list of 20,000 plain lists blocked for 0.8 s** | The same probe | The clock is read every 256 samples, not every 16,384 |
+| A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
+| Threads that shared a Python `Producer` lost puts, with no error. So did a put during which a signal's handler closed it. | Four threads, a kind each | A lock; and that put raises |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,

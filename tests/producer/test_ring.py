@@ -82,7 +82,7 @@ def test_a_full_table_still_counts_every_sample(rank_dies):
     offered = [row.lot.step for row in rows if isinstance(row, Offered) and row.lot.step < 40]
     assert offered == list(range(len(offered)))
     assert [row for row in rows if isinstance(row, Unrecorded)] == [
-        Unrecorded(0, rank.incarnation, len(offered), 39, 10 * (40 - len(offered)))
+        Unrecorded(0, rank.incarnation, len(offered), 39, 10 * (40 - len(offered)), serial=len(offered) + 2)
     ]
 
 
@@ -94,7 +94,7 @@ def test_signing_off_records_what_a_running_rank_found_no_slot_for():
     rows = drain()
     offered = sum(isinstance(row, Offered) for row in rows)
     assert offered in lost
-    assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), so_far=True) in rows
+    assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), True, offered + 2) in rows
 
 
 def test_slots_and_data_are_reused_for_ever():

@@ -4,8 +4,6 @@ A simulation knows its sizes in advance, but a bridge learns them as they come: 
 kinds are only in some steps, and paired steps wait for their targets. So it reserves again as the need grows.
 """
 
-from collections import defaultdict
-
 from headrace.producer.whole import Awaited
 
 STEPS = 2  # one on its way out, and one coming in
@@ -14,21 +12,23 @@ HEADROOM = 1.125  # so that slow growth does not reserve in every step
 
 class Room:
     def __init__(self) -> None:
-        self._awaited: defaultdict[str, Awaited] = defaultdict(Awaited)
+        self._awaited = Awaited()
+        self._paired: set[str] = set()
         self._step = self._reserved = 0
 
     def to_reserve(self, step: int, puts: dict[str, tuple[int, int | None]]) -> int:
         """Before a step's puts, with each kind's bytes and `target_after`. 0 if there is room already."""
         if step < self._step:
-            self._awaited.clear()
+            self._awaited = Awaited()
         self._step = step
-        for awaited in self._awaited.values():
-            awaited.reach(step)
+        for kind in self._paired:
+            self._awaited.reach(kind, step)
         need = STEPS * sum(nbytes for nbytes, _ in puts.values())
-        need += sum(awaited.nbytes for awaited in self._awaited.values())
+        need += self._awaited.nbytes
         for kind, (nbytes, target_after) in puts.items():
             if target_after:
-                self._awaited[kind].add(step + target_after, nbytes)
+                self._paired.add(kind)
+                self._awaited.add(kind, step + target_after, nbytes)
         if need <= self._reserved:
             return 0
         self._reserved = int(HEADROOM * need)

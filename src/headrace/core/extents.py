@@ -7,7 +7,7 @@ below it are used first.
 
 import math
 from bisect import bisect_left, insort
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 ALIGNMENT = 64
 
@@ -26,6 +26,17 @@ class Extents:
         self._high: list[tuple[int, int]] = []
         self._size_at: dict[int, int] = {}
         self._start_before: dict[int, int] = {}
+
+    @staticmethod
+    def with_taken(capacity: int, pieces: Iterable[tuple[int, int]]) -> "Extents":
+        """Each piece is an offset and a size."""
+        extents = Extents(capacity)
+        for offset, nbytes in sorted(pieces):
+            if offset > extents.top:
+                extents._add_hole(extents.top, offset - extents.top)
+            extents.top = offset + aligned(nbytes)
+            extents.in_use += aligned(nbytes)
+        return extents
 
     @property
     def largest_free(self) -> int:

@@ -131,6 +131,7 @@ class Unrecorded(Record):
     last_step: int
     samples: int
     so_far: bool = False  # the rank is still counting: if the run is resumed, its own row replaces this one
+    serial: int = 0  # in the ring: tells a repeated row from an equal count, of other kinds of the same step
 
 
 class Stalled(Record):

@@ -130,6 +130,10 @@ class RingReader:
         tally = TallyEntry(incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1])
         return tally if _sensible(tally) else None
 
+    def serial_of(self, last_tally: TallyEntry) -> int:
+        """Once all is read. A rank can die between publishing its tally and clearing it."""
+        return self._read if self._ring.published(self._read) == last_tally else self._read + 1
+
     def steer(self, keep_rate: float, stopped: bool) -> None:
         self._ring.header_floats[ring.KEEP_RATE] = keep_rate
         self._header[ring.STOPPED] = int(stopped)

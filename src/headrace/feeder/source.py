@@ -111,7 +111,7 @@ class Source:
                 self._open(entry.incarnation)
                 self._settle(place)
             elif isinstance(entry, TallyEntry):
-                self._write_tally(entry)
+                self._write_tally(entry, place.serial)
                 self._settle(place)
             elif isinstance(entry, RelayedEntry):
                 step = None if entry.step == STREAM_ENDED else entry.step
@@ -126,7 +126,7 @@ class Source:
         if ending or self.hung_up:
             self.ended = True
             if tally := reader.last_tally(self._incarnation):
-                self._write_tally(tally)
+                self._write_tally(tally, reader.serial_of(tally))
             self._pairs.give_up()
             if reader.complete and self._opened:
                 self._close(self._incarnation, ending or "died")
@@ -141,7 +141,7 @@ class Source:
         while self.read():
             pass
         if not self.ended and (tally := self.reader.last_tally(self._incarnation)):
-            self._write_tally(tally, so_far=True)
+            self._write_tally(tally, self.reader.serial_of(tally), so_far=True)
         if not self.ended and self._opened:
             self._write_outlived(self._incarnation)
         self.note_longest_block(last_chance=True)
@@ -173,9 +173,9 @@ class Source:
         self._write_outlived(incarnation)
         self._diary.write(RankClosed(self.reader.rank, incarnation, how))
 
-    def _write_tally(self, tally: TallyEntry, so_far: bool = False) -> None:
+    def _write_tally(self, tally: TallyEntry, serial: int, so_far: bool = False) -> None:
         self._pairs.skip(tally)
-        self._diary.write(Unrecorded(self.reader.rank, *tally, so_far))
+        self._diary.write(Unrecorded(self.reader.rank, *tally, so_far, serial))
         self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
         self._diary.note_put(self.reader.rank, tally.first_step, tally.samples, 0, 0.0)
 

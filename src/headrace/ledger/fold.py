@@ -15,6 +15,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Commit, Lost, Phase, PhaseChange, Reason, Version
 from headrace.core.tickets import MAX_COUNT, Lot, Span
 
+Tally = tuple[int, int, int, int]  # first step, last step, samples, serial
+
 
 @dataclass(slots=True)
 class LotFacts:
@@ -42,8 +44,8 @@ class Incarnation:
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
-    unrecorded: set[tuple[int, int, int]] = field(default_factory=set)  # first step, last step, samples
-    provisional: tuple[int, int, int] | None = None  # the one of those that was still growing
+    unrecorded: set[Tally] = field(default_factory=set)
+    provisional: Tally | None = None  # the one of those that was still growing
 
 
 class Fold:
@@ -189,12 +191,12 @@ class Fold:
                 life.ran_past = max(life.ran_past, segment)
             case records.Relayed(rank, _, stream, number):
                 self.relayed[rank, stream][number] = row
-            case records.Unrecorded(rank, incarnation, first, last, samples, so_far):
+            case records.Unrecorded(rank, incarnation, first, last, samples, so_far, serial):
                 life = self._incarnation(rank, incarnation, writer)
                 if life.provisional and life.provisional[0] == first:
                     life.unrecorded.discard(life.provisional)
-                life.unrecorded.add((first, last, samples))
-                life.provisional = (first, last, samples) if so_far else None
+                life.unrecorded.add(tally := (first, last, samples, serial))
+                life.provisional = tally if so_far else None
             case records.Superseded(process):
                 if process not in self.superseded:
                     self._follow(process)

@@ -118,7 +118,7 @@ class Ledger:
 
     def unrecorded(self) -> list[UnrecordedSteps]:
         lives = self._fold.incarnations.items()
-        return sorted(UnrecordedSteps(*who, *tally) for who, life in lives for tally in life.unrecorded)
+        return sorted(UnrecordedSteps(*who, *tally[:3]) for who, life in lives for tally in life.unrecorded)
 
     def open_ranges(self) -> list[OpenRange]:
         return self._fates.open_ranges(self._config.simulation.ranks)

@@ -17,38 +17,49 @@ class Budget:
         self._deadline_s = deadline_s
         self.spent_s = 0.0
         self._needs_s: dict[str, float] = {}  # what each kind of this step would have taken in full
-        self._needed_s: dict[str, float] = {}  # the same for the step before
+        self._most_s = deadline_s  # or the largest of those
         self.has_whole = False
-        self._favoured: list[str] = []  # first to last, if the kinds take turns
+        self._by_turns = False
+        # What each kind needed in the step before, until it is put in this one. A step may have thousands.
+        self._places: dict[str, int] = {}  # first to last, if the kinds take turns
+        self._owed_s: list[float] = []
 
     @property
     def left_s(self) -> float:
         return self._deadline_s - self.spent_s
 
+    @property
+    def puts(self) -> int:
+        return len(self._needs_s)
+
     def has_put(self, kind: str) -> bool:
         return kind in self._needs_s
 
     def next_step(self, random: Random) -> "Budget":
-        following = Budget(self._deadline_s)
-        following._needed_s = self._needs_s
+        following, kinds = Budget(self._deadline_s), list(self._needs_s)
         if self.has_whole and MARGIN * sum(self._needs_s.values()) > self._deadline_s:
-            following._favoured = random.sample(list(self._needs_s), len(self._needs_s))
+            following._by_turns, kinds = True, random.sample(kinds, len(kinds))
+        following._places = {kind: place for place, kind in enumerate(kinds)}
+        following._owed_s = [self._needs_s[kind] for kind in kinds]
         return following
 
     def allowance_s(self, kind: str) -> float:
-        if kind in self._favoured:
-            ahead = self._favoured[: self._favoured.index(kind)]
-            return self.left_s - MARGIN * sum(self._needed_s[k] for k in ahead if not self.has_put(k))
-        later = [need for other, need in self._needed_s.items() if other != kind and not self.has_put(other)]
-        if not sum(later):
+        place, owed_s = self._places.get(kind), self._owed_s
+        if place is not None and self._by_turns:
+            return self.left_s - MARGIN * sum(owed_s[:place])
+        later_s = sum(owed_s) - (0.0 if place is None else owed_s[place])
+        if not later_s:
             return self.left_s
-        own = self._needed_s.get(kind, max(later))
-        return max(self.left_s - sum(later), self.left_s * own / (own + sum(later)))
+        own_s = max(owed_s) if place is None else owed_s[place]
+        return max(self.left_s - later_s, self.left_s * own_s / (own_s + later_s))
 
     def charge(self, kind: str, spent_s: float, done: float) -> None:
         """`done` is the fraction of the kind's copying that there was time for."""
         self.spent_s += spent_s
         # A kind that got no time is taken to need as much as any: a lower guess could starve it for good.
-        most_s = max([self._deadline_s, *self._needs_s.values()])
-        untried_s = self._needed_s[kind] if kind in self._favoured else most_s
-        self._needs_s[kind] = spent_s / done if done else max(spent_s, untried_s)
+        untried_s = self._most_s
+        if (place := self._places.get(kind)) is not None:
+            untried_s = self._owed_s[place] if self._by_turns else untried_s
+            self._owed_s[place] = 0.0
+        self._needs_s[kind] = need_s = spent_s / done if done else max(spent_s, untried_s)
+        self._most_s = max(self._most_s, need_s)

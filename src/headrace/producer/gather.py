@@ -22,6 +22,7 @@ LARGE_ITEM_BYTES = 16 << 10  # from here on, a copy for each item beats a tempor
 TEMPORARY_BYTES = 256 << 10  # malloc would keep the room of a larger array, in the simulation's heap
 NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more than streaming saves
 LIST_BATCH = 1 << 14
+CHECKED_AT_ONCE = 256  # samples of a list: one that is not yet an array is slow to convert
 
 Array = NDArray[Any]
 Indices = NDArray[np.int64]
@@ -129,8 +130,8 @@ class Listed:
         self.item_bytes = first.itemsize * math.prod(self.shape)
         self.arrays: list[Array] = []
         rows = 0
-        for at in range(0, self.count, LIST_BATCH):
-            batch = [as_array(name, sample) for sample in value[at : at + LIST_BATCH]]
+        for at in range(0, self.count, CHECKED_AT_ONCE):
+            batch = [as_array(name, sample) for sample in value[at : at + CHECKED_AT_ONCE]]
             if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
                 raise ValueError(
                     f"Give every array of `{name}` one dtype, and one shape after its first axis."

@@ -3,12 +3,14 @@
 import mmap
 import operator
 import os
+import threading
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import wraps
 from random import SystemRandom
 from types import TracebackType
-from typing import Any, Self
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
@@ -29,9 +31,33 @@ RETRY_S = 0.01
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
 
+_Arguments = ParamSpec("_Arguments")
+_Result = TypeVar("_Result")
+
+
+def _alone(
+    method: Callable[Concatenate["Producer", _Arguments], _Result],
+) -> Callable[Concatenate["Producer", _Arguments], _Result]:
+    """A ring has one writer. Another thread can wait for its turn, but a signal's handler cannot."""
+
+    @wraps(method)
+    def call(self: "Producer", /, *args: _Arguments.args, **kwargs: _Arguments.kwargs) -> _Result:
+        with self._lock:
+            self._check_open()
+            try:
+                self._busy = True
+                result = method(self, *args, **kwargs)
+            finally:
+                self._busy = False
+            if self._refusal:  # a handler closed it meanwhile, so the feeder may have stopped reading
+                raise HeadraceError(self._refusal)
+            return result
+
+    return call
+
 
 class Producer:
-    """Hands a rank's samples to its node's feeder. docs/api.md describes it. Use it from one thread."""
+    """Hands a rank's samples to its node's feeder. docs/api.md describes it."""
 
     def __init__(
         self, run: str | os.PathLike[str] | None = None, *, rank: int | None = None, node: str | None = None
@@ -51,9 +77,17 @@ class Producer:
                 f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
             ) from None
         self._doorbell = doorbell = Doorbell(opened, node, fd)
-        self._rank = Rank(
-            opened.config, rank, self._memory, geometry, time.monotonic, SystemRandom(), doorbell.ring
-        )
+        self._lock = lock = threading.RLock()
+        self._busy = False
+
+        def remind() -> None:
+            if lock.acquire(blocking=False):  # or else a put is about to ring
+                try:
+                    doorbell.ring()
+                finally:
+                    lock.release()
+
+        self._rank = Rank(opened.config, rank, self._memory, geometry, time.monotonic, SystemRandom(), remind)
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
@@ -68,9 +102,9 @@ class Producer:
     def incarnation(self) -> int:
         return self._rank.incarnation
 
+    @_alone
     def reserve(self, nbytes: int) -> None:
         """Make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB."""
-        self._check_open()
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
         writer = self._rank.writer
@@ -83,6 +117,7 @@ class Producer:
         except (OSError, ValueError):
             writer.data[:nbytes:PAGE_BYTES] |= 0
 
+    @_alone
     def declare(
         self,
         kind: str,
@@ -98,7 +133,6 @@ class Producer:
         attributes: dict[str, Any] | None = None,
     ) -> None:
         """Say how a kind's whole arrays become samples: before its first put, and again to move `origin`."""
-        self._check_open()
         began = time.monotonic()
         declared = declaration.declare(
             tile=tile, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
@@ -107,9 +141,9 @@ class Producer:
         self._rank.declare(kind, declared)
         self._rank.spend(time.monotonic() - began)
 
-    def put(self, step: int, kind: str = "default", **fields: Any) -> Receipt:
+    @_alone
+    def put(self, /, step: int, kind: str = "default", **fields: Any) -> Receipt:
         """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""
-        self._check_open()
         receipt = self._rank.put(step, kind, fields)
         began = self._rank.charged_until
         self._doorbell.ring()
@@ -119,9 +153,9 @@ class Producer:
         self._rank.spend(time.monotonic() - began)
         return receipt
 
+    @_alone
     def relayed(self, stream: int, number: int, step: int | None) -> None:
         """For bridges: step `number` of a stream is now put, as `step`; or, with None, it ended first."""
-        self._check_open()
         if not all(0 <= operator.index(word) < MAX_RELAYED for word in (stream, number)):
             raise ValueError(f"Give a stream and a number from 0 to {MAX_RELAYED - 1}.")
         step = STREAM_ENDED if step is None else checked_step(step)
@@ -141,16 +175,17 @@ class Producer:
         self._end("finished" if kind is None else "aborted")
 
     def _end(self, how: Ending) -> None:
-        if self._refusal:
-            return
-        began = time.monotonic()
-        self._rank.close(how)
-        give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
-        while not self._doorbell.ring() and time.monotonic() < give_up_at:
-            time.sleep(RETRY_S)
-        self._rank.spend(time.monotonic() - began)
-        # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
-        self._disown("This Producer is closed: put before closing it, or open a new one.")
+        with self._lock:
+            if self._refusal:
+                return
+            began = time.monotonic()
+            self._rank.close(how)
+            give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+            while not self._doorbell.ring() and time.monotonic() < give_up_at:
+                time.sleep(RETRY_S)
+            self._rank.spend(time.monotonic() - began)
+            # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
+            self._disown("This Producer is closed: put before closing it, or open a new one.")
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal
@@ -160,6 +195,8 @@ class Producer:
     def _check_open(self) -> None:
         if self._refusal:
             raise HeadraceError(self._refusal)
+        if self._busy:
+            raise HeadraceError("This call interrupts another: let a signal's handler only set a flag.")
         if self._rank.writer.refused:
             raise HeadraceError(
                 "Install the same Headrace as the feeder runs: it reads rings of another version."
@@ -178,6 +215,7 @@ def _rank_from_environment() -> int:
 def _disown_in_child() -> None:
     """A ring has one writer, and a child that kept the socket open would hide the rank's death."""
     for producer in list(_open_producers):
+        producer._lock = threading.RLock()  # a thread of the parent's may have held it
         producer._disown("This Producer belongs to the parent process: open a new one after the fork.")
 
 

@@ -6,7 +6,6 @@ until the end of the put. Memory, clock and randomness are handed in; producer.p
 """
 
 import operator
-from collections import defaultdict
 from collections.abc import Callable, Mapping
 from random import Random
 from typing import Any
@@ -28,6 +27,7 @@ MIN_CAPACITY_BYTES = 64 * MB
 STEPS_OF_ROOM = 3
 MAX_CHUNK_SAMPLES = 1 << 17  # tiny samples cost time by the piece, not by the byte
 MAX_KIND_BYTES = 255
+RECLAIMING_PUTS = 8  # of a step. It looks at every unsettled put, so later ones do it only for lack of room.
 UNDECLARED = Declaration()
 
 
@@ -53,7 +53,7 @@ class Rank:
         self._step_bytes = 0
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
         self._declared: dict[str, Declaration] = {}
-        self._awaited: defaultdict[str, Awaited] = defaultdict(Awaited)
+        self._awaited = Awaited()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         _check_kind(kind)
@@ -79,17 +79,19 @@ class Rank:
         name_at, weight = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
+        writer = self.writer
+        writer.begin()
         if self._step is not None and step < self._step:
             self.incarnation = new_id(self._random)
-            self._awaited.clear()
+            self._awaited = Awaited()
         self._step_bytes = fields.nbytes + (self._step_bytes if step == self._step else 0)
         self._step, self.budget = step, budget
-        writer = self.writer
         target_after = cutting.target_after if cutting else 0
-        is_target = target_after > 0 and self._awaited[kind].reach(step)
+        is_target = target_after > 0 and self._awaited.reach(kind, step)
         # Twice what waits for a target, since the gaps between large pieces are of no use.
-        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * sum(a.nbytes for a in self._awaited.values()))
-        writer.reclaim()
+        writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._awaited.nbytes)
+        if budget.puts < RECLAIMING_PUTS or (writer.slots_for_lots < 4 and budget.left_s > 0):
+            writer.reclaim()
 
         lot = Lot(self.rank, self.incarnation, step, kind, fields.count)
         lottery = Lottery(self._config.run.seed, lot)
@@ -97,6 +99,7 @@ class Rank:
         if not writer.catch_up(self.incarnation):
             writer.tally(step, lot.count)
             self._charge(kind, began, done=1)
+            writer.end()
             return Receipt(lot, lottery, 0, lot.count, Reason.RING_FULL, lambda: False)
 
         chunks: list[Chunk] = []
@@ -105,30 +108,26 @@ class Rank:
             wanted, cut = lot.count, Reason.RUN_ENDED
         else:
             wanted = min(lot.count, lottery.kept(share))
-            try:
-                if isinstance(fields, Fields):
-                    cut = self._copy(fields, lottery, wanted, stop_at, chunks)
-                    if cut == Reason.DEADLINE:
-                        done = (chunks[-1][1] if chunks else 0) / wanted
-                elif not (wanted or (is_target and lot.count)):
-                    cut = Reason.DEADLINE  # of no tickets
-                elif target_after and not is_target and not self._has_room_for_two(fields.room_bytes):
-                    cut = Reason.RING_FULL  # it would take the room that the targets need
-                else:
-                    cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
-            except BaseException:
-                for chunk in chunks:
-                    writer.extents.give_back(*chunk[2:])
-                raise
+            if isinstance(fields, Fields):
+                cut = self._copy(fields, lottery, wanted, stop_at, chunks)
+                if cut == Reason.DEADLINE:
+                    done = (chunks[-1][1] if chunks else 0) / wanted
+            elif not (wanted or (is_target and lot.count)):
+                cut = Reason.DEADLINE  # of no tickets
+            elif target_after and not is_target and not self._has_room_for_two(fields.room_bytes):
+                cut = Reason.RING_FULL  # it would take the room that the targets need
+            else:
+                cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
         kept = chunks[-1][1] if chunks else 0
         if kept and target_after:
-            self._awaited[kind].add(step + target_after, chunks[0][3])
+            self._awaited.add(kind, step + target_after, chunks[0][3])
         self._charge(kind, began, done)
         entry = LotEntry(
             self.incarnation, step, lot.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
             name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began,
         )  # fmt: skip
         published = writer.publish_lot(entry, chunks)
+        writer.end()
         return Receipt(lot, lottery, kept, wanted, cut, lambda: self._is_staged(published))
 
     def spend(self, seconds: float) -> None:
@@ -203,13 +202,15 @@ class Rank:
 
     def _has_room_for_two(self, nbytes: int) -> bool:
         writer = self.writer
+        if writer.extents.in_use + 2 * nbytes > len(writer.data) and self.budget.left_s > 0:
+            writer.reclaim()
         return writer.extents.in_use + 2 * nbytes <= len(writer.data) and writer.slots_for_lots >= 4
 
     def _take(self, nbytes: int, chunks: list[Chunk]) -> int | None:
         """Room for one more chunk, if there are also slots for it and its lot."""
         writer = self.writer
         offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
-        if offset is None:
+        if offset is None and self.budget.left_s > 0:
             writer.reclaim()
             offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
         return offset

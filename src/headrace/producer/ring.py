@@ -141,6 +141,10 @@ class Ring:
         at = 8 * (slot * SLOT_WORDS + BODY)
         self._table_bytes[at : at + len(body)] = body
 
+    def published(self, serial: int) -> Entry | None:
+        """None if its slot has been used again."""
+        return self.load(self.queue[serial % self.slots], serial)
+
     def load(self, slot: int, serial: int) -> Entry | None:
         """None unless the slot holds an intact entry with this serial."""
         kind = _TYPES.get(self.get(slot, TYPE)) if 0 <= slot < self.slots else None

@@ -5,7 +5,7 @@ docs/ring.md has the layout: a head of sizes, origin and strides, and then the v
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Mapping
 from typing import Any
 
@@ -65,21 +65,22 @@ class Whole:
 
 
 class Awaited:
-    """The steps of one kind that earlier ones have as their targets, and the room that those tie up."""
+    """The steps of each kind that earlier ones have as their targets, and the room that those tie up."""
 
     def __init__(self) -> None:
-        self._steps: deque[tuple[int, int]] = deque()
+        self._steps: defaultdict[str, deque[tuple[int, int]]] = defaultdict(deque)
         self.nbytes = 0
 
-    def add(self, step: int, nbytes: int) -> None:
-        self._steps.append((step, nbytes))
+    def add(self, kind: str, step: int, nbytes: int) -> None:
+        self._steps[kind].append((step, nbytes))
         self.nbytes += nbytes
 
-    def reach(self, step: int) -> bool:
-        """Forget the steps before this one. Returns whether it is awaited itself."""
-        while self._steps and self._steps[0][0] < step:
-            self.nbytes -= self._steps.popleft()[1]
-        return bool(self._steps) and self._steps[0][0] == step
+    def reach(self, kind: str, step: int) -> bool:
+        """Forget the kind's steps before this one. Returns whether it is awaited itself."""
+        steps = self._steps[kind]
+        while steps and steps[0][0] < step:
+            self.nbytes -= steps.popleft()[1]
+        return bool(steps) and steps[0][0] == step
 
 
 def _whole_array(name: str, value: Any, axes: int) -> Array:

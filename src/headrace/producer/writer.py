@@ -5,7 +5,7 @@ has the put's rows. Both come back in any order, so a block stuck on a frozen st
 """
 
 from collections import deque
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from headrace.core.columns import checksum
@@ -23,8 +23,8 @@ class Published:
 
     serial: int
     slot: int
-    chunk_slots: list[int] = field(default_factory=list)
-    extents: dict[int, tuple[int, int]] = field(default_factory=dict)  # by chunk slot, until freed
+    chunk_slots: list[int]
+    extents: dict[int, tuple[int, int]]  # by chunk slot, until freed
     staged: bool = False  # copied from the slot when that is reused
 
 
@@ -45,6 +45,7 @@ class RingWriter:
         self._recorded_incarnation = 0
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
         self._relayed: deque[ring.RelayedEntry] = deque(maxlen=MAX_WAITING_RELAYED)
+        self._midway = False
         self.catch_up(incarnation)
 
     @property
@@ -68,6 +69,15 @@ class RingWriter:
     @property
     def _slots_left(self) -> int:
         return self._ring.slots - self._slots_used + len(self._free_slots)
+
+    def begin(self) -> None:
+        """Before a put's changes. Without its `end`, an exception such as Ctrl-C's left them half made."""
+        if self._midway:
+            self._recover()
+        self._midway = True
+
+    def end(self) -> None:
+        self._midway = False
 
     def grow(self, capacity: int) -> None:
         self.extents.capacity = max(self.extents.capacity, min(capacity, len(self.data)))
@@ -136,10 +146,8 @@ class RingWriter:
             self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
             for mark in (ring.SENT, ring.SENDER, ring.FREED):
                 self._ring.set(slot, mark, 0)
-        published = self._publish(lot._replace(first_chunk=links[0]))
-        published.chunk_slots = slots
-        published.extents = {slot: chunk[2:] for slot, chunk in zip(slots, chunks, strict=True)}
-        return published
+        extents = {slot: chunk[2:] for slot, chunk in zip(slots, chunks, strict=True)}
+        return self._publish(lot._replace(first_chunk=links[0]), extents)
 
     def note_reserved(self, nbytes: int) -> None:
         self._header[ring.RESERVED] = max(self._header[ring.RESERVED], nbytes)
@@ -147,9 +155,11 @@ class RingWriter:
     def publish_relayed(self, entry: ring.RelayedEntry) -> None:
         """With no slot for it, it waits for a later call."""
         self._relayed.append(entry)
+        self.begin()
         self.reclaim()
         while self._relayed and self.slots_for_lots > 0:
             self._publish(self._relayed.popleft())
+        self.end()
 
     def note_blocked(self, seconds: float, step: int | None) -> None:
         if (blocked_us := int(seconds * 1e6)) >= self._header[ring.BLOCKED_US]:
@@ -158,6 +168,23 @@ class RingWriter:
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)
+
+    def _recover(self) -> None:
+        """What was published stands, and all else is free."""
+        self._live = [entry for entry in self._live if entry.serial <= self._serial]
+        taken = {slot for entry in self._live for slot in (entry.slot, *entry.chunk_slots)}
+        self._free_slots = [slot for slot in range(self._slots_used) if slot not in taken]
+        for slot in self._free_slots:
+            if self._ring.get(slot, ring.SERIAL) > self._serial:  # a later feeder would take it for an entry
+                self._ring.set(slot, ring.SERIAL, 0)
+        pieces = (piece for entry in self._live for piece in entry.extents.values())
+        self.extents = Extents.with_taken(self.extents.capacity, pieces)
+        self._releases = -1
+        last = self._ring.published(self._serial)
+        if isinstance(last, OpenEntry):
+            self._header[ring.INCARNATION] = self._recorded_incarnation = last.incarnation
+        elif last == self._load_tally():
+            self._header[ring.TALLY_SAMPLES] = 0
 
     def _load_tally(self) -> TallyEntry:
         return TallyEntry(
@@ -180,8 +207,9 @@ class RingWriter:
         self._header[ring.SLOTS_USED] = self._slots_used
         return self._slots_used - 1
 
-    def _publish(self, entry: Entry) -> Published:
-        published = Published(self._serial + 1, self._take_slot())
+    def _publish(self, entry: Entry, extents: dict[int, tuple[int, int]] | None = None) -> Published:
+        extents = extents or {}
+        published = Published(self._serial + 1, self._take_slot(), list(extents), extents)
         self._ring.store(published.slot, entry, published.serial)
         self._ring.queue[published.serial % self._ring.slots] = published.slot
         self._live.append(published)

@@ -119,7 +119,7 @@ class Exporter:
         tables["unrecorded"].extend(
             (rank, incarnation, first, last, samples)
             for (rank, incarnation), life in fold.incarnations.items()
-            for first, last, samples in sorted(life.unrecorded)
+            for first, last, samples, _ in sorted(life.unrecorded)
             if rank in chosen.ranks and chosen.steps.meets(first, last)
         )
         for table in tables.values():
