@@ -259,8 +259,10 @@ against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
 | Bug | Found by | Fix |
 |---|---|---|
 | **P1: the ledger counted 70 of 100 offered samples.** When a full ring twice counted equally large kinds of one step, the second row was taken for a repeat. | Reading `Ledger.unrecorded` | The row has the ring's serial |
-| **P1: with 2,000 kinds, a step blocked for 0.67 s, and with 4,000 for 3.5 s.** Each put looped over all the step's kinds, and all unsettled puts. | A kind for each patch of a mesh | Running sums, and fewer looks: 0.21 s and 0.39 s, on a busy machine |
-| **P1: a list of 20,000 plain lists blocked for 0.8 s** | The same probe | The clock is read every 256 samples, not every 16,384 |
+| **P1: with 2,000 kinds, a step blocked for 0.67 s, and with 4,000 for 3.5 s.** Each put looped over all the step's kinds, and all unsettled puts. | A kind for each patch of a mesh | Running sums, and fewer looks: 0.2 to 0.5 s with 2,000, on a busy machine. With 4,000 the calls alone still take up to 0.9 s in Python, and 0.4 s in C. |
+| **P1: after one slow step, a rank with many whole kinds dropped most of them as `deadline` for many light steps.** Each that had got no time claimed all of it, and only a few were corrected a step. In Python and C. | The same probe | Guesses are forgotten if a kind got no time in a step that left half of it unused |
+| An empty mesh was refused if it had `ghosts`, or another axis shorter than the tile | A rank with no cells | It has no samples |
+| **P1: a list of 20,000 plain lists blocked for 0.8 s** | Odd arguments | The clock is read every 256 samples, not every 16,384 |
 | A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
 | Threads that shared a Python `Producer` lost puts, with no error. So did a put during which a signal's handler closed it. | Four threads, a kind each | A lock; and that put raises |
 

@@ -17,6 +17,8 @@ from headrace.core.tickets import Lottery
 from headrace.producer import ring
 from headrace.producer.rank import Rank
 from tests.ledger.book import FEEDER, Book
+from tests.producer.rig import each_client
+from tests.producer.test_limits import SLOW
 from tests.producer.test_ring import MB, Drain, make_rank
 
 
@@ -127,15 +129,36 @@ def test_equal_tallies_of_one_step_both_count(dies_while_publishing):
         if not rank.put(0, kind, {"x": np.ones(10)}).kept and rank.writer.slots_for_lots < 2:
             rows += drain()
     if dies_while_publishing:
-        rank.writer.reclaim()
-        rank.writer.catch_up(rank.incarnation)
-        rank.writer.tally(1, 7)
-        rank.writer.catch_up(rank.incarnation)
+        for samples in (0, 7):
+            rows += drain()
+            rank.writer.tally(1, samples)
+            rank.writer.reclaim()
+            assert rank.writer.catch_up(rank.incarnation)
         rank.writer.tally(1, 7)  # as if the header had not been cleared
     drain.source.hung_up = True
     rows += drain()
     totals = Book().write(FEEDER, *rows).read().totals()
     assert totals["offered"] == 10 + 90 + 7 * dies_while_publishing
+
+
+@each_client
+def test_many_kinds_are_all_kept_again_soon_after_one_slow_step(make_world):
+    out = make_world("[simulation]\ndeadline_ms = 200").producer()
+    kinds, light, dropped = [f"patch-{number}" for number in range(60)], SLOW[:1], []
+    for kind in kinds:
+        out.declare(kind, tile=(1,))
+    for step in range(5):
+        mesh = light if step else SLOW[: 1 << 17]
+        dropped.append(sum(bool(out.put(step, kind, x=mesh).dropped) for kind in kinds))
+    assert dropped[0] > 40 and min(dropped[1:]) == 0, dropped
+
+
+@each_client
+def test_a_rank_with_no_cells_puts_an_empty_mesh(world):
+    out = world.producer()
+    out.declare("mesh", tile=(4, 4), ghosts=1)
+    shapes = [(0, 0), (0, 3), (3, 0), (2, 3), (6, 10)]
+    assert [out.put(n, "mesh", x=np.ones(shape)).offered for n, shape in enumerate(shapes)] == [0, 0, 0, 0, 2]
 
 
 def test_converting_a_list_of_slow_samples_heeds_the_deadline():

@@ -7,6 +7,8 @@
 #define LEAST_NEED_S 1e-9
 
 Budget hr_next_budget(const Budget *budget, const Kind *kinds, uint64_t random) {
+    if (budget->starved && budget->spent_s < budget->deadline_s / 2)
+        return (Budget){.deadline_s = budget->deadline_s, .forgets = true, .is_ahead = true};
     double needs_s = 0;
     for (; kinds; kinds = kinds->next) needs_s += kinds->need_s;
     bool take_turns = budget->has_whole && MARGIN * needs_s > budget->deadline_s;
@@ -16,7 +18,7 @@ Budget hr_next_budget(const Budget *budget, const Kind *kinds, uint64_t random) 
 bool hr_has_put(const Budget *budget, const Kind *kind) { return !budget->is_ahead && kind->need_s; }
 
 static double needed_s(const Budget *budget, const Kind *kind) {
-    return budget->is_ahead ? kind->need_s : kind->needed_s;
+    return budget->forgets ? 0 : budget->is_ahead ? kind->need_s : kind->needed_s;
 }
 
 static uint64_t turn(const Budget *budget, const Kind *kind) {
@@ -42,13 +44,14 @@ void hr_charge(Budget *budget, Kind *kinds, Kind *kind, double spent_s, double d
     double most_s = budget->deadline_s;
     for (; kinds; kinds = kinds->next) {
         if (budget->is_ahead) {
-            kinds->needed_s = kinds->need_s;
+            kinds->needed_s = needed_s(budget, kinds);
             kinds->need_s = 0;
         }
         most_s = MAX(most_s, kinds->need_s);
     }
     budget->is_ahead = false;
     budget->spent_s += spent_s;
+    budget->starved |= !done;
     double untried_s = budget->turns && kind->needed_s ? kind->needed_s : most_s;
     kind->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
 }

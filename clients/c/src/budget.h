@@ -9,6 +9,8 @@
 typedef struct {
     double deadline_s, spent_s;
     bool has_whole;
+    bool starved;   /* some kind got no time */
+    bool forgets;   /* the last step's needs */
     uint64_t turns; /* if not 0, the kinds take turns, in an order that this seeds */
     bool is_ahead;  /* of the kinds' needs, which are still the last step's */
 } Budget;

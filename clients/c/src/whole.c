@@ -98,14 +98,16 @@ headrace_status hr_count_pieces(const Fields *fields, const headrace_declaration
     const int64_t *sizes = fields->list->given.shape;
     double sample_bytes = (double)MAX(1, cell_bytes) * (double)bunch;
     *samples = declared->mesh_axes ? 1 : round_up(sizes[0], bunch) / bunch;
+    for (int axis = 0; axis < declared->mesh_axes; axis++)
+        if (!sizes[axis] || sizes[axis] == 2 * declared->ghosts[axis]) *samples = 0;
     for (int axis = 0; axis < declared->mesh_axes; axis++) {
         int64_t inner = sizes[axis] - 2 * declared->ghosts[axis], tile = declared->tile[axis];
-        if (inner && inner < tile)
+        if (*samples && inner < tile)
             return hr_fail(HEADRACE_BAD_ARGUMENT,
                            "Give a mesh at least as large as its tile: it has %ld cells (less ghosts) where "
                            "the tile has %ld.",
                            inner, tile);
-        *samples *= round_up(inner, tile) / tile;
+        if (*samples) *samples *= round_up(inner, tile) / tile;
         sample_bytes *= (double)(tile + 2 * declared->halo[axis]);
     }
     if (sample_bytes <= MAX_SAMPLE_BYTES) return HEADRACE_OK;

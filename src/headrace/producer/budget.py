@@ -5,6 +5,9 @@ leaves the later ones what they needed in the previous step, and if that is too 
 
 Whole arrays cannot be cut short, so a fair part of their time would be none. Where a step has such a kind
 and is too much, the kinds take turns instead: each step draws the order in which their needs are met.
+
+A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
+guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
 """
 
 from random import Random
@@ -19,7 +22,7 @@ class Budget:
         self._needs_s: dict[str, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
         self.has_whole = False
-        self._by_turns = False
+        self._by_turns = self._starved = False
         # What each kind needed in the step before, until it is put in this one. A step may have thousands.
         self._places: dict[str, int] = {}  # first to last, if the kinds take turns
         self._owed_s: list[float] = []
@@ -37,6 +40,8 @@ class Budget:
 
     def next_step(self, random: Random) -> "Budget":
         following, kinds = Budget(self._deadline_s), list(self._needs_s)
+        if self._starved and self.spent_s < self._deadline_s / 2:
+            return following
         if self.has_whole and MARGIN * sum(self._needs_s.values()) > self._deadline_s:
             following._by_turns, kinds = True, random.sample(kinds, len(kinds))
         following._places = {kind: place for place, kind in enumerate(kinds)}
@@ -56,6 +61,7 @@ class Budget:
     def charge(self, kind: str, spent_s: float, done: float) -> None:
         """`done` is the fraction of the kind's copying that there was time for."""
         self.spent_s += spent_s
+        self._starved |= not done
         # A kind that got no time is taken to need as much as any: a lower guess could starve it for good.
         untried_s = self._most_s
         if (place := self._places.get(kind)) is not None:

@@ -74,7 +74,9 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
         if not self.tile:
             return (-(-sizes[0] // (self.bunch or 1)),)
         inner = [size - 2 * ghosts for size, ghosts in zip(sizes, self.ghosts, strict=True)]
-        if any(size and size < tile for size, tile in zip(inner, self.tile, strict=True)):
+        if 0 in sizes or 0 in inner:
+            return (0,) * len(sizes)
+        if any(size < tile for size, tile in zip(inner, self.tile, strict=True)):
             raise ValueError(
                 f"Give a mesh at least as large as its tile {self.tile}, not {tuple(inner)} (less ghosts). "
                 "The mesh's axes come first, and then any components."
