@@ -261,6 +261,7 @@ against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
 | **P1: the ledger counted 70 of 100 offered samples.** When a full ring twice counted equally large kinds of one step, the second row was taken for a repeat. | Reading `Ledger.unrecorded` | The row has the ring's serial |
 | **P1: with 2,000 kinds, a step blocked for 0.67 s, and with 4,000 for 3.5 s.** Each put looped over all the step's kinds, and all unsettled puts. | A kind for each patch of a mesh | Running sums, and fewer looks: 0.2 to 0.5 s with 2,000, on a busy machine. With 4,000 the calls alone still take up to 0.9 s in Python, and 0.4 s in C. |
 | **P1: after one slow step, a rank with many whole kinds dropped most of them as `deadline` for many light steps.** Each that had got no time claimed all of it, and only a few were corrected a step. In Python and C. | The same probe | Guesses are forgotten if a kind got no time in a step that left half of it unused |
+| `audit --sample` hid a step's `ring_full` fate if another incarnation or kind had that step on record | Reading | It tells both |
 | An empty mesh was refused if it had `ghosts`, or another axis shorter than the tile | A rank with no cells | It has no samples |
 | **P1: a list of 20,000 plain lists blocked for 0.8 s** | Odd arguments | The clock is read every 256 samples, not every 16,384 |
 | A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
@@ -289,6 +290,8 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 
 - **A step hook that is not reproducible is not refused,** as the trial runs without hooks. One that took a large tensor's mean, on two trainers with
   different numbers of threads, had 3,096 of 3,136 samples rolled back. The ledger is right and the keeper warns, but the run does not stop.
+- Puts that a full ring could only count read as `open`, and are in no total, until their rank puts again or ends, or the run does.
+- A Python step with 4,000 kinds breaks P1 by the calls alone, at up to 0.9 s. A cut array with over 31 axes is dropped as `corrupt`, not refused.
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.

@@ -137,6 +137,13 @@ def test_the_audit_tells_of_unrecorded_steps(capsys):
     assert "rank 0 dropped 30 sample(s)" in capsys.readouterr().out
 
 
+def test_the_audit_tells_of_a_step_that_another_incarnation_could_only_count(capsys):
+    ledger = Book().write(FEEDER, Unrecorded(0, 8, LOT.step, LOT.step, 30)).read()
+    report.tell_fate(ledger, f"0:{LOT.step}:0", LOT.kind, Console(width=200))
+    recorded, counted = capsys.readouterr().out.splitlines()
+    assert "incarnation 7" in recorded and "(incarnation 8): dropped, reason ring_full" in counted
+
+
 def test_a_tally_that_was_still_growing_is_counted_once():
     book = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30, so_far=True))
     assert book.read().totals()["dropped"]["ring_full"] == 30

@@ -70,10 +70,17 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         details = {"reason": fate.reason, "version": fate.version, "process": fate.process}
         known = "".join(f", {name} {value}" for name, value in details.items() if value is not None)
         console.print(f"{sample} ({identity.kind}, incarnation {identity.incarnation}): {fate.state}{known}")
-    if found:
-        return
-    if any(gap.rank == rank and gap.first_step <= step <= gap.last_step for gap in ledger.unrecorded()):
-        console.print(f"{sample}: dropped, reason ring_full, if it was offered; only a count was recorded")
+    counted = {
+        steps.incarnation
+        for steps in ledger.unrecorded()
+        if steps.rank == rank and steps.first_step <= step <= steps.last_step
+    } - {identity.incarnation for identity in found if kind}
+    for incarnation in sorted(counted):
+        console.print(
+            f"{sample} (incarnation {incarnation}): dropped, reason ring_full, "
+            "if it was offered in a kind of which only a count was recorded"
+        )
+    if found or counted:
         return
     if not any(rank == gap.rank and step >= gap.from_step for gap in ledger.open_ranges()):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
