@@ -111,3 +111,32 @@ def test_samples_of_undone_versions_are_never_replayed():
     shop.add(1, 0, 1600, 16)
     replayed = [draw for _ in range(50) for draw in shop.buffer.draw(32) if not draw.fresh]
     assert {step for _, step, _ in tickets(replayed)} == set(range(1, 11))
+
+
+def test_replay_matches_what_was_seen_when_one_rank_is_far_heavier_than_many_others():
+    shop = Shop()
+    for step in range(40):
+        shop.add(0, step, 180, 180, width=8)
+        for rank in range(1, 21):
+            shop.add(rank, step, 1, 1, width=8)
+    while shop.buffer.ready:
+        shop.buffer.mark_used(shop.buffer.draw(64), 1)
+    replayed = []
+    for step in range(40, 240):
+        shop.add(21, step, 16, 16, width=8)
+        batch = tickets(d for d in shop.buffer.draw(32) if not d.fresh)
+        assert len(set(batch)) == 16
+        replayed += batch
+    assert sum(rank == 0 for rank, _, _ in replayed) / 3200 == pytest.approx(0.9, abs=0.03)
+
+
+def test_a_greatest_age_takes_the_same_share_of_large_blocks_as_of_small_ones():
+    shop, used = Shop(), Counter()
+    for step in range(400):
+        shop.add(0, step, 300, 300, width=8)
+        for rank in (1, 2, 3):
+            shop.add(rank, step, 4, 4, width=8)
+        shop.buffer.drop_born_before(step - 8, Reason.TOO_OLD)
+        for _ in range(4):
+            used.update(rank > 0 for rank, _, _ in tickets(shop.buffer.draw(32)))
+    assert used[True] / (400 * 12) == pytest.approx(used[False] / (400 * 300), rel=0.15)

@@ -2,13 +2,18 @@
 
 Both hold whole blocks. When the unseen part is full the block with the worst tickets goes, and is
 reported. The reservoir keeps the blocks with the lowest random keys, which is a uniform draw from the
-whole run. A batch takes a few samples from each of many blocks.
+whole run. A batch takes a few samples from each of many blocks, in proportion to their sizes: a block
+may have one sample or thousands, and it is the samples that must have equal chances.
 """
 
 import heapq
+from array import array
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from random import Random
+
+import numpy as np
 
 from headrace.core.columns import Columns
 from headrace.core.config import MB, Config
@@ -16,6 +21,8 @@ from headrace.core.records import Reason
 from headrace.core.tickets import Lottery, Span
 
 MIX = 16  # blocks that each half of a batch is drawn from
+MOST_OPEN = 4 * MIX  # where many of them are small
+MOST_WEIGHED = 8192  # blocks of the reservoir that compete for one batch, which bounds the work
 BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
 
 
@@ -31,7 +38,6 @@ class Stock:
     luck: float
     unseen: list[tuple[int, int]]
     seen: list[tuple[int, int]] = field(default_factory=list)
-    seen_count: int = 0
     used_in: int = 0  # the last version that took fresh samples from it
 
     @property
@@ -93,12 +99,61 @@ class Shelf:
                 yield self.stocks[self._place[luck]]
 
 
+class Reservoir(Shelf):
+    """The blocks that have seen samples. Those samples, laid end to end, make a circle to draw from."""
+
+    def __init__(self, capacity: float) -> None:
+        super().__init__(capacity, lambda stock: stock.luck)
+        self._counts = array("q")  # of seen samples, in the order of `stocks`
+
+    def note_seen(self, stock: Stock, lo: int, hi: int) -> None:
+        if stock not in self:  # what was seen of it before has been let go
+            stock.seen = []
+            self.add(stock)
+            self._counts.append(0)
+        self._counts[self._place[stock.luck]] += hi - lo
+        if stock.seen and stock.seen[-1][1] == lo:
+            lo = stock.seen.pop()[0]
+        stock.seen.append((lo, hi))
+
+    def remove(self, stock: Stock) -> None:
+        self._counts[self._place[stock.luck]] = self._counts[-1]
+        self._counts.pop()
+        super().remove(stock)
+
+    def draw(self, wanted: int, schemas: dict[str, bytes], random: Random) -> list[Draw]:
+        """Cut the circle into equal arcs and take some, so that each sample has the same chance."""
+        if not wanted or not self.stocks:
+            return []
+        stride = -(-len(self.stocks) // max(MOST_WEIGHED, 2 * wanted))
+        first = random.randrange(stride)
+        ends = np.frombuffer(self._counts, np.int64)[first::stride].cumsum().data
+        total, each = ends[-1], -(-wanted // MIX)
+        turn, arcs = random.randrange(total), range(0, total, each)
+        draws = []
+        for at in random.sample(arcs, min(len(arcs), 3 * MIX)):  # with spares, in case of misfits
+            stop = min(at + each, total)
+            while wanted and at < stop:
+                point = (at + turn) % total
+                place = bisect_right(ends, point)
+                stock = self.stocks[first + place * stride]
+                lo, hi = _run_from(stock.seen, ends[place] - point)
+                count = min(hi - lo, stop - at, wanted)
+                at += count
+                if fits(stock, schemas):
+                    draws.append(Draw(stock, lo, lo + count, False))
+                    wanted -= count
+            if not wanted:
+                break
+        return draws
+
+
 class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
         self._config, self._random, self._drop = config, random, drop
         self._unseen = Shelf(config.staging.unseen_mb * MB, lambda stock: stock.ticket)
-        self._reservoir = Shelf(config.staging.reservoir_mb * MB, lambda stock: stock.luck)
-        self._open: list[Stock] = []  # the blocks being drawn from; few, so that few are half used
+        self._reservoir = Reservoir(config.staging.reservoir_mb * MB)
+        self._open: dict[Stock, int] = {}  # being drawn from, and their sizes; few, so that few are half used
         self.ready = 0  # unseen samples that can be drawn
         self.dealt = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
@@ -132,23 +187,15 @@ class ReplayBuffer:
         draws = self._draw_fresh(wanted, schemas)
         fresh = _count(draws)
         replayed = (size - wanted) * fresh // wanted
-        draws += self._draw_seen(replayed, schemas)
+        draws += self._reservoir.draw(replayed, schemas, self._random)
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         return draws + self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         for draw in self._settle(draws):
-            stock = draw.stock
-            if stock not in self._reservoir:  # what was seen of it before has been let go
-                stock.seen, stock.seen_count = [], 0
-            if stock.seen and stock.seen[-1][1] == draw.lo:
-                stock.seen[-1] = (stock.seen[-1][0], draw.hi)
-            else:
-                stock.seen.append((draw.lo, draw.hi))
-            stock.seen_count += draw.hi - draw.lo
-            stock.used_in = version
+            draw.stock.used_in = version
             if self._config.training.replay_share:
-                self._reservoir.add(stock)
+                self._reservoir.note_seen(draw.stock, draw.lo, draw.hi)
         for stock in self._reservoir.overflow():
             self._reservoir.remove(stock)
 
@@ -193,57 +240,56 @@ class ReplayBuffer:
         stock.unseen = []
         self.ready -= _count(draws)
         self._unseen.remove(stock)
-        if stock in self._open:
-            self._open.remove(stock)
+        self._open.pop(stock, None)
         return draws
 
     def _draw_fresh(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
+        """Open blocks give in proportion to their sizes. All then wait as long, and run the same risks."""
         draws: list[Draw] = []
-        misfits = 0
-        each = -(-wanted // max(1, min(MIX, len(self._unseen.stocks))))
-        while wanted and self.ready and misfits < MIX:
-            while len(self._open) < min(MIX, len(self._unseen.stocks)):
-                if (stock := self._random.choice(self._unseen.stocks)) not in self._open:
-                    self._open.append(stock)
-            stock = self._open.pop(0)
-            self._open.append(stock)
-            if not fits(stock, schemas):
-                misfits += 1
-                continue
-            lo, hi = stock.unseen.pop()
-            stop = min(hi, lo + min(each, wanted))
-            draws.append(Draw(stock, lo, stop, True))
-            wanted -= stop - lo
-            self.ready -= stop - lo
-            self.dealt += stop - lo
-            if stop < hi:
-                stock.unseen.append((stop, hi))
-            elif not stock.unseen:
-                self._empty(stock)
+        while wanted and self.ready:
+            self._open_more()
+            sizes = [(stock, size) for stock, size in self._open.items() if fits(stock, schemas)]
+            if not sizes:
+                break
+            self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
+            asked, total = wanted, sum(size for _, size in sizes)
+            owed = self._random.randrange(total)  # rounds each part up or down at the right odds
+            for stock, size in sizes:
+                count, owed = divmod(owed + asked * size, total)
+                if count:
+                    draws.append(draw := self._take(stock, count))
+                    wanted -= draw.hi - draw.lo
         return draws
 
-    def _draw_seen(self, wanted: int, schemas: dict[str, bytes]) -> list[Draw]:
-        stocks, random = self._reservoir.stocks, self._random
-        if not wanted or not stocks:
-            return []
-        each = -(-wanted // min(MIX, len(stocks)))
-        # Large blocks come up more often, so that every seen sample has about the same chance.
-        candidates = random.sample(stocks, min(len(stocks), max(3 * MIX, min(wanted, 16 * MIX))))
-        candidates.sort(key=lambda stock: random.expovariate(max(1, stock.seen_count / each)))
-        draws = []
-        for position, stock in enumerate(candidates):
-            if not wanted:
-                break
-            if not fits(stock, schemas):
-                continue
-            lo, hi = random.choice(stock.seen)
-            count = min(max(each, -(-wanted // (len(candidates) - position))), wanted, hi - lo)
-            start = lo if count == hi - lo else random.randrange(lo, hi)
-            draws.append(Draw(stock, start, min(hi, start + count), False))
-            if start + count > hi:  # wrap round, or the ends of a block would be replayed less
-                draws.append(Draw(stock, lo, lo + start + count - hi, False))
-            wanted -= count
-        return draws
+    def _open_more(self) -> None:
+        """Small blocks count for little, or a batch could come from a single large one."""
+        stocks, opened = self._unseen.stocks, self._open
+        while len(opened) < min(MOST_OPEN, len(stocks)) and (
+            len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
+        ):
+            while (stock := self._random.choice(stocks)) in opened:
+                pass
+            opened[stock] = len(stock.span)
+
+    def _take(self, stock: Stock, most: int) -> Draw:
+        lo, hi = stock.unseen.pop()
+        stop = min(hi, lo + most)
+        self.ready -= stop - lo
+        self.dealt += stop - lo
+        if stop < hi:
+            stock.unseen.append((stop, hi))
+        elif not stock.unseen:
+            self._empty(stock)
+        return Draw(stock, lo, stop, True)
+
+
+def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]:
+    """From the sample that is this far before the end of them all, to the end of its own range."""
+    for lo, hi in reversed(ranges):
+        if before_end <= hi - lo:
+            break
+        before_end -= hi - lo
+    return hi - before_end, hi
 
 
 def _count(draws: list[Draw]) -> int:
