@@ -139,7 +139,7 @@ class Feeders:
                 self._clock(),
                 used_bytes=books.counts.get("used_bytes", 0),
                 fill=statistics.fmean(status.fill for status in fed),
-                capacity=len(fed) * self._config.staging.unseen_mb * MB,
+                capacity=sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB,
                 demand=demand,
                 step_s=statistics.median(steps_s or [0.0]),
             )

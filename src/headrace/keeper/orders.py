@@ -1,6 +1,7 @@
 """The keeper's end of the control tree: two heads in each group, and what each group is told."""
 
 from collections.abc import Callable
+from statistics import median_low
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
@@ -15,6 +16,7 @@ from headrace.keeper.scribe import Scribe
 HEADS = 2
 INVITE_AFTER_S = 0.8
 HUNGRY_FILL = 0.5
+LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 MAX_BACKLOG_BYTES = 1 << 20
 
 
@@ -77,6 +79,8 @@ class Orders(Receiver):
         silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(answering, scribe.head)
         # Only a published commit is shown, but the one to load must go with the head's version and state.
         commit, latest = published.head.commit, scribe.head.commit
+        laggards = _laggards(statuses) if last_samples else set()
+        takers = {s: status for s, status in statuses.items() if status.active and s not in laggards}
         self._dismiss(self.links.keys() - roster.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             chosen = self._choose_heads(group, silent)
@@ -85,7 +89,7 @@ class Orders(Receiver):
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
-            appetites = self._appetites(g, own, statuses)
+            appetites = self._appetites(g, own, takers)
             order = Order(
                 term=scribe.head.term,
                 serial=self._serial,
@@ -115,7 +119,8 @@ class Orders(Receiver):
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=burst_bytes,
                 restore=scribe.books.restore,
-                hungry=tuple(s for s in appetites if statuses[s].active and statuses[s].fill < HUNGRY_FILL),
+                hungry=tuple(s for s in appetites if s in takers and takers[s].fill < HUNGRY_FILL),
+                laggards=tuple(member for member in members if member in laggards),
             )
             for head in chosen:
                 link = self.links[head]
@@ -184,9 +189,16 @@ class Orders(Receiver):
             if (version := self._rounds.verdict(trainer, offer)) is not None
         }
 
-    def _appetites(self, group: int, own: list[Status], statuses: dict[int, Status]) -> dict[int, float]:
+    def _appetites(self, group: int, own: list[Status], takers: dict[int, Status]) -> dict[int, float]:
         appetites = {status.stager: status.appetite for status in own}
-        if not any(status.active for status in own) and (fed := [s for s in statuses.values() if s.active]):
-            outsider = fed[group * 7919 % len(fed)]
+        if takers and not any(status.stager in takers for status in own):
+            outsider = list(takers.values())[group * 7919 % len(takers)]
             appetites[outsider.stager] = outsider.appetite
         return appetites
+
+
+def _laggards(statuses: dict[int, Status]) -> set[int]:
+    """Those whose trainers are so slow that the run's end should not wait for them to use their stock."""
+    times_s = {stager: status.batch_s for stager, status in statuses.items() if status.batch_s > 0}
+    most_s = max(LAGGARD_S, LAGGARD_TIMES * median_low(times_s.values() or [0.0]))
+    return {stager for stager, batch_s in times_s.items() if batch_s > most_s}

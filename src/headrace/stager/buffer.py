@@ -164,6 +164,11 @@ class ReplayBuffer:
         return self._unseen.nbytes / self._unseen.capacity
 
     @property
+    def payload(self) -> float:
+        """The share of `fill` that is not overhead."""
+        return 1 - BLOCK_OVERHEAD_BYTES * len(self._unseen.stocks) / max(1, self._unseen.nbytes)
+
+    @property
     def reservoir_fill(self) -> float:
         return self._reservoir.nbytes / self._reservoir.capacity
 

@@ -183,7 +183,7 @@ class Dealer:
         if max_age_s := view.config.drops.max_age_s:
             self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
         self._deal()
-        if idle and view.order and not view.diary.full:
+        if view.order and (idle or view.me in view.order.laggards) and not view.diary.full:
             self._hand_on(view.order.hungry)
 
     def close(self) -> None:

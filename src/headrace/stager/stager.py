@@ -25,7 +25,6 @@ PAGE_EVERY_S = 0.25
 FAREWELL_S = 0.3  # for a head to pass the last order on
 WARM_STEPS, VECTORS_IN_A_ROUND = 4, 4
 SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
-LAGGARD_SCALE = 0.25  # of the batch that it asks for
 
 
 class Stager(Receiver):
@@ -118,18 +117,13 @@ class Stager(Receiver):
         self._reducer.links.tick()
         self.trainers.tick()
         if not view.closing:
-            self._dealer.tick(idle=not self._has_takers())
+            self._dealer.tick(idle=not self.trainers.active())
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / (view.config.staging.unseen_mb * MB)
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
         self._gauge.glance([seat for seat in self.trainers.seats.values() if not seat.dismissed])
         if view.clock() >= self._page_at:
             self._page_at = view.clock() + PAGE_EVERY_S
             self._uplink.send_pages(self._gauge.read())
-
-    def _has_takers(self) -> bool:
-        """At the end, a far slower trainer does not count, or the run would wait for it to use its stock."""
-        ending = self.view.order is not None and self.view.order.last_samples
-        return any(not ending or seat.scale >= LAGGARD_SCALE for seat in self.trainers.active())
 
     def _warm(self) -> None:
         """Buffers fill in a run's first steps, and page faults would then slow every round several times."""
@@ -191,6 +185,8 @@ class Stager(Receiver):
             fill=self._peak_fill + self._overflow,
             # A stager with no trainer takes a little: that is all the room there is before trainers come.
             appetite=sum(seat.scale for seat in active) * room**2 + 0.01 * room + 1e-4,
+            payload=self._dealer.buffer.payload,
+            batch_s=min((seat.turnaround_s / seat.scale for seat in active), default=0.0),
         )
         self._uplink.send_status(status)
         self._log.fetch(status.lacks)

@@ -66,6 +66,7 @@ class Order(Message):
     checkpoint: FileRef | None
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     hungry: tuple[int, ...] = ()  # those with an appetite whose trainers could take more samples
+    laggards: tuple[int, ...] = ()  # those that must hand their samples on, though they have trainers
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
 
 
@@ -103,6 +104,8 @@ class Status(Message):
     unseen: int  # in its custody and not yet used
     fill: float  # of the unseen buffer, at its fullest since the last beat; over 1 if it overflowed
     appetite: float
+    payload: Amount = 1.0  # how much of that fill is the samples' own bytes
+    batch_s: float = 0.0  # what its fastest trainer needs for a batch of full size, if that is known
 
 
 class Pages(Message):

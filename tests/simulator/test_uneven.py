@@ -1,0 +1,61 @@
+"""Calm runs with very uneven trainers, ranks or samples."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+from typing import Any
+
+import pytest
+from msgspec import structs
+
+from headrace.core.config import SimulationSettings
+from headrace.core.records import Phase
+from tests.simulator.checks import Checks
+from tests.simulator.scenario import draw
+from tests.simulator.site import Site
+from tests.simulator.story import _undisturbed
+from tests.simulator.world import World
+
+
+@contextmanager
+def calm(stagers: int, staging: dict[str, Any], **load: Any) -> Iterator[tuple[World, Site]]:
+    nodes = {"homes": tuple(range(stagers)), "stagers": stagers, "feeders": 1, "ranks": 1}
+    scenario = replace(draw(0), **nodes, **load, batch=16, ending="stop")
+    config = structs.replace(
+        scenario.config,
+        simulation=SimulationSettings(1),
+        staging=structs.replace(scenario.config.staging, **staging),
+    )
+    scenario, world = replace(scenario, config=config), World(0, False)
+    site = Site(world, scenario)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        yield world, site
+
+
+@pytest.mark.parametrize(("stagers", "group_size", "slow"), [(3, 0, 1), (3, 1, 1), (5, 5, 2)])
+def test_the_others_take_slow_trainers_samples_at_the_end_and_none_is_dropped(stagers, group_size, slow):
+    load = {"step_s": 0.2, "lot_samples": 8 * stagers // 3, "compute_s": 0.05}
+    with calm(stagers, {"group_size": group_size}, **load) as (world, site):
+        world.run(2)
+        for trainer in site.of("trainer")[:slow]:
+            trainer.program.slowness = 40
+        world.run(20)
+        site.stopping, site.resuming = True, False
+        world.run(20)  # by itself, one needs 38 simulated seconds
+        assert site.truth.head.phase is Phase.CLOSED
+        checks = Checks(site)
+        assert not list(checks.violations())
+        totals = checks.ledger.totals()
+        assert totals["used"] == totals["staged"] > 0
+        hops = [hop for facts in checks.ledger._fold.lots.values() for _, _, hop, _, _ in facts.custody]
+        assert max(hops) <= 3  # slow ones do not pass samples to each other
+
+
+def test_the_keep_rate_is_steady_when_blocks_are_mostly_overhead():
+    with calm(1, {"unseen_mb": 0.125}, step_s=0.05, lot_samples=12, compute_s=0.1) as (world, site):
+        world.run(30)
+        site.stopping, site.resuming = True, False
+        world.run(20)
+        lots = Checks(site).ledger._fold.lots
+        rates = [facts.offered.keep_share for lot, facts in lots.items() if lot.step > 200]
+        assert len(rates) > 300 and max(rates) < 1.4 * min(rates)
