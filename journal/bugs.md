@@ -224,7 +224,12 @@ its own record of puts and batches.
 | Two trainers that changed different huge or infinite elements of one buffer each got a part of their value | Reading, for that fix | Each element has its own weight, which doubles a floating buffer's part of the vector |
 | A rank that outran its ring's table lost 5% of a run's samples, yet the audit showed every rank 100% used, and `--sample` said that there was no such sample | 20,000 tiny steps in a tight loop | The audit names such ranks, and gives those samples' fate |
 | Under overload, ranks that put one sample a step had 6% used, and those that put 600 had 13%. A stager took a lone sample's ticket to be uniform up to 1, though it had won below the keep rate, and evicted it first. | Very uneven ranks, and `Ledger.bias()` | A ticket counts as the least share at which it wins: 14.0% and 13.3%, in one run |
-| A 15 s stream had not drained after 70 s: two trainers sat idle while one that was 20 times slower worked through its stager's stock | Trainers of three speeds | Once no more samples are coming, its stager hands them on: 37 s. Only within its group, so a group of nothing but slow trainers still holds up the end. |
+| A 15 s stream had not drained after 70 s: two trainers sat idle while one that was 20 times slower worked through its stager's stock | Trainers of three speeds | Once no more samples are coming, its stager hands them on: 37 s. |
+| That worked only within a group, missed a slow trainer whose batches had not shrunk yet, and let two slow ones pass blocks to and fro | Review; five trainers in groups of two had not drained an 8 s stream after 33 s | The keeper names those that need four times the median for a batch, and a taker in another group if need be: 18 s |
+| **Replay was uniform over blocks, not samples.** A rank that offered 92% of all samples had 49% of the replays; huge samples that were 2% had 15%. | One heavy rank among five of one sample a step; mixed sizes | Equal arcs of all seen samples: 92.1% |
+| Under a greatest age, ranks with small lots had 64% used and a heavy one 29%: each open block gave as many samples, so large ones expired half used | Uneven ranks and `max_age_s` | Blocks give in proportion to their sizes: 28% and 29% |
+| With samples of 8 bytes the keep rate swung between 0.21 and 1, and tenths of the run had 21% to 51% used. The controller took the blocks' overhead for room. | Tiny samples, small buffers | Stagers report the payload's share: it settles at 0.30 |
+| A heavy rank with a long step, or a dump at every thirtieth step, always met the keep rate at its highest: 61% used, against 51% and 55% for the rest | Different periods | A rare kind's demand is measured by its own period, and the controller looks back over the longest period that matters: 53% against 50%, and 56% against 54% |
 | A TorchScript model with a buffer crashed the constructor | `torch.jit.script` | Its table of buffers is only indexed |
 | Each version's gradients overwrote the last, so an optimizer that kept `p.grad` was refused as not reproducible | An optimistic SGD | The memory is used again only if nothing refers to it; a GPU hands out a copy (run on a CPU only) |
 | An optimizer that kept a basis from `eigh` was refused too: a load made it row-major, and products rounded differently | One like SOAP | A snapshot keeps a matrix transposed |

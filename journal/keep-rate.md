@@ -21,6 +21,12 @@ The peak and not the mean, because a step arrives as one burst: a mean of 0.5 ca
 step. Feeders report demand averaged over whole steps, because a fixed window that holds now one burst and now two would
 make the rate swing, and a swinging rate favours some times over others.
 
+Ranks and kinds may have different periods. A rare kind's demand is averaged over its own, and the peak is taken over the longest
+period among all but the slowest fifth of the bytes. With the median period, a heavy rank that stepped every 4 s among light ones at
+0.1 s drove a sawtooth from 0.35 to 0.59 and always met its top; now the rate holds at 0.50. The price: a rare dump that does not
+fit the buffers lowers the rate for everything, as a step that does not fit always did.
+Measuring every kind by its own period was tried first: for one that comes in a third of the steps, by chance, it doubled the noise.
+
 The rate stays at 1 until the buffers first pass 0.9. Otherwise a light load would lose samples while its trainers are
 still importing PyTorch.
 
@@ -29,7 +35,8 @@ still importing PyTorch.
 Eviction is by whole blocks. Judging a block by its worst or its middle ticket would favour heavy ranks, whose lots are
 cut into many blocks, some of them all low tickets. So each block is judged by one of its tickets drawn at random, which
 gives every sample the right chance. Batches draw from sixteen open blocks at a time; drawing from all would leave every
-block half used, and half the buffer wasted.
+block half used, and half the buffer wasted. Each gives in proportion to its size, and up to 64 are open if many are small. Taking
+as many from each favoured small blocks, both here and in the reservoir: see [bugs.md](bugs.md).
 
 Half of each batch is replayed from a reservoir over the whole run. Measured before the design: error 17.2 with that,
 30.9 with no replay, and 16.5 for shuffled offline training.

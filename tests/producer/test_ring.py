@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from headrace.core.config import Config, DropSettings
+from headrace.core.cycle import cycle_s
 from headrace.core.diary import Diary
 from headrace.core.records import Dropped, Held, Offered, RankClosed, Reason, Unrecorded, unpack_rows
 from headrace.feeder.backlog import Backlog
@@ -154,14 +155,30 @@ def test_block_size(kept, sample_bytes, trainers, samples):
     assert block_samples(kept, kept * sample_bytes, trainers) == samples
 
 
+def rate_of(demand: Demand, now: float, keep_rate: float) -> float:
+    return sum(rate for _, rate in demand.flows(now, keep_rate))
+
+
 def test_demand_follows_whole_steps_and_fades():
     demand = Demand()
     for step in range(5):
-        demand.note(1, step, 20.0 * step, 1000, weight=1)
-        demand.note(1, step, 20.0 * step + 1, 100, weight=10)
-    assert demand.rate(81, keep_rate=0.05) == demand.rate(99, keep_rate=0.05) == pytest.approx(100)
-    assert demand.rate(81, keep_rate=0.5) == pytest.approx(60)  # the favoured kind is all kept already
-    assert demand.rate(480, keep_rate=0.05) == pytest.approx(10)
+        demand.note(1, step, 20.0 * step, 1000, ("fields", 1))
+        demand.note(1, step, 20.0 * step + 1, 100, ("ions", 10))
+    assert rate_of(demand, 81, 0.05) == rate_of(demand, 99, 0.05) == pytest.approx(100)
+    assert rate_of(demand, 81, 0.5) == pytest.approx(60)  # the favoured kind is all kept already
+    assert rate_of(demand, 480, 0.05) == pytest.approx(10)
+
+
+def test_a_kind_that_comes_at_every_thirtieth_step_makes_a_steady_demand_and_is_soon_forgotten():
+    demand = Demand()
+    for step in range(500):
+        demand.note(1, step, step, 100, ("fields", 1))
+        demand.note(1, step, step, 6000 * (step % 30 == 0 and step < 150), ("dump", 1))
+        if 30 <= step <= 150:
+            assert rate_of(demand, step, 1) == pytest.approx(300)
+            assert cycle_s(demand.flows(step, 1)) == 30
+    assert rate_of(demand, 499, 1) == pytest.approx(100, rel=0.01)
+    assert cycle_s(demand.flows(499, 1)) == 1
 
 
 def test_a_strided_array_is_copied_without_a_large_temporary_that_malloc_would_keep():

@@ -1,41 +1,74 @@
-"""How fast a rank offers bytes. Output comes in bursts, so it is measured by the step, not the second."""
+"""How fast a rank offers bytes. Output comes in bursts, so it is measured by the step, not the second.
+
+A rare kind is measured by its own period. Otherwise a dump at every thirtieth step would make the demand,
+and so the keep rate, swing in time with it, and the dump would always meet the rate at its highest.
+"""
 
 from collections import defaultdict
 
-SMOOTHING = 0.3  # the newest step's weight
-LATE_STEPS = 2  # a rank that is silent for this many periods begins to count for less
+SMOOTHING = 0.3  # the newest burst's weight
+LATE_PERIODS = 2  # a rank or a rare kind that is silent for this many begins to count for less
+FADING = 3  # a kind that the rank has gone on without is probably over, so it fades by this power
+RARE_STEPS, RARE_S = 1.5, 1.0  # a rare kind's period exceeds both; the keep rate cannot follow a shorter one
+
+Kind = tuple[str, float]  # its name, and its weight in the policy
+
+
+class Rhythm:
+    """The usual time between bursts and each kind's usual bytes in one, once a second burst has begun."""
+
+    def __init__(self) -> None:
+        self.period_s = 0.0
+        self.began_at = float("inf")
+        self.present: defaultdict[Kind, float] = defaultdict(float)
+        self.usual: dict[Kind, float] = {}
+
+    def begin(self, at: float) -> None:
+        if at > self.began_at:
+            gain = SMOOTHING if self.period_s else 1.0
+            self.period_s += gain * (at - self.began_at - self.period_s)
+            self.usual = {
+                kind: (1 - gain) * self.usual.get(kind, 0.0) + gain * self.present[kind]
+                for kind in self.usual | self.present
+            }
+            self.present.clear()
+        self.began_at = at
+
+    def lateness(self, now: float) -> float:
+        """1 until it is late. Call once the period is known."""
+        return max(1.0, (now - self.began_at) / (LATE_PERIODS * self.period_s))
 
 
 class Demand:
     def __init__(self) -> None:
-        self.step_s = 0.0
         self._step: tuple[int, int] | None = None
-        self._began_at = 0.0
-        # Bytes by the policy's weight: of the present step, and of the usual one.
-        self._present: defaultdict[float, float] = defaultdict(float)
-        self._usual: dict[float, float] = {}
+        self._steps = Rhythm()
+        self._own: defaultdict[Kind, Rhythm] = defaultdict(Rhythm)
 
-    def note(self, incarnation: int, step: int, put_at: float, nbytes: int, weight: float) -> None:
+    def note(self, incarnation: int, step: int, put_at: float, nbytes: int, kind: Kind) -> None:
         if (incarnation, step) != self._step:
-            if self._step is not None and put_at > self._began_at:
-                gain = SMOOTHING if self.step_s else 1.0
-                self.step_s += gain * (put_at - self._began_at - self.step_s)
-                self._usual = {
-                    key: (1 - gain) * self._usual.get(key, 0.0) + gain * self._present[key]
-                    for key in sorted({*self._usual, *self._present})
-                }
-                self._present.clear()
-            self._step, self._began_at = (incarnation, step), put_at
-        self._present[weight] += nbytes
+            self._step = (incarnation, step)
+            self._steps.begin(put_at)
+        if nbytes:
+            self._own[kind].begin(put_at)
+            self._own[kind].present[kind] += nbytes
+            self._steps.present[kind] += nbytes
+
+    @property
+    def step_s(self) -> float:
+        return self._steps.period_s
 
     @property
     def step_bytes(self) -> float:
-        return sum((self._usual or self._present).values())
+        return sum((self._steps.usual or self._steps.present).values())
 
-    def rate(self, now: float, keep_rate: float) -> float:
-        """Bytes a second that the rank would keep for each unit of keep rate; 0 until a period is known."""
-        if not self.step_s:
-            return 0.0
+    def flows(self, now: float, keep_rate: float) -> list[tuple[float, float]]:
+        """For each kind, its period and the bytes a second kept of it for each unit of keep rate."""
+        flows, steps = [], self._steps
         most = 1 / keep_rate if keep_rate > 0 else float("inf")
-        step_bytes = sum(nbytes * min(weight, most) for weight, nbytes in self._usual.items())
-        return step_bytes / max(self.step_s, (now - self._began_at) / LATE_STEPS)
+        for kind, nbytes in steps.usual.items():
+            period_s, own = steps.period_s, self._own[kind]
+            if own.period_s > max(RARE_S, RARE_STEPS * period_s):
+                period_s, nbytes = own.period_s, own.usual[kind] * own.lateness(steps.began_at) ** -FADING
+            flows.append((period_s, nbytes * min(kind[1], most) / period_s / steps.lateness(now)))
+        return flows

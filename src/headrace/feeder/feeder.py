@@ -11,6 +11,7 @@ from statistics import median
 import msgspec
 
 from headrace.core.config import Config
+from headrace.core.cycle import cycle_s
 from headrace.core.diary import Diary
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host, new_id
@@ -129,7 +130,8 @@ class Feeder:
             self._diary.complete_to = self._segment_at_report
         self._segment_at_report = news.segment if news else 0
         keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
-        demand = float(sum(source.demand.rate(now, keep_rate) for source in running))
+        flows = [flow for source in running for flow in source.demand.flows(now, keep_rate)]
+        demand = float(sum(rate for _, rate in flows))
         self._sender.step_bytes = demand * keep_rate * step_s
         return FeederReport(
             self.id,
@@ -143,6 +145,7 @@ class Feeder:
             blocked_ms=self._blocked_ms,
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),
+            cycle_s=cycle_s(flows),
         )
 
 

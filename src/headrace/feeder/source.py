@@ -192,7 +192,7 @@ class Source:
             entry = entry._replace(nbytes=recipe.cut_bytes(lot.count, entry.nbytes))
             chunks = [(slot, c._replace(nbytes=entry.nbytes * c.hi // lot.count)) for slot, c in chunks[:1]]
         self.demand.note(
-            lot.incarnation, lot.step, entry.put_at, entry.nbytes, self._drops.weight(lot.rank, kind)
+            lot.incarnation, lot.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(lot.rank, kind))
         )
         intact = chunks[-1][1].hi if chunks else 0
 

@@ -8,6 +8,7 @@ import msgspec
 
 from headrace.core.bounds import MAX_AMOUNT
 from headrace.core.config import MB, Config
+from headrace.core.cycle import cycle_s
 from headrace.core.host import Host
 from headrace.core.messages import Bulletin, FeederReport
 from headrace.core.records import Joined, Lost, Phase
@@ -133,7 +134,8 @@ class Feeders:
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode its order
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
-            demand = sum(report.demand for report in self.reports.values())
+            flows = [(report.cycle_s, report.demand) for report in self.reports.values()]
+            demand = sum(rate for _, rate in flows)
             demand *= 1 - self._config.training.held_out_share  # the rest fills no buffer
             self.throttle.update(
                 self._clock(),
@@ -141,6 +143,6 @@ class Feeders:
                 fill=statistics.fmean(status.fill for status in fed),
                 capacity=sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB,
                 demand=demand,
-                step_s=statistics.median(steps_s or [0.0]),
+                step_s=max(statistics.median(steps_s or [0.0]), cycle_s(flows)),
             )
             books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand

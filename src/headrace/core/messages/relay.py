@@ -49,6 +49,7 @@ class FeederReport(Struct, array_like=True):
     blocked_ms: float  # the longest that a step has ever blocked one of its ranks
     burst_bytes: Amount = 0.0  # what its ranks offer in a step, or expect to
     sockets: Int31 = 0
+    cycle_s: Amount = 0.0  # see cycle.py
 
 
 class FeederReports(Message):
