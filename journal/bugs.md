@@ -240,6 +240,7 @@ its own record of puts and batches.
 | A step hook that added noise to the gradient split two replicas at every version: 3,128 of 3,136 samples were rolled back | Such a hook | PyTorch's CPU generator is seeded from the update |
 | Reading `optimizer.state[p]` for a weight with no state yet counted as corruption | Reading | Empty entries are left out |
 | A thread that fetched batches ahead, or closed the trainer, crashed in `poll` | Such threads | The first is refused in plain words, and `close` waits for the other thread's call |
+| With master weights or Lookahead, a trainer with other initial weights counted as another model. A wrapper of two optimizers with no `state` crashed the constructor. | Such optimizers | The trial overwrites all state that has a weight's shape |
 | A learning rate set by hand was undone without a word | Reading | The trainer warns |
 | `batches`, `LocalRun` and fields' names refused NumPy's scalars, and a number in `env` killed the supervisor's thread | Passing them to every call | They are converted |
 

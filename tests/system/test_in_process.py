@@ -9,6 +9,7 @@ import pytest
 import torch
 
 import headrace
+from tests.system.rig import until
 
 
 def test_training_starts_from_the_model_as_it_is_when_the_loop_begins(tmp_path):
@@ -26,7 +27,8 @@ def test_training_starts_from_the_model_as_it_is_when_the_loop_begins(tmp_path):
         plain = copy.deepcopy(model)
         model(torch.ones(5, 2)).sum().backward()  # a warm-up
         with headrace.Producer(tmp_path, rank=one - 1, node="feeder-0") as out:
-            out.put(one, kind, **{field: np.random.default_rng(0).random((4, 2), np.float32)})
+            receipt = out.put(one, kind, **{field: np.random.default_rng(0).random((4, 2), np.float32)})
+            until(lambda: receipt.staged, "for the feeder, which may not be listening yet")
         for batch in trainer.batches(4 * one):
             for each in (model, plain):
                 (loss := each(batch["x"]).mean()).backward()

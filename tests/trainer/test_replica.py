@@ -366,6 +366,58 @@ def test_looking_at_the_optimizers_state_for_an_unused_weight_changes_no_version
     assert replica.digest() == before
 
 
+class Mastered(optim.SGD):
+    """Trains a wider copy of the weights."""
+
+    def __init__(self, parameters, lr):
+        super().__init__(parameters, lr)
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["master"] = parameter.detach().double()
+
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            parameter.data.copy_(self.state[parameter]["master"].sub_(parameter.grad))
+
+
+class Both:
+    """Two optimizers as one."""
+
+    def __init__(self, parameters, lr):
+        first, *rest = parameters
+        self.parts = [optim.Muon([first], lr), optim.Adam(rest, lr)]
+
+    @property
+    def param_groups(self):
+        return [group for part in self.parts for group in part.param_groups]
+
+    def step(self):
+        for part in self.parts:
+            part.step()
+
+    def state_dict(self):
+        return {"parts": [part.state_dict() for part in self.parts]}
+
+    def load_state_dict(self, saved):
+        for part, state in zip(self.parts, saved["parts"], strict=True):
+            part.load_state_dict(state)
+
+
+def test_an_optimizer_that_starts_from_a_copy_of_the_weights_admits_a_joiner_with_others():
+    first, joiner = (make(optimizer=Mastered, seed=seed) for seed in (1, 2))
+    assert first[1].spec == joiner[1].spec
+    joiner[1].load(first[1].save())
+    train_together([first, joiner], 2)
+    assert first[1].digest() == joiner[1].digest()
+
+
+def test_two_optimizers_may_be_wrapped_as_one():
+    first, joiner = (make(optimizer=Both, seed=seed) for seed in (1, 2))
+    train_together([first], 2)
+    joiner[1].load(first[1].save())
+    train_together([first, joiner], 2)
+    assert (first[1].spec, first[1].digest()) == (joiner[1].spec, joiner[1].digest())
+
+
 class Noisy(optim.SGD):
     def step(self):
         for parameter in self.param_groups[0]["params"]:

@@ -11,9 +11,24 @@ from torch import Tensor
 from torch.optim import SGD, Adam, AdamW, Optimizer
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
+from headrace.trainer.gradients import as_real
+from headrace.wire import snapshot
+
 
 def parameters_of(optimizer: Optimizer) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def shaped_like_weights(optimizer: Optimizer) -> list[Tensor]:
+    """The state's floating tensors that have some parameter's shape, wherever a wrapper keeps them."""
+    shapes = {as_real(parameter.detach()).shape for parameter in parameters_of(optimizer) if parameter.dim()}
+    _, tensors = snapshot.flatten(optimizer.state_dict(), canonical=True)
+    alike = [tensor for tensor in tensors if tensor.shape in shapes and tensor.is_floating_point()]
+    # A scalar is as likely to be a rate or a count of steps, so only a scalar weight's own are taken.
+    for parameter, state in getattr(optimizer, "state", {}).items():
+        if isinstance(parameter, Tensor) and not parameter.dim():
+            alike += [v for k, v in state.items() if k != "step" and isinstance(v, Tensor) and not v.dim()]
+    return alike
 
 
 def is_thread_proof(optimizer: Optimizer) -> bool:
@@ -78,7 +93,7 @@ def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
             old.update(new)
     optimizer.param_groups[:] = groups
     for number, parameter in enumerate(parameters_of(optimizer)):
-        loaded = optimizer.state.get(parameter, {})
+        loaded = getattr(optimizer, "state", {}).get(parameter, {})
         for key, value in saved.get("state", {}).get(number, {}).items():
             if key in loaded:
                 loaded[key] = _exact(value, loaded[key], parameter)

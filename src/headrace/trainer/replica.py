@@ -247,10 +247,8 @@ class TorchReplica:
         known = np.resize(_PATTERN, length).astype(self._gradients.dtype)
         for parameter in trained:
             _fill(parameter, known)
-            # An optimizer may have started its state from the weights.
-            for key, value in self._optimizer.state.get(parameter, {}).items():
-                if key != "step" and _form(value) == _form(parameter):
-                    _fill(value, np.abs(known[: as_real(value).numel()]))
+        for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
+            _fill(value, np.abs(np.resize(_PATTERN, as_real(value).numel())))
         self._clear_gradients()
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
