@@ -303,6 +303,9 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
 - With `--resume` on only one of three keepers, another can take charge first and dismiss everybody. The first then waits alone.
 - While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.
+- **A ring that is too small for a step starves the later kind.** With 3 MB for two kinds of 2.5 MB, the first had 100% used and the second 20%,
+  the rest dropped as `ring_full`. Kinds share the deadline, but not the ring.
+- **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
   undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along

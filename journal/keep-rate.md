@@ -23,7 +23,7 @@ make the rate swing, and a swinging rate favours some times over others.
 
 Ranks and kinds may have different periods. A rare kind's demand is averaged over its own, and the peak is taken over the longest
 period among all but the slowest fifth of the bytes. With the median period, a heavy rank that stepped every 4 s among light ones at
-0.1 s drove a sawtooth from 0.35 to 0.59 and always met its top; now the rate holds at 0.50. The price: a rare dump that does not
+0.1 s drove a sawtooth from 0.35 to 0.59 and always met its top; now it holds near 0.48. The price: a rare dump that does not
 fit the buffers lowers the rate for everything, as a step that does not fit always did.
 Measuring every kind by its own period was tried first: for one that comes in a third of the steps, by chance, it doubled the noise.
 
