@@ -3,18 +3,18 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
-**The present state** is that of [the eighth round](#the-eighth-round-at-commit-aee8ad7), after the last change to `src/`. Chaos and fourteen machines broke no
-promise. The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
+**The present state** is that of [the ninth round](#the-ninth-round-at-commit-90dc661), at 90dc661. The five promises held in every run of it.
+The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
 
-- **Flat memory and disk are not shown: three of the last six soaks failed.** In [seed 6000](#seed-6000-failed), at the present commit, a rank grew by 22 MiB
-  at a step larger than every buffer, and kept that. It was [the observer's own array](high-water-marks.md). In [seed 3001](#seed-3001-failed) a stager grew by 22 MiB
-  while its trainer was paused, and kept that. That has since been [mended](arena.md), except under CUDA. In [seed 1001](#seed-1001-failed) two keepers held four checkpoints for one reading, where the rule
-  allows three. The keeper was changed for that in aee8ad7. The two soaks since then kept to three, but neither drew that fault.
+- **`src/` has changed since,** in the ring, the keep rate, batches, the trainer and resuming. Ten chaos seeds cover it up to 575286b. No soak and no run on
+  separate machines covers any of that, and nothing here covers what came after 575286b.
+- **etcd's memory is not flat: [two of the last four soaks failed](#seeds-8001-and-8003-failed) on it.** It is not mended. Every other gauge was flat in all four,
+  those included on which seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) had failed. A stager with a CUDA trainer still [keeps its peak](arena.md).
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
 - So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
 - After a feeder's death, a rank that ran undisturbed elsewhere [often gets a needless range](#needless-ranges): in 326 aimed trials of 600.
-- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. In the eighth none of 24 did, but nothing was changed for them.
+- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. Nothing was changed for them. Of the 58 since, one missed healed goodput, on a crowded machine.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
@@ -56,7 +56,8 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. [etcd's memory](high-water-marks.md#etcd-which-is-not-mended) can still fail a soak. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001 and 8003](#seeds-8001-and-8003-failed) failed** on etcd's memory, which is not. |
+| A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](#what-is-newly-promised); tests, for pinning: `system/test_memory` |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
@@ -640,8 +641,7 @@ remaining disk. After power was lost everywhere, the next version took 7.9 s fro
 In the soak's seventeenth minute a trainer was paused for 9 s. Its stager grew by 21.8 MiB in one step, and stayed there for the 13 minutes that were left.
 The trainer grew by 14 MiB on waking, and kept that too. The other stagers were flat. The step is close to this run's `update_log_mb` of 24, so it may be
 updates that waited for the trainer, whose memory was not given back. That is a guess. It looks like a high-water mark and not a slope, but the run had no second
-such pause to show whether it grows again. Neither the rule nor the system was changed for it, and the seed was not run again. It was later [traced to the observer](high-water-marks.md).
-It was later [traced and mended](arena.md).
+such pause to show whether it grows again. Neither the rule nor the system was changed for it, and the seed was not run again. It was later [traced and mended](arena.md).
 
 ### The aimed kills a third time
 
@@ -724,4 +724,68 @@ a step of memory, though nothing was changed for seed 3001.
 Rank 0 twice put a step larger than every buffer. The first left it 2 MiB larger. The second, in the nineteenth minute, took it from 46.8 to 74.7 MiB. Nine seconds
 later it was at 68.7, where it stayed for the 11 minutes that were left. Four such steps in the other ranks left about 4 MiB or less each. It looks like a high-water mark
 and not a slope. Whether the producer keeps that memory, or the allocator keeps the observer's own large arrays, was not found. Neither the rule nor the system was
-changed for it, and the seed was not run again.
+changed for it, and the seed was not run again. It was later [traced to the observer](high-water-marks.md).
+
+## The ninth round, at commit 90dc661
+
+By a ninth person who read neither `src/` nor the clients' code. The machines were like the fifth round's, the seeds new, and no rule was changed. No seed was run
+twice. **The five promises held and no sample was unaccounted for, but two of the four soaks failed.**
+
+| Chaos | Seeds 8000 to 8023 | Seeds 8024 to 8033, at the later 575286b |
+|---|---|---|
+| Faults; double faults that did not land | 677; 3 | 283; 1 |
+| Samples; versions; restores | 16,386,206; 45,398; 83 | 6,952,996; 18,459; 34 |
+| Failed checks | 0 | 0 |
+| Longest block, ms | 124 (9,005 raw, in a run that pauses ranks) | 187 (4,004 raw) |
+| Longest recovery, s | 4.4 | 4.2 |
+| Least healed goodput | 0.88 | **0.683, against 0.8** |
+
+That miss was seed 8026's. Its machine was 40% busy before and 63% after, and its host took 24% of its time. That is the likely cause, and was not proved.
+
+**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,051,083 samples 124,618 were used, over 2,255 versions and 108 commits.
+The longest block was 17 ms raw, the most sockets 31, and no sample was on any remaining disk. After power was lost everywhere, the next version took 8.2 s, and every
+trainer was back after 16.2 s. With a keeper destroyed too these took 9.7 s and 13.9 s. No partition that left a quorum stopped versions for more than 3.9 s.
+
+**Four soaks** of 45 faults each. Memory is in MiB, for the process of each role that came nearest to its limit.
+
+| | Seed 8000 | Seed 8001 | Seed 8002 | Seed 8003 |
+|---|---|---|---|---|
+| Samples; versions | 3,864,825; 26,275 | 3,835,897; 25,651 | 3,859,938; 29,239 | 3,831,490; 26,453 |
+| Longest block, ms | 46 | 45 | 30 | 12 |
+| Longest recovery, s; healed goodput | 1.27; 0.91 | 1.60; 1.02 | 0.35; 0.94 | 1.27; 0.88 |
+| etcd's memory, and its limit | 54.0 to 59.1; 60.7 | **52.0 to 59.5; 58.6** | 58.5 to 63.1; 65.4 | **53.2 to 60.6; 59.8** |
+| Left below the limit: keeper; rank | 4.6; 6.2 | 4.8; 5.4 | 5.9; 6.2 | 6.6; 5.1 |
+| Feeder; stager; trainer | 7.3; 7.6; 21.5 | 7.3; 8.0; 21.3 | 6.5; 6.4; 20.2 | 5.2; 8.6; 21.4 |
+| The checkpoints' peak | 4.1 | 4.1 | 4.1 | 4.1 |
+
+### Seeds 8001 and 8003 failed
+
+In each, one etcd member rose in steps of 2 to 5 MiB from the seventeenth minute on, at faults among the keepers: another member was killed, the keeper
+in charge muted, or a majority cut off. That is [the known rise](high-water-marks.md#etcd-which-is-not-mended), but it needs less than was thought, since both runs had such faults in their
+first half too. No member of the twelve ever passed 67.5 MiB. Both were still rising at the end, so these runs do not themselves show that it levels off.
+
+### What is newly promised
+
+These are the changes to `docs/` since a518bca. The README had none.
+
+| Promise | Record |
+|---|---|
+| A stager's shared memory goes back after a burst | Seeds 8000 and 8001 each paused a trainer for 9 s. Its stager rose by 23 MiB, and was back 22 and 23 s later, as was the trainer by the end. The shared file's blocks fell too, so the memory was freed and not just unmapped. Those runs went on for 20 and 15 minutes with every sample's bytes and every replica's hashes right. |
+| A paused trainer holds up to `update_log_mb` more | The same two bursts: 23 MiB of 24. The floor of 16 updates was not checked. |
+| It does not go back where a GPU pins it, nor before its time | Tests: `system/test_memory`, `stager/test_ebb` |
+| etcd's memory stops near 65 MiB | The soaks, as above |
+| Buffers are averaged by samples, huge elements too | P3's hashes show that replicas agree on batch normalisation's, not that the mean is right. Tests: `trainer/test_replica` |
+| The ring's first bytes name its layout | Both libraries were used in the runs. Tests, for a wrong one: `producer/test_limits` |
+| What is too large to sum is `non_finite`; a load on a GPU holds the optimizer's state twice | Not checked. Chaos sends only NaN. |
+
+### Two changed tests, tried by somebody else
+
+**The observer's giant arrays (eefde38): the old test was wrong, and the new is as strict.** With no producer at all, the old rank rose by 23.3 MiB and failed; the new rose by none.
+Old and new gave the same bytes, dtypes, shapes and strides in 7,072 arrays, of up to 12,000 tiles. In real runs with three giant steps the old rank went from 40 to 64 MiB and
+the new stayed at 40. A planted leak of 3 MiB a giant was caught, and so was a reversed axis in giants alone. In a rank by itself, so were a producer that holds on to the
+caller's arrays and one that leaves 8 MiB temporaries to malloc. Growth under the rule's 6 MiB passes. The old test failed those cases, but only as it failed a rank with no fault.
+One thing does differ: a giant is made sooner, so the rank's next step follows it more closely.
+
+**The feeder that wakes (e2143bb): the old test was wrong, and the new is as strict.** With the bulletin 1.5 s late, the old failed a sound feeder and the new passed it. A script then made
+27 mutants of the feeder's lines that came with the test, and ran both with the Python library. The old caught 8. The new caught those and one more, by timing out. Three of them vouch for the dead rank, which is the bug
+that it is there for. The other 18 pass both, and were not tried against other tests.
