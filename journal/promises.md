@@ -3,18 +3,18 @@
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
 [observer.md](observer.md) says how the observer works, and has the earlier runs.
 
-**The present state** is that of [the ninth round](#the-ninth-round-at-commit-90dc661), at 90dc661. The five promises held in every run of it.
+**The present state** is that of [the tenth round](#the-tenth-round-at-commit-3501414), at 3501414. The five promises held in every run of the observer.
 The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
 
-- **`src/` has changed since,** in the ring, the keep rate, batches, the trainer and resuming. Ten chaos seeds cover it up to 575286b. No soak and no run on
-  separate machines covers any of that, and nothing here covers what came after 575286b.
-- **etcd's memory is not flat: [two of the last four soaks failed](#seeds-8001-and-8003-failed) on it.** It is not mended. Every other gauge was flat in all four,
+- **[The `overload` benchmark failed three times of three,](#overload-failed)** in its first seconds: the audit found ranks blocked for over 500 ms, nearly all of it waiting
+  for a core, and the trainers' bias missed its target. It is not mended. Short runs of an older commit fail too.
+- **etcd's memory is not flat: three of the last seven soaks failed on it,** seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed). It is not mended. Every other gauge was flat in all seven,
   those included on which seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) had failed. A stager with a CUDA trainer still [keeps its peak](arena.md).
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
 - So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
 - After a feeder's death, a rank that ran undisturbed elsewhere [often gets a needless range](#needless-ranges): in 326 aimed trials of 600.
-- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. Nothing was changed for them. Of the 58 since, one missed healed goodput, on a crowded machine.
+- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. Nothing was changed for them. Of the 82 since, one missed healed goodput, on a crowded machine.
 
 The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
 **machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
@@ -56,7 +56,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001 and 8003](#seeds-8001-and-8003-failed) failed** on etcd's memory, which is not. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed) failed** on etcd's memory, which is not. |
 | A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](#what-is-newly-promised); tests, for pinning: `system/test_memory` |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
@@ -789,3 +789,77 @@ One thing does differ: a giant is made sooner, so the rank's next step follows i
 **The feeder that wakes (e2143bb): the old test was wrong, and the new is as strict.** With the bulletin 1.5 s late, the old failed a sound feeder and the new passed it. A script then made
 27 mutants of the feeder's lines that came with the test, and ran both with the Python library. The old caught 8. The new caught those and one more, by timing out. Three of them vouch for the dead rank, which is the bug
 that it is there for. The other 18 pass both, and were not tried against other tests.
+
+## The tenth round, at commit 3501414
+
+After the last fix, by a tenth person who read neither `src/` nor the clients' code. The machines were like the fifth round's, the seeds new, and no rule was changed. No seed
+of the observer's was run twice. **The five promises held in its 28 runs, and no sample was unaccounted for. But one soak failed, and so did the `overload` benchmark.**
+
+| | Chaos, 9000 to 9023 | Fourteen machines | Soak 9000 | Soak 9001 | Soak 9002 |
+|---|---|---|---|---|---|
+| Faults | 678 | 13 | 45 | 45 | 45 |
+| Samples | 17,530,052 | 1,121,157 | 3,853,538 | 3,841,666 | 3,841,581 |
+| Versions | 45,768 | 2,062 | 26,546 | 27,428 | 26,273 |
+| Failed checks; missed targets | 0; 0 | 0; none set | 0; 0 | 0; 0 | **1**; 0 |
+| Longest block, ms | 220 (2,016 raw) | 11 (16 raw) | 25 | 17 | 7 (11 raw) |
+| Longest recovery, s | 4.5 | 9.8 | 1.2 | 1.2 | 2.5 |
+| Least healed goodput | 0.85 | | 1.05 | 0.96 | 0.96 |
+| etcd's memory, MiB, and its limit | | | 43.2 to 49.4; **passed by 0.01** | 54.8 to 57.1; 61.6 | **50.5 to 61.6; 57.0** |
+| Left below the limit: keeper; rank | | | 6.6; 5.6 | 6.5; 5.5 | 4.6; 6.2 |
+| Feeder; stager; trainer | | | 6.9; 7.5; 20.4 | 6.9; 7.5; 19.5 | 6.5; 7.7; 20.2 |
+
+Two double faults of chaos did not land. On the fourteen machines, after power was lost everywhere, the next version took 9.3 s and every trainer was back after 15.6 s.
+No partition that left a quorum stopped versions for more than 4.3 s, and no sample was on any remaining disk.
+
+### Seed 9002 failed
+
+One etcd member was killed three times in the first thirteen minutes, which kept it small. It then rose from 41 to 62 MiB, through splits and pauses of the keepers.
+That is [the known rise](high-water-marks.md#etcd-which-is-not-mended). Another member touched 70.4 MiB, and ended at 63.1. The run's log and gauges were kept, but not its directory.
+
+### Overload failed
+
+Three runs of `overload --together`, each on a machine of 8 cores to itself. All three are in `benchmarks/results`.
+
+| Taken by the host | Steps over 500 ms; the longest | Trainer bias; after the warm-up | Selection bias | Memory growth |
+|---|---|---|---|---|
+| 4.2% | **54; 1,070 ms** | **0.176**; 0.040 | **0.099** | 0.036 |
+| 0.2% | **25; 856 ms** | **0.126**; 0.034 | 0.026 | 0.017 |
+| 0.6% | **9; 665 ms** | **0.082**; 0.036 | 0.033 | 0.026 |
+
+The steps are counted by the harness's stopwatch, and all were among a rank's first nine. Less waits for a core, no rank was blocked for over 266 ms in those, so the harness's own check of P1
+passed; the audit sees raw time, and failed. From step 20 on the longest was 181 ms raw. The keep rate starts at 1, and for some seconds 96 ranks copy all they can on 8 cores.
+
+All three had kept the promises at 5fa1fac, so short runs of the two commits took turns on six machines. A first comparison looked like a regression, until the commits swapped places.
+In all, **7 of 18 runs at 5fa1fac had a step over 500 ms, and 11 of 17 at 3501414.** The bias was higher at 3501414 in 9 pairs of 17, and rose with the blocking. So the
+state of the machine matters more than the commit. These runs show no regression, and are too few to exclude a small one. Single runs of four commits in between told nothing.
+
+`learning` passed three times, at 1.056, 1.054 and 1.072 against a limit of 1.15; at 5fa1fac it gave 1.04 to 1.05. Its worst single seed had 1.135, on a machine whose host took a tenth of its time.
+
+### New promises since 90dc661
+
+The README had none. Apart from the first two rows, the observer does not check these.
+
+| Promise | Record or test |
+|---|---|
+| `LocalRun` reopens a closed run before it starts ranks, even one cut short while draining | Chaos resumes after crashing everything, but not in a drain. `cli/test_verbs` |
+| Puts that a full ring could only count are listed by `unrecorded()` and the audit, and are `open` until then | The observer holds closed ledgers to every receipt, but was not shown to reach this case. `ledger/test_fates`, `producer/test_unruly`, `producer/test_ring` |
+| Threads may share a `Producer`; an interrupted put is whole or absent; a handler may only close | `producer/test_unruly` |
+| A put costs about 0.1 ms, so 1,000 kinds fit a step | The same tests that the cost does not grow, but not the time. [4,000 kinds break P1](bugs.md). |
+| Trainers start from the model as the loop finds it; a second thread is refused, but may close | `system/test_in_process` |
+| Several optimizers as one; hooks get the same random numbers; no pickling; late buffers are refused; buffers keep their digits | `trainer/test_replica` |
+| A copy of a run is not launched beside it | `cli/test_supervision` |
+| After the close a trainer may work on | `cli/test_verbs` |
+| One that idles for 20 s is then killed; a masked array loses its mask; a buffer that is not persistent is not shared; every keeper needs `--resume`; the log names a full disk | No test was found, by a search for their words |
+
+### The changed tests
+
+No limit, timing, workload or seed is looser, and `observer/` did not change. Old and new tests were run against old and new code.
+
+| Test | As strict? |
+|---|---|
+| `producer/test_ring`: serials | Yes. The rows are still compared whole, with one more field. The old ones fail only on that field. |
+| `producer/test_ring`: demand | Yes: the same inputs and expected rates, through a new signature, and a new case. The test now sums the flows itself, so only whole runs check that sum. |
+| `simulator/test_laggard`, now `test_uneven` | Yes. The first case is the old scenario exactly, with a bound on hops added. The old test still passes. Both fail at 90dc661, and the three new cases fail at 18e9bae too. |
+| `producer/test_unruly`: equal tallies (4c1eaf1) | The old one failed, and was wrong: its ring had no room to publish, so the total of 114 was right. The new one asserts that it publishes, expects the same 107, and fails at 90dc661. |
+| `system/test_in_process` (aae4e98) | It hung once, and now waits until its put is staged before it closes. No assertion changed. It no longer closes a producer that no feeder has heard, which was never promised to deliver. |
+| `cli/test_verbs` (8b88037), `cli/test_supervision` | Stricter by one wait removed; a renamed constant |
