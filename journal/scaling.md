@@ -3,7 +3,8 @@
 **The problem.** On one machine, hundreds of processes share 32 cores and there is no network, so it cannot say whether
 a trainer's goodput holds up as machines are added. The aim: at 128 trainers, at least 0.8 of what it is at 8.
 
-**The answer is 0.89** (the worst run at 128 over the best at 8: 0.86). Nothing was tuned for it.
+**The answer is 0.91** at 3501414 (the worst run at 128 over the best at 8: 0.87). At 9a13d2f, on other machines, it was
+0.89 (0.86). Nothing was tuned for it.
 
 ## What was run
 
@@ -47,6 +48,28 @@ A trial at 8 on another set of such machines (8f0c648) gave 7.26 MB/s, with a ro
 Gloo's time differed 3.5-fold between two sets of machines. The kernels default to BBR, which Headrace's sockets leave
 for Cubic since after that trial; in the trial, Gloo took as long under Reno (130 to 139 ms on its first rank).
 
+## Again, at 3501414
+
+The same workload on a new set of such machines, with no faults. One run at 8 came first, alone, and then the three at 128.
+The other two at 8 and the three at 32 ran last, at the same time. These nine are all that were made. Each cell is in the
+order of the runs.
+
+| Trainers | 8 | 32 | 128 |
+|---|---|---|---|
+| Goodput a trainer, MB/s | 7.34, **7.13**, 5.97 | **6.84**, 6.48, 6.86 | 6.58, 6.39, **6.48** |
+| Round, ms | 58, **73**, 141 | **83**, 104, 81 | 99, 105, **101** |
+| Gloo, ms | **96**, 91, 586 | 249, 388, **261** | 1,214, 1,270, **1,259** |
+| Longest gap between versions, ms | 665, 684, 1,588 | 1,064, 1,006, 801 | 893, 1,220, 952 |
+| Participation | 1, 0.997, 0.994 | 0.997, 1, 1 | 1, 1, 1 |
+| Longest block of a rank, ms (raw) | 66 (101) | 62 (146) | 142 (186) |
+| Promises held | all | all | all |
+
+**The ratio rose only because 8 fell further than 128.** Goodput is 4 to 6% lower at every size, and a round takes 1.4 to 1.7
+times as long. Gloo, which has none of our code in it, takes 1.5 to 2.5 times as long, so we suspect the machines. Their
+hosts were crowded: stolen time was 3% of busy time on the median trainer machine, and 43% on the worst. But 9a13d2f was not
+run beside it, so a slowdown of our own is not ruled out. The third run at 8 had machines of its own, on which Gloo took six
+times as long as on the other eight.
+
 ## A pause and a destruction, at 128
 
 One trainer machine was frozen for 2 s at 5.6 s, when nothing is shed yet and the buffers are about to overflow. Another
@@ -72,7 +95,7 @@ against the sizes of its batches, and against every other fate.
 
 `cli/plan.py` walks the real routes. Its constants come from loopback, and were fixed at 8f0c648, before any of these runs;
 they have not been refitted. It was given 2 Gbit/s and 0.9 ms, which had been seen on such machines before. Each cell is
-predicted / measured.
+predicted / measured at 9a13d2f.
 
 | Trainers | 8 | 32 | 128 |
 |---|---|---|---|

@@ -37,7 +37,8 @@ def series(name: str, key: str, args: str | None = None, baseline: bool = False)
 def scaling(trainers: int) -> Series:
     """Goodput a trainer on separate machines, whose records are laid out in a way of their own."""
     runs = [run for run in _load("scaling")["runs"] if run["trainers"] == trainers and not run["destroyed"]]
-    return Series([run["goodput_mb_s_a_trainer"] for run in runs], runs[-1]["commit"], "separate")
+    newest = [run for run in runs if run["commit"] == runs[-1]["commit"]]
+    return Series([run["goodput_mb_s_a_trainer"] for run in newest], runs[-1]["commit"], "separate")
 
 
 def _load(name: str) -> Any:
