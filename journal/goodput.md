@@ -105,3 +105,9 @@ Sixteen replicas with no exchange at all spend 15 ms a round: 8.5 in the optimiz
 their tensors took 1.1 to 2.7 ms off that, in three pairs; a user can ask glibc for those, and so can the peer. A share of 0.7 leaves 21 ms for
 everything, and the slowest trainer's own work takes about that. **So no exchange, however fast, reaches 0.7 on this machine** while each replica steps
 the whole optimizer.
+
+## The same machine, hours later
+
+At 3501414 the Xeon gave 594 MB/s, and we feared for the fixes made since. But the peer had slowed too, and so had the harness's own work, from 6 ms of CPU
+a batch to 9. In turns of 15 s, 5fa1fac made 549, 568 and 580 MB/s and 3501414 made 563, 548 and 577, with median steps of 58.5, 58.8 and 58.2 ms against
+60.4, 63.8 and 59.7. So about 2 ms are probably ours. They were not traced; look first at what `replica.py` and `gradients.py` now do at each update.

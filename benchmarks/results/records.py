@@ -21,12 +21,15 @@ class Series(NamedTuple):
     machine: str
 
 
-def series(name: str, key: str, args: str | None = None, baseline: bool = False) -> Series:
-    """The newest runs that have `key`, which may be a dotted path; if `args` is given, only with those."""
+def series(
+    name: str, key: str, args: str | None = None, baseline: bool = False, machine: str | None = None
+) -> Series:
+    """The newest runs that have `key`, which may be a dotted path, and any `args` or `machine` given."""
     runs = [
         run
         for run in _load(name)
-        if _figure(run, key) is not None and args in (None, run["args"]) and ("beside" in run) == baseline
+        if _figure(run, key) is not None and ("beside" in run) == baseline
+        if args in (None, run["args"]) and machine in (None, run["machine"])
     ]
     if not runs:
         raise LookupError(f"{name}.json has no run with {key}")

@@ -44,6 +44,16 @@ def goodput() -> list[Row]:
     ]
 
 
+def overload() -> list[Row]:
+    """On both machines, since they give different verdicts."""
+    targets = dict.fromkeys(("memory_growth", "trainer_bias", "selection_bias"), "≤ 0.05")
+    return [
+        Row("overload", f"`{key}`", series("overload", key, machine=machine), target)
+        for machine in ("small", "xeon")
+        for key, target in (targets | {"shed_at_source": "≥ 0.9"}).items()
+    ]
+
+
 def rows() -> list[Row]:
     weak_scaling = over(scaling(128), median(scaling(8).values))
     return [
@@ -74,10 +84,7 @@ def rows() -> list[Row]:
         figure("stream", "other_sizes.ragged.sst_ratio", label="`sst_ratio`, ragged"),
         figure("handoff", "copy_ratio", "≤ 1.5"),
         figure("handoff", "max_block_ms", "< 500"),
-        figure("overload", "memory_growth", "≤ 0.05"),
-        figure("overload", "trainer_bias", "≤ 0.05"),
-        figure("overload", "selection_bias", "≤ 0.05"),
-        figure("overload", "shed_at_source", "≥ 0.9"),
+        *overload(),
         figure("ledger", "headroom", "≥ 2"),
         Row("ledger", "GB on disk an hour", over(series("ledger", "bytes_on_disk_an_hour"), 1e9)),
         figure("learning", "worst_region_loss_ratio", "≤ 1.15"),
