@@ -300,6 +300,9 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 - A Python step with 4,000 kinds breaks P1 by the calls alone, at up to 0.9 s. A cut array with over 31 axes is dropped as `corrupt`, not refused.
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
+- **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
+- A compiled `optimizer.step` diverged once, after it hit the compiler's limit on recompiling. A `uint16` buffer that changes raises, and a
+  `float64` buffer near 1e38 is refused as not finite.
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
 - With `--resume` on only one of three keepers, another can take charge first and dismiss everybody. The first then waits alone.
 - While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.
