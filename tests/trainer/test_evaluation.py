@@ -1,5 +1,6 @@
 """An exam leaves the replica as it was, whatever the user's function does."""
 
+import copy
 import random
 import time
 
@@ -38,7 +39,7 @@ def sit(model, evaluate, version=20):
 
 
 def test_it_runs_in_eval_mode_and_puts_each_layer_back(model):
-    expected = float(model[0](X).detach().mean()) / np.sqrt(1 + model[1].eps)
+    expected = float(copy.deepcopy(model).eval().requires_grad_(False)(X).mean())
     (score,) = sit(model, lambda x: model(x).mean())
     assert (score.version, score.loss) == (20, pytest.approx(expected))
     assert [module.training for module in model.modules()] == [True, True, True, False]
