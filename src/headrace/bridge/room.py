@@ -13,7 +13,6 @@ HEADROOM = 1.125  # so that slow growth does not reserve in every step
 class Room:
     def __init__(self) -> None:
         self._awaited = Awaited()
-        self._paired: set[str] = set()
         self._step = self._reserved = 0
 
     def to_reserve(self, step: int, puts: dict[str, tuple[int, int | None]]) -> int:
@@ -21,13 +20,11 @@ class Room:
         if step < self._step:
             self._awaited = Awaited()
         self._step = step
-        for kind in self._paired:
-            self._awaited.reach(kind, step)
+        self._awaited.reach_all(step)
         need = STEPS * sum(nbytes for nbytes, _ in puts.values())
         need += self._awaited.nbytes
         for kind, (nbytes, target_after) in puts.items():
             if target_after:
-                self._paired.add(kind)
                 self._awaited.add(kind, step + target_after, nbytes)
         if need <= self._reserved:
             return 0

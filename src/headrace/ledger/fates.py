@@ -107,7 +107,7 @@ class Fates:
         life = self._fold.incarnations.get((rank, incarnation))
         if life is None:
             return OPEN
-        if any(first <= step <= last for first, last, *_ in life.unrecorded):
+        if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded):
             return DROPPED[Reason.RING_FULL]
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN

@@ -6,6 +6,7 @@ The fold concludes nothing and does no I/O. What a fact means depends on what co
 
 from collections import defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 
@@ -15,7 +16,14 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Commit, Lost, Phase, PhaseChange, Reason, Version
 from headrace.core.tickets import MAX_COUNT, Lot, Span
 
-Tally = tuple[int, int, int, int]  # first step, last step, samples, serial
+
+class CountedPuts(NamedTuple):
+    """A run of puts that a full ring could only count: see `records.Unrecorded`."""
+
+    first_step: int
+    last_step: int
+    samples: int
+    serial: int  # tells a second, equal run from a repeat of the first
 
 
 @dataclass(slots=True)
@@ -44,8 +52,8 @@ class Incarnation:
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
-    unrecorded: set[Tally] = field(default_factory=set)
-    provisional: Tally | None = None  # the one of those that was still growing
+    unrecorded: set[CountedPuts] = field(default_factory=set)
+    provisional: CountedPuts | None = None  # the one of those that was still growing
 
 
 class Fold:
@@ -193,10 +201,10 @@ class Fold:
                 self.relayed[rank, stream][number] = row
             case records.Unrecorded(rank, incarnation, first, last, samples, so_far, serial):
                 life = self._incarnation(rank, incarnation, writer)
-                if life.provisional and life.provisional[0] == first:
+                if life.provisional and life.provisional.first_step == first:
                     life.unrecorded.discard(life.provisional)
-                life.unrecorded.add(tally := (first, last, samples, serial))
-                life.provisional = tally if so_far else None
+                life.unrecorded.add(puts := CountedPuts(first, last, samples, serial))
+                life.provisional = puts if so_far else None
             case records.Superseded(process):
                 if process not in self.superseded:
                     self._follow(process)

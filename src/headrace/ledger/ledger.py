@@ -117,8 +117,11 @@ class Ledger:
         }
 
     def unrecorded(self) -> list[UnrecordedSteps]:
-        lives = self._fold.incarnations.items()
-        return sorted(UnrecordedSteps(*who, *tally[:3]) for who, life in lives for tally in life.unrecorded)
+        return sorted(
+            UnrecordedSteps(rank, incarnation, puts.first_step, puts.last_step, puts.samples)
+            for (rank, incarnation), life in self._fold.incarnations.items()
+            for puts in life.unrecorded
+        )
 
     def open_ranges(self) -> list[OpenRange]:
         return self._fates.open_ranges(self._config.simulation.ranks)

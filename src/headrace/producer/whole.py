@@ -82,6 +82,10 @@ class Awaited:
             self.nbytes -= steps.popleft()[1]
         return bool(steps) and steps[0][0] == step
 
+    def reach_all(self, step: int) -> None:
+        for kind in self._steps:
+            self.reach(kind, step)
+
 
 def _whole_array(name: str, value: Any, axes: int) -> Array:
     if isinstance(value, Ragged | list | tuple):

@@ -117,10 +117,10 @@ class Exporter:
         tables["open_ranges"].extend(gap for gap in gaps if chosen.steps.meets(gap.from_step, math.inf))
         tables["skipped_steps"].extend(skip for skip in skips(fold, gaps) if skip.rank in chosen.ranks)
         tables["unrecorded"].extend(
-            (rank, incarnation, first, last, samples)
+            (rank, incarnation, puts.first_step, puts.last_step, puts.samples)
             for (rank, incarnation), life in fold.incarnations.items()
-            for first, last, samples, _ in sorted(life.unrecorded)
-            if rank in chosen.ranks and chosen.steps.meets(first, last)
+            for puts in sorted(life.unrecorded)
+            if rank in chosen.ranks and chosen.steps.meets(puts.first_step, puts.last_step)
         )
         for table in tables.values():
             table.flush()
