@@ -111,3 +111,19 @@ the whole optimizer.
 At 3501414 the Xeon gave 594 MB/s, and we feared for the fixes made since. But the peer had slowed too, and so had the harness's own work, from 6 ms of CPU
 a batch to 9. In turns of 15 s, 5fa1fac made 549, 568 and 580 MB/s and 3501414 made 563, 548 and 577, with median steps of 58.5, 58.8 and 58.2 ms against
 60.4, 63.8 and 59.7. So about 2 ms are probably ours. They were not traced; look first at what `replica.py` and `gradients.py` now do at each update.
+
+## The optimizer's own step
+
+A trace at 729fa66, beside other work, put a round at 100 ms: 50 of compute, 18 from the last offer to the decision, and 32 from there
+to the slowest trainer's next offer. The optimizer is the largest part of those 32. PyTorch's plain Adam makes seven passes over each tensor,
+so we tried stepping it in pieces that stay in a core's cache, by handing its own loop views in place of whole tensors. The five ways took
+turns in one run of sixteen replicas with no exchange, each step after a sleep:
+
+| Adam's step, CPU ms | Plain | Pieces of 32 K | 64 K | 128 K | `fused=True` |
+|---|---|---|---|---|---|
+| Median replica | 8.6 | 7.6 | 7.3 | 7.7 | 2.9 |
+| Slowest | 11.6 | 9.8 | 9.5 | 10.2 | 3.8 |
+
+Pieces would gain 2% of a round, through a private method of the optimizer, so they were dropped. The fused kernel would gain about 8%, but it rounds
+differently, and choosing it behind the user's back would train another model than the one asked for. It is one word in the user's code, and
+the peer would gain as much. So the workload keeps plain Adam, and [the API's page](../docs/api.md) gives the advice.

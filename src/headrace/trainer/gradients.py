@@ -55,7 +55,7 @@ class Gradients:
         flags[:] = samples
         values = out[: self._flags_at].view(np.uint16) if self.pairs else out[: self._flags_at]
         values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
-        squares, scratch = 0.0, self._room()
+        squares, scratch = 0.0, self._room() if self.pairs else None
         for number, (parameter, (lo, hi, _)) in enumerate(zip(self.parameters, self._slots, strict=True)):
             grad = parameter.grad
             if grad is None:
@@ -67,11 +67,11 @@ class Gradients:
             source, target = grad.numpy(force=True).reshape(-1), values[lo:hi]
             for at in range(0, hi - lo, WRITE_CHUNK):
                 place = target[at : at + WRITE_CHUNK]
-                scaled = scratch[: len(place)] if self.pairs else place
+                scaled = place if scratch is None else scratch[: len(place)]
                 np.multiply(source[at : at + WRITE_CHUNK], samples, out=scaled)
                 squares += float(np.einsum("i,i->", scaled, scaled))
-                if self.pairs:
-                    _as_bfloat16(place).copy_(self._flat[: len(place)])
+                if scratch is not None:
+                    _as_bfloat16(place).copy_(torch.from_numpy(scaled))
         return squares
 
     def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
@@ -98,6 +98,7 @@ class Gradients:
         return [flat.as_strided(shape, strides, lo) for lo, shape, strides in self._placings]
 
     def _hand_out(self, mean: NDArray[Any], flat: Tensor) -> None:
+        """The views are made anew each time: if we kept them, we could not tell when others do."""
         flags, views = mean[self._flags_at : self.elements].tolist(), self._views_of(flat)
         for parameter, view, viewable, flag in zip(
             self.parameters, views, self._viewable, flags, strict=True
