@@ -74,12 +74,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
     stages = _stages(routes)
-
-    slice_s = routes.model.nbytes / routes.slices / network.link_bytes_s + MESSAGE_S
-    hop_s = network.round_trip_s / 2 + MESSAGE_S
-    # The mean comes back the way that the gradients went.
-    sum_s = 2 * sum(_busiest(stage) * slice_s + hop_s for stage in stages if stage)
-    decide_s = CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
+    sum_s, decide_s = _sum_and_decide_s(routes, stages, network)
     round_s = sum_s + decide_s + 4 * job.parameters / REPLICA_BYTES_S
     cycle_s = job.compute_s + round_s
 
@@ -136,6 +131,14 @@ def describe(prediction: Prediction) -> str:
         "dropped": f"{p.drop_rate:.1%}",
     }
     return "\n".join(["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings])
+
+
+def _sum_and_decide_s(routes: Routes, stages: tuple[Stage, Stage], network: Network) -> tuple[float, float]:
+    slice_s = routes.model.nbytes / routes.slices / network.link_bytes_s + MESSAGE_S
+    hop_s = network.round_trip_s / 2 + MESSAGE_S
+    # The mean comes back the way that the gradients went.
+    sum_s = 2 * sum(_busiest(stage) * slice_s + hop_s for stage in stages if stage)
+    return sum_s, CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
 
 
 def _stages(routes: Routes) -> tuple[Stage, Stage]:

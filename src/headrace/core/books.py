@@ -9,7 +9,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
@@ -48,6 +48,11 @@ class Account(Struct, array_like=True, gc=False):
     @property
     def live(self) -> bool:
         return not self.lost and not self.signed_off
+
+
+class RankCounts(NamedTuple):
+    opened: int  # ever
+    finished: int  # of those
 
 
 class Books(Struct):
@@ -96,9 +101,9 @@ class Books(Struct):
             "skipped_steps": counts.get("skipped_steps", 0),
         }
 
-    def count_ranks(self) -> tuple[int, int]:
-        """How many have ever opened, and how many of those have finished."""
-        return len(BitMap.deserialize(self.opened_ranks)), len(BitMap.deserialize(self.finished_ranks))
+    def count_ranks(self) -> RankCounts:
+        opened, finished = BitMap.deserialize(self.opened_ranks), BitMap.deserialize(self.finished_ranks)
+        return RankCounts(len(opened), len(finished))
 
     def pack(self) -> dict[str, bytes]:
         trainers = sorted(self.last_applied)

@@ -1,3 +1,5 @@
+"""Samples of different lengths, as ranks put them and as trainers get them."""
+
 from typing import Any
 
 

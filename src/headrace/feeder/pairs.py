@@ -26,7 +26,7 @@ class Copy:
     def __init__(
         self, lot: Lot, recipe: Recipe, data: Bytes | Reason, put_at: float, on_unused: Callable[[bool], None]
     ) -> None:
-        """`data` may be why there is none. `on_unused(staged)` follows the last `let_go`."""
+        """`data` may be why there is none. `on_unused(staged)` follows the last `_let_go`."""
         self.lot, self.recipe, self.put_at = lot, recipe, put_at
         self._data, self._on_unused = data, on_unused
         self._users, self._staged = 1, True  # the first user is the lot itself

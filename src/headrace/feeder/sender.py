@@ -68,9 +68,8 @@ class Sender(Receiver):
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
         self._answer_s = 0.0  # how long a dial usually takes
         self._timeouts = 0  # dials in a row, to any stager
-        self._reachable: tuple[set[int], dict[int, float]] | None = (
-            None  # who is avoided, and the appetites left
-        )
+        self._reachable: dict[int, float] = {}  # the appetites of the groups that can be sent to
+        self._reachable_without: set[int] | None = None  # who was avoided when those were worked out
         self._ticking = self._pumping = False
         self.step_bytes = 0.0  # what the node usually keeps of a step
 
@@ -95,7 +94,7 @@ class Sender(Receiver):
         fair = LINKS_A_STAGER * len(self._group_of) // max(1, feeders)
         self._max_links = min(self._most_links, max(2, fair))
         self._idle_s = IDLE_S if fair >= self._most_links else TICK_S
-        self._reachable = None
+        self._reachable_without = None
         for lane in list(self._lanes.values()):
             if lane.stager not in self._group_of:
                 self._close(lane)
@@ -242,11 +241,11 @@ class Sender(Receiver):
 
     def _share_out(self) -> None:
         avoided = self._avoided()
-        if self._reachable is None or self._reachable[0] != avoided:
+        if self._reachable_without != avoided:
             rows = enumerate(self._layout.groups)
             reachable = [g for g, row in rows if not avoided or any(m.id not in avoided for m in row)]
-            self._reachable = avoided, {g: self._appetites[g] for g in reachable}
-        self._shares.set_appetites(self._reachable[1], self._backlog.load, self._feeders)
+            self._reachable, self._reachable_without = {g: self._appetites[g] for g in reachable}, avoided
+        self._shares.set_appetites(self._reachable, self._backlog.load, self._feeders)
 
     def _tick(self) -> None:
         self._ticking = False
@@ -257,7 +256,7 @@ class Sender(Receiver):
             if not lane.up:
                 # Ever more patient, with each stager and with all, or when everything is slow the dials
                 # themselves would keep it so.
-                failures = self._failures.get(lane.stager, (0, 0))[0] + self._timeouts // self._max_links
+                failures = self._failures_of(lane) + self._timeouts // self._max_links
                 if silent_s > patience_s * (1 + failures):
                     self._timeouts = min(self._timeouts + 1, 16 * self._max_links)
                     self._fail(lane)
@@ -278,8 +277,12 @@ class Sender(Receiver):
         lane.aside = lane.aside or len(self._lanes) - self._active() < MAX_SET_ASIDE
         self._retire(lane)
 
+    def _failures_of(self, lane: _Lane) -> int:
+        in_a_row, _ = self._failures.get(lane.stager, (0, 0.0))
+        return in_a_row
+
     def _fail(self, lane: _Lane) -> None:
-        failures = min(16, 1 + self._failures.get(lane.stager, (0, 0))[0])
+        failures = min(16, 1 + self._failures_of(lane))
         backoff_s = min(LAST_BACKOFF_S, FIRST_BACKOFF_S * 2**failures) * self._host.random.uniform(0.5, 1.5)
         self._failures[lane.stager] = (failures, self._host.now() + backoff_s)
         self._close(lane)

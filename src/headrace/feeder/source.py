@@ -102,21 +102,7 @@ class Source:
         for _ in range(ENTRIES_AT_ONCE):
             if not reader.unread:
                 break
-            place, entry = reader.next()
-            if isinstance(entry, LotEntry):
-                self._take_lot(place, entry)
-            elif isinstance(entry, OpenEntry):
-                if entry.previous:
-                    self._close(entry.previous, "rewound")
-                self._open(entry.incarnation)
-                self._settle(place)
-            elif isinstance(entry, TallyEntry):
-                self._write_tally(entry, place.serial)
-                self._settle(place)
-            elif isinstance(entry, RelayedEntry):
-                step = None if entry.step == STREAM_ENDED else entry.step
-                self._diary.write(Relayed(reader.rank, *entry[:3], step))
-                self._settle(place)
+            self._take_next()
         if reader.unread:
             return True
         if counted:  # if waiting steps have taken every slot, nothing else says that the rank has moved on
@@ -179,6 +165,23 @@ class Source:
         self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
         self._diary.note_put(self.reader.rank, tally.first_step, tally.samples, 0, 0.0)
 
+    def _take_next(self) -> None:
+        place, entry = self.reader.next()
+        if isinstance(entry, LotEntry):
+            self._take_lot(place, entry)
+        elif isinstance(entry, OpenEntry):
+            if entry.previous:
+                self._close(entry.previous, "rewound")
+            self._open(entry.incarnation)
+            self._settle(place)
+        elif isinstance(entry, TallyEntry):
+            self._write_tally(entry, place.serial)
+            self._settle(place)
+        elif isinstance(entry, RelayedEntry):
+            step = None if entry.step == STREAM_ENDED else entry.step
+            self._diary.write(Relayed(self.reader.rank, *entry[:3], step))
+            self._settle(place)
+
     def _take_lot(self, place: Place, entry: LotEntry) -> None:
         reader, diary = self.reader, self._diary
         name = reader.name(entry)
@@ -194,25 +197,7 @@ class Source:
         self.demand.note(
             lot.incarnation, lot.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(lot.rank, kind))
         )
-        intact = chunks[-1][1].hi if chunks else 0
-
-        counted = reader.is_recorded(place)
-        diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
-        self.blocked_ms = max(self.blocked_ms, entry.blocked_ms)
-        if not counted:
-            diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
-            diary.note_put(lot.rank, lot.step, lot.count, intact, entry.blocked_ms)
-        dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for _, chunk in chunks))
-        for lo, hi, reason in (
-            (intact, entry.kept, Reason.CORRUPT),
-            (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
-            (entry.wanted, lot.count, Reason.KEEP_RATE),
-        ):
-            if lo < hi and counted:
-                diary.write(Dropped(Span(lot, lo, hi), reason))
-            elif lo < hi:
-                diary.drop(Span(lot, lo, hi), dropped_bytes * (hi - lo) // (lot.count - intact), reason)
-        self._once_durable.append((diary.open_page, partial(reader.mark_recorded, place)))
+        self._write_offer(place, entry, lot, [chunk for _, chunk in chunks])
 
         unsent = self._claim(lot, chunks, whole=recipe is not None)
         all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
@@ -228,6 +213,28 @@ class Source:
             self._backlog.add(HeldLot(diary, reader, lot, schema, entry.put_at, unsent, on_gone))
         else:
             on_gone(True)
+
+    def _write_offer(self, place: Place, entry: LotEntry, lot: Lot, chunks: list[ChunkEntry]) -> None:
+        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
+        reader, diary = self.reader, self._diary
+        intact = chunks[-1].hi if chunks else 0
+        counted = reader.is_recorded(place)
+        diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
+        self.blocked_ms = max(self.blocked_ms, entry.blocked_ms)
+        if not counted:
+            diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
+            diary.note_put(lot.rank, lot.step, lot.count, intact, entry.blocked_ms)
+        dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for chunk in chunks))
+        for lo, hi, reason in (
+            (intact, entry.kept, Reason.CORRUPT),
+            (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
+            (entry.wanted, lot.count, Reason.KEEP_RATE),
+        ):
+            if lo < hi and counted:
+                diary.write(Dropped(Span(lot, lo, hi), reason))
+            elif lo < hi:
+                diary.drop(Span(lot, lo, hi), dropped_bytes * (hi - lo) // (lot.count - intact), reason)
+        self._once_durable.append((diary.open_page, partial(reader.mark_recorded, place)))
 
     def _take_whole(
         self,

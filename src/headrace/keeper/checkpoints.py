@@ -164,7 +164,8 @@ class Checkpoints(Receiver):
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
-        newest = max(self._entered.file.number, self._scribe.books.restore[0])
+        restored_at, _ = self._scribe.books.restore
+        newest = max(self._entered.file.number, restored_at)
         return newest < snapshot.version <= self._rounds.version and not self._restoring
 
     def _commit(self, snapshot: Snapshot, file: FileRef, model: ModelSpec | None) -> None:

@@ -1,7 +1,7 @@
 """A keeper's directory: KIND/NAME for each immutable file, and head.json.
 
 A file is written under a temporary name, synced, renamed, and its directory synced, so it is there whole
-or not at all. The work is done on threads, in lanes: each lane keeps its order, and none waits for another,
+or not at all. The work is done on threads, in queues: each keeps its order, and none waits for another,
 so a segment never queues behind a checkpoint, nor a write behind a read.
 """
 
@@ -22,7 +22,7 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.records import FileRef, Head
 from headrace.wire.host import RealHost
 
-logger = logging.getLogger(__name__)
+log = logging.getLogger(__name__)
 
 HEAD_FILE = "head.json"
 Kind = Literal["segment", "checkpoint"]
@@ -33,7 +33,7 @@ CHUNK_BYTES = 4 << 20
 MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
 
 
-class Lane:
+class JobQueue:
     """Runs jobs off the loop, one at a time and in order."""
 
     def __init__(self, host: RealHost) -> None:
@@ -55,7 +55,7 @@ class Lane:
 class FileDisk:
     def __init__(self, directory: Path, host: RealHost) -> None:
         self._directory, self._host = directory, host
-        self._lanes: dict[str, Lane] = defaultdict(lambda: Lane(host))
+        self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[Head, list[Callable[[bool], None]]] | None = None
         self._noting = False
@@ -87,7 +87,7 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._lanes[file.kind].add(lambda: _store(path, file, data), written)
+        self._queues[file.kind].add(lambda: _store(path, file, data), written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         path = self._path(file)
@@ -95,15 +95,15 @@ class FileDisk:
         def loaded(data: Bytes | None) -> None:
             if data is not None:
                 done(data)
-            else:  # look again in the writers' lane, lest a good copy that has just arrived be discarded
-                self._lanes[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
+            else:  # look again in the writers' queue, lest a good copy that has just arrived be discarded
+                self._queues[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
 
         def checked(gone: bool) -> None:
             if gone:
                 self._checkpoints.pop(path, None)
             done(None)
 
-        self._lanes[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
+        self._queues[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
 
     def remove(self, file: FileRef) -> None:
         path = self._path(file)
@@ -119,7 +119,7 @@ class FileDisk:
                 del self._checkpoints[path]
 
         forget(None)
-        self._lanes[file.kind].add(unlink, forget)  # again, in case a write of it was still queued
+        self._queues[file.kind].add(unlink, forget)  # again, in case a write of it was still queued
 
     def note(self, head: Head, done: Callable[[bool], None]) -> None:
         """Of the heads that arrive while one is being written, only the last is, and it answers for all."""
@@ -191,7 +191,7 @@ def _discard_if_damaged(path: Path, file: FileRef) -> bool:
             return False
     except OSError as error:
         return error.errno in (errno.ENOENT, errno.EIO)
-    logger.error("%s is damaged, and was discarded", path)
+    log.error("%s is damaged, and was discarded", path)
     _unlink(path)
     return True
 
@@ -212,7 +212,7 @@ def replace_durably(path: Path, content: memoryview) -> bool:
         temporary.replace(path)
         _sync_directory(path.parent)
     except OSError as error:
-        logger.error("Cannot write %s: %s", path, error.strerror)
+        log.error("Cannot write %s: %s", path, error.strerror)
         _unlink(temporary)
         return False
     return True

@@ -68,7 +68,7 @@ class Ending:
             return
         if books.phase is Phase.RUNNING:
             ranks = self._config.simulation.ranks
-            if ranks and books.count_ranks()[1] >= ranks and not self._feeders.open_ranks:
+            if ranks and books.count_ranks().finished >= ranks and not self._feeders.open_ranks:
                 self.change_phase(Phase.DRAINING)
         elif books.phase is Phase.DRAINING:
             self._rounds.frozen |= self._has_drained() or self.out_of_patience or not self._drain
@@ -78,9 +78,7 @@ class Ending:
             self.change_phase(Phase.CLOSED)
 
     def _has_drained(self) -> bool:
-        everybody_heard = self._scribe.books.count_ranks()[0] >= (
-            self._config.simulation.ranks or float("inf")
-        )
+        everybody_heard = self._scribe.books.count_ranks().opened >= self._config.simulation.ranks > 0
         # After a stop, a rank that was declared may never come; one that is coming has had its time.
         everybody_heard |= self._clock() - max(self._began_at, self._asked_at) > FIND_KEEPER_S
         self.last_samples = everybody_heard and self._feeders.drained

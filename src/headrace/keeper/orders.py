@@ -30,14 +30,8 @@ class Orders(Receiver):
         clock: Callable[[], float],
         on_vitals: Callable[[int, Vitals], None],
     ) -> None:
-        self._host, self._scribe, self._roster, self._rounds, self._clock = (
-            host,
-            scribe,
-            roster,
-            rounds,
-            clock,
-        )
-        self._on_vitals = on_vitals
+        self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
+        self._clock, self._on_vitals = clock, on_vitals
         self.links: dict[int, Link] = {}  # to the heads
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the beat of the last order that each was sent
@@ -170,9 +164,8 @@ class Orders(Receiver):
             return good
         # A group that is all silent may only be cut off from its heads, so its members are tried in turn.
         spares = [m for m in row if m not in heads and now - tried_at(m) > self._roster.beat_s * 2]
-        for spare in sorted(spares, key=lambda m: (m not in invited, m in silent, m in owners, tried_at(m)))[
-            : HEADS - len(good)
-        ]:
+        spares.sort(key=lambda m: (m not in invited, m in silent, m in owners, tried_at(m)))
+        for spare in spares[: HEADS - len(good)]:
             link = self.links[spare] = self._host.dial(self._roster.seen[spare].member.address, self)
             link.send(Hello(0, spare, "orders"))
             self._tried_at[spare] = now

@@ -282,7 +282,8 @@ class Swap:
         if contents is None:
             self._retry(self._read)
         else:
-            self._done(contents[0] if contents[1].get(HEAD_KEY) == self._head else 0)
+            revision, values = contents
+            self._done(revision if values.get(HEAD_KEY) == self._head else 0)
 
     def _retry(self, action: Callable[[], None]) -> None:
         if self._doubted_at is None:

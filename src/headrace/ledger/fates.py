@@ -15,7 +15,7 @@ from pyroaring import BitMap
 
 from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot
-from headrace.ledger.fold import Fold, Incarnation, LotFacts
+from headrace.ledger.fold import Custody, Fold, Incarnation, LotFacts
 from headrace.ledger.history import History
 from headrace.ledger.unheard import ranks_in_doubt
 
@@ -58,12 +58,14 @@ class Fates:
             yield lo, hi, HELD_OUT
         for lo, hi, reason in facts.dropped:
             yield lo, hi, DROPPED[reason]
-        # A dead feeder's last page may arrive after its successor's first. Otherwise the later row wins.
-        superseded = self._fold.superseded
-        custody = sorted(facts.custody, key=lambda row: (row[2], row[3], row[4] not in superseded))
-        for lo, hi, _, certain, process in reversed(custody):
+        for lo, hi, _, certain, process in sorted(facts.custody, key=self._standing)[::-1]:
             yield lo, hi, self._in_custody(process, certain)
         yield 0, lot.count, OPEN if facts.offered is None else UNACCOUNTED
+
+    def _standing(self, custody: Custody) -> tuple[int, bool, bool]:
+        """A dead feeder's last page may arrive after its successor's first. Otherwise the later row wins."""
+        _, _, hop, certain, process = custody
+        return hop, certain, process not in self._fold.superseded
 
     def tickets(self, lot: Lot) -> dict[Fate, BitMap]:
         left = BitMap(range(lot.count))

@@ -16,6 +16,8 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Commit, Lost, Phase, PhaseChange, Reason, Version
 from headrace.core.tickets import MAX_COUNT, Lot, Span
 
+Custody = tuple[int, int, int, bool, int]  # lo, hi, hop, certain, process; plain, as there are millions
+
 
 class CountedPuts(NamedTuple):
     """A run of puts that a full ring could only count: see `records.Unrecorded`."""
@@ -33,7 +35,7 @@ class LotFacts:
     offered: records.Offered | None = None
     used: list[tuple[int, int, int]] = field(default_factory=list)  # version
     dropped: list[tuple[int, int, Reason]] = field(default_factory=list)
-    custody: list[tuple[int, int, int, bool, int]] = field(default_factory=list)  # hop, certain, process
+    custody: list[Custody] = field(default_factory=list)
     held_out: list[tuple[int, int]] = field(default_factory=list)
 
     def extend(self, later: "LotFacts") -> None:

@@ -1,3 +1,5 @@
+"""A put's answer. It holds ranges of tickets, and works indices out only when they are asked for."""
+
 from collections.abc import Callable
 
 import numpy as np

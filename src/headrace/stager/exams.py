@@ -33,5 +33,7 @@ class Exams:
                 seat.exam = message.version, draws
                 parts, schemas = lay_out(draws, view.memory, self._buffer.schemas)
                 seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas, gradient=0)))
-        elif sat and sat[0] == message.version and math.isfinite(message.loss):
-            view.diary.write(Evaluated(message.version, sum(len(draw.span) for draw in sat[1]), message.loss))
+        elif sat:
+            version, draws = sat
+            if version == message.version and math.isfinite(message.loss):
+                view.diary.write(Evaluated(version, sum(len(draw.span) for draw in draws), message.loss))

@@ -85,7 +85,8 @@ class Stager(Receiver):
         self._offers.on_order()
         if before and order.restore != before.restore:
             self._log.clear()
-            self._dealer.buffer.forget_used_after(order.restore[1])
+            _, checkpoint = order.restore
+            self._dealer.buffer.forget_used_after(checkpoint)
             self.trainers.revoke_replays()
         self._reducer.on_order()
         self.trainers.on_order()

@@ -316,10 +316,11 @@ class Trainers(Receiver):
         view, order = self._view, self._view.order
         if order is None or seat.dismissed:
             return
+        restored_at, _ = order.restore
         if order.error or (view.layout.model and seat.model != view.layout.model):
             self._write(seat, "refused", seat.version)
             self._dismiss(seat, order.error or WRONG_MODEL)
-        elif 0 < seat.leaving <= order.restore[0]:  # a checkpoint's state, or undone: no commit will name it
+        elif 0 < seat.leaving <= restored_at:  # a checkpoint's state, or undone: no commit will name it
             self._dismiss(seat)
         elif seat.owed or not order.state:
             return

@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 from headrace.wire.logs import Complaints
 
-logger = logging.getLogger(__name__)
+log = logging.getLogger(__name__)
 
 EVERY_S = 0.5
 CLIENT_PATIENCE_S = 6.0  # longer than our own calls wait
@@ -58,7 +58,7 @@ class Doorman:
         except OSError as error:
             if error.errno in (errno.EPERM, errno.ENOSYS):
                 self._due_at = float("inf")
-                logger.warning(
+                log.warning(
                     "Cannot hang up on silent callers of etcd (%s): allow pidfd_getfd, or firewall ports %s.",
                     error.strerror,
                     sorted(self._patience_s),

@@ -8,7 +8,10 @@ import mmap
 from pathlib import Path
 from typing import NamedTuple
 
-METADATA, ENTRY, SNAPSHOT = 1, 2, 5
+METADATA, ENTRY, SNAPSHOT = 1, 2, 5  # types of record, and then the numbers of their fields
+MEMBER_ID = 1
+ENTRY_TERM, ENTRY_INDEX = 2, 3
+SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 
 
 class Log(NamedTuple):
@@ -23,11 +26,11 @@ def read_log(data_directory: Path) -> Log | None:
         for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
             with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
                 last = _last_records(content)
-            ends = [(last[ENTRY][2], last[ENTRY][3])] if ENTRY in last else []
+            ends = [(last[ENTRY][ENTRY_TERM], last[ENTRY][ENTRY_INDEX])] if ENTRY in last else []
             if SNAPSHOT in last:  # one that the leader sent lies beyond the entries
-                ends.append((last[SNAPSHOT][2], last[SNAPSHOT][1]))
+                ends.append((last[SNAPSHOT][SNAPSHOT_TERM], last[SNAPSHOT][SNAPSHOT_INDEX]))
             if ends:
-                return Log(*max(ends), last[METADATA][1])
+                return Log(*max(ends), last[METADATA][MEMBER_ID])
     except (OSError, ValueError, LookupError):
         pass
     return None

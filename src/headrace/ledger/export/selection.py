@@ -13,11 +13,11 @@ class Numbers:
     def __init__(self, text: str | None = None, what: str = "numbers") -> None:
         self._ranges: list[tuple[int, float]] = []
         for part in text.split(",") if text is not None else ():
-            found = re.fullmatch(r"\s*([0-9]{1,19})(-([0-9]{0,19}))?\s*", part)
-            if found is None or (found[3] and int(found[3]) < int(found[1])):
+            found = re.fullmatch(r"\s*(?P<first>[0-9]{1,19})(?:-(?P<last>[0-9]{0,19}))?\s*", part)
+            if found is None or (found["last"] and int(found["last"]) < int(found["first"])):
                 raise HeadraceError(f'Write the {what} {text!r} as "7", "0-63,100" or "500-".')
-            last = found[3] if found[2] else found[1]
-            self._ranges.append((int(found[1]), int(last) if last else math.inf))
+            last = found["first"] if found["last"] is None else found["last"]
+            self._ranges.append((int(found["first"]), int(last) if last else math.inf))
 
     def __contains__(self, number: int | None) -> bool:
         return not self._ranges or (number is not None and self.meets(number, number))
