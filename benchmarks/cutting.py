@@ -21,6 +21,7 @@ from headrace.producer.declaration import declare
 from headrace.producer.handover import create_ring_file
 from headrace.producer.rank import Rank
 from headrace.producer.ring import Geometry
+from headrace.producer.stopwatch import Stopwatch
 
 CUBES = {"tile": (32, 32, 32), "halo": 2, "periodic": True}
 CASES: dict[str, tuple[Callable[[], Any], dict[str, Any]]] = {  # each of 256 MB
@@ -45,7 +46,7 @@ def cpu_s(action: Callable[..., Any], *arguments: Any) -> tuple[float, Any]:
 def measure(array: Any, how: dict[str, Any], memory: Any, steps: int) -> dict[str, float]:
     geometry, config = Geometry(), Config(simulation=SimulationSettings(deadline_ms=450))
     memory[: geometry.data_at] = bytes(geometry.data_at)
-    rank = Rank(config, 0, memory, geometry, time.thread_time, Random(0))
+    rank = Rank(config, 0, memory, geometry, Stopwatch(time.thread_time), Random(0))
     rank.writer.data[:] = 1
     rank.declare("k", declare(**how))
     diary, backlog = Diary(1), Backlog()

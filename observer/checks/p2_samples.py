@@ -15,7 +15,7 @@ from observer.truth import Truth
 
 
 def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
-    # The audit knows only the raw blocking time. Where ours is over the limit too, P1 judges the excuse.
+    # The audit cannot excuse a frozen rank. Where our raw time is over too, P1 judges the excuse.
     frozen = any(block.raw_ms > LIMIT_MS for _, block in history.of(records.Blocked))
     for violation in claims.audit:
         if not (frozen and violation.startswith("P1") and "block" in violation):

@@ -12,6 +12,7 @@ from headrace.core.records import (
     Phase,
     Reason,
     SignedOff,
+    Stalled,
     TrainerEvent,
     pack_rows,
 )
@@ -31,6 +32,8 @@ def offer(number, samples):
 
 BREACHES = [
     ("P1", "blocked for 501", lambda b: b.write(FEEDER, Offered(LOT, 1, 1.0, 501.0))),
+    ("P1", "900 ms at rank 0, step 5: 501", lambda b: b.write(FEEDER, Offered(LOT, 1, 1.0, 900.0, 399.0))),
+    ("P1", "step 9: 501", lambda b: b.write(FEEDER, Stalled(0, 8, 900.0, raw=True), Stalled(0, 9, 501.0))),
     ("P1", "last held by stager-0", lambda b: b.write(STAGER, SignedOff())),
     ("P1", "in no row", lambda b: b.write(FEEDER, Offered(Lot(1, 7, 5, "tiles", 2), 1, 1.0, 1.0))),
     ("P2", "second time", lambda b: b.update(span(0, 2)).update(span(1, 3))),
@@ -77,6 +80,11 @@ def test_an_eventful_but_honest_run_passes():
     book.write(FEEDER, Dropped(span(6, 10), Reason.KEEP_RATE))
     book.add(Lost(STAGER)).restore(1).turn(Phase.CLOSED)
     assert book.read(down=True).audit() == []
+
+
+def test_waits_for_a_core_are_excused_and_still_reported():
+    ledger = Book().write(FEEDER, Offered(LOT, 1, 1.0, 900.0, 400.0), Stalled(0, 5, 950.0, raw=True)).read()
+    assert (ledger.audit(), ledger.max_block_ms(), ledger.max_block_ms(raw=False)) == ([], 950, 500)
 
 
 def test_a_flood_of_violations_is_cut_short_and_counted():

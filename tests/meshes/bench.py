@@ -17,6 +17,7 @@ from headrace.feeder.source import Source
 from headrace.producer.declaration import declare
 from headrace.producer.rank import Rank
 from headrace.producer.ring import Geometry
+from headrace.producer.stopwatch import Stopwatch
 
 MB = 1 << 20
 
@@ -26,7 +27,9 @@ class Bench:
         """The rank's clock advances by `tick_s` each time that it is read."""
         geometry, ticks = Geometry(slots, 4096), count()
         self.buffer = bytearray(geometry.data_at + data_bytes)
-        self.rank = Rank(Config(), 0, self.buffer, geometry, lambda: next(ticks) * tick_s, Random(0))
+        self.rank = Rank(
+            Config(), 0, self.buffer, geometry, Stopwatch(lambda: next(ticks) * tick_s), Random(0)
+        )
         self.rows, self.counts = [], Counter()
         self._delivered = defaultdict(dict)
         self._feeders = count(1)

@@ -18,6 +18,7 @@ from headrace.feeder.reader import RingReader
 from headrace.feeder.source import Source
 from headrace.producer import ring
 from headrace.producer.rank import Rank
+from headrace.producer.stopwatch import Stopwatch
 
 MB = 1 << 20
 
@@ -26,7 +27,7 @@ def make_rank(data_bytes, slots=256, tick_s=0.0):
     geometry = ring.Geometry(slots, 512)
     buffer = bytearray(geometry.data_at + data_bytes)
     ticks = count()
-    return Rank(Config(), 0, buffer, geometry, lambda: next(ticks) * tick_s, Random(0)), buffer
+    return Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: next(ticks) * tick_s), Random(0)), buffer
 
 
 class Drain:

@@ -16,6 +16,7 @@ from headrace.core.records import Offered, RankClosed, Unrecorded
 from headrace.core.tickets import Lottery
 from headrace.producer import ring
 from headrace.producer.rank import Rank
+from headrace.producer.stopwatch import Stopwatch
 from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 from tests.producer.test_limits import SLOW
@@ -170,7 +171,7 @@ def test_converting_a_list_of_slow_samples_heeds_the_deadline():
             return np.ones(1)
 
     buffer = bytearray(geometry.data_at + MB)
-    rank = Rank(Config(), 0, buffer, geometry, lambda: len(converted) * 1e-4, Random(0))
+    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: len(converted) * 1e-4), Random(0))
     assert rank.put(0, "a", {"x": [Slow()] * 20_000}).dropped == {"deadline": 20_000}
     assert rank.budget.spent_s <= 0.5
 
@@ -179,7 +180,7 @@ def test_a_put_does_no_more_work_among_many_kinds_than_among_few():
     def calls_a_put(kinds):
         geometry, calls = ring.Geometry(), count()
         buffer = bytearray(geometry.data_at + MB)
-        rank = Rank(Config(), 0, buffer, geometry, lambda: 0.0, Random(0))
+        rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: 0.0), Random(0))
         header = memoryview(buffer).cast("q")
         with at_each_call(lambda: next(calls)):
             for step, kind in np.ndindex(2, kinds):

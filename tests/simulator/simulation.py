@@ -14,6 +14,7 @@ from headrace.feeder.source import Source
 from headrace.producer.rank import Rank
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import Geometry
+from headrace.producer.stopwatch import Stopwatch
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Put, Truth
 from tests.simulator.world import Process
@@ -34,7 +35,9 @@ class RankLoop:
         self._process, self._scenario, self._truth, self._find_feeder = process, scenario, truth, feeder
         geometry = Geometry(scenario.ring_slots, 1024)
         self._ring = bytearray(geometry.data_at + scenario.ring_bytes)
-        self._rank = Rank(scenario.config, rank, self._ring, geometry, self._read_clock, process.random)
+        self._rank = Rank(
+            scenario.config, rank, self._ring, geometry, Stopwatch(self._read_clock), process.random
+        )
         self._numbers = np.random.default_rng(process.random.getrandbits(32))
         self._feeder: tuple[Process, Feeder] | None = None
         self._sources: dict[Feeder, Source] = {}

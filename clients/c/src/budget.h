@@ -8,6 +8,7 @@
 
 typedef struct {
     double deadline_s, spent_s;
+    double excused_s; /* a part of `spent_s`: see stopwatch.h */
     bool has_whole;
     bool starved;   /* some kind got no time */
     bool forgets;   /* the last step's needs */

@@ -47,14 +47,21 @@ static void raise_to(Word *word, int64_t value) {
     if (value > load(word)) store(word, value);
 }
 
-/* Counts the time since then towards the present step. */
-static void spend(headrace *out, double since) {
-    out->rank.budget.spent_s += now_s() - since;
-    Header *header = &out->rank.writer.ring->header;
-    int64_t blocked_us = (int64_t)(out->rank.budget.spent_s * 1e6);
-    if (blocked_us < load(&header->blocked_us)) return;
-    store(&header->blocked_step, out->rank.step);
-    store(&header->blocked_us, blocked_us);
+static void note_longest(Word *longest_us, Word *its_step, double seconds, int64_t step) {
+    int64_t us = (int64_t)(seconds * 1e6);
+    if (us < load(longest_us)) return;
+    store(its_step, step);
+    store(longest_us, us);
+}
+
+/* Counts the stopwatch's lap towards the present step. */
+static void spend(Rank *rank) {
+    Budget *budget = &rank->budget;
+    Header *header = &rank->writer.ring->header;
+    budget->spent_s += hr_lap(&rank->stopwatch, &budget->excused_s);
+    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s, rank->step);
+    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s - budget->excused_s,
+                 rank->step);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -94,7 +101,8 @@ static void destroy(headrace *out) {
 
 headrace_status headrace_open_abi(int abi, headrace **opened, const char *run, int64_t rank,
                                   const char *node) {
-    double began = now_s();
+    Stopwatch stopwatch = {0};
+    hr_start(&stopwatch);
     if (!opened) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `headrace *`, not NULL.");
     *opened = NULL;
     if (abi != HEADRACE_ABI)
@@ -104,6 +112,7 @@ headrace_status headrace_open_abi(int abi, headrace **opened, const char *run, i
                        abi, HEADRACE_ABI);
     headrace *out = calloc(1, sizeof *out);
     if (!out) return hr_no_memory();
+    out->rank.stopwatch = stopwatch;
     headrace_status status = start(out, run, rank, node);
     if (status) {
         destroy(out);
@@ -115,7 +124,7 @@ headrace_status headrace_open_abi(int abi, headrace **opened, const char *run, i
     *opened = producers = out;
     unlock();
     hr_ring_doorbell(&out->handover);
-    spend(out, began);
+    spend(&out->rank);
     return HEADRACE_OK;
 }
 
@@ -139,11 +148,11 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes) {
 headrace_status headrace_declare(headrace *out, const char *name, const headrace_declaration *declaration) {
     Kind *kind;
     TRY(check_open(out));
-    double began = now_s();
+    hr_start(&out->rank.stopwatch);
     TRY(hr_find_kind(&out->rank.kinds, name, &kind));
     headrace_status status = hr_declare(kind, declaration);
     hr_forget_unused_kind(&out->rank.kinds);
-    spend(out, began);
+    spend(&out->rank);
     return status;
 }
 
@@ -155,12 +164,11 @@ headrace_status headrace_put(headrace *out, int64_t step, const char *kind, cons
     TRY(check_open(out));
     bool new_step = step != out->rank.step;
     TRY(hr_put(&out->rank, step, kind, fields, field_count, receipt));
-    double began = out->rank.charged_until;
     hr_ring_doorbell(&out->handover);
-    hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, began);
+    hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, out->rank.stopwatch.since);
     Extent idle = left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
     if (idle.bytes) madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
-    spend(out, began);
+    spend(&out->rank);
     return HEADRACE_OK;
 }
 
@@ -177,11 +185,11 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (out && out->refusal) return HEADRACE_OK;
     headrace_status status = check_open(out); /* a refused ring is closed all the same */
     if (!out) return status;
-    double began = now_s(), give_up_at = began + left_s(out) - 2 * RETRY_S;
+    double give_up_at = hr_start(&out->rank.stopwatch) + left_s(out) - 2 * RETRY_S;
     store(&out->rank.writer.ring->header.closed, how);
     while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at)
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
-    spend(out, began);
+    spend(&out->rank);
     /* The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);

@@ -114,9 +114,10 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     else if (load(&writer->ring->header.stopped)) lot->cut_reason = CUT_RUN_ENDED;
     else done = copy(rank, put, &lottery, is_target);
     hr_finish_copying();
-    rank->charged_until = now_s();
-    hr_charge(&rank->budget, rank->kinds, put->kind, rank->charged_until - lot->put_at, done);
+    double elapsed_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
+    hr_charge(&rank->budget, rank->kinds, put->kind, elapsed_s, done);
     lot->blocked_ms = rank->budget.spent_s * 1e3;
+    lot->excused_ms = rank->budget.excused_s * 1e3;
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, lot, &lottery);
     if (has_slot) {
@@ -130,7 +131,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
 
 headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const headrace_field *fields,
                        int field_count, headrace_receipt *receipt) {
-    Put put = {.lot = {.step = step, .put_at = now_s()}};
+    Put put = {.lot = {.step = step, .put_at = hr_start(&rank->stopwatch)}};
     headrace_status status = check(rank, &put, kind, fields, field_count);
     if (!status) status = move_to_step(rank, &put);
     if (!status) *receipt = carry_out(rank, &put);

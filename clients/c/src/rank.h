@@ -2,6 +2,7 @@
 #pragma once
 #include "budget.h"
 #include "settings.h"
+#include "stopwatch.h"
 
 #define NO_STEP (-1)
 
@@ -11,7 +12,7 @@ typedef struct {
     Kind *kinds;
     Budget budget;
     int64_t step, step_bytes;
-    double charged_until; /* the latest put's time from here on is for the caller to count */
+    Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
 } Rank;
 
 /* Nothing is published until the end, and nothing at all if it fails. */

@@ -8,7 +8,7 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG2" /* a new one for every change of layout */
+#define RING_MAGIC "HEADRNG3" /* a new one for every change of layout */
 enum { SLOTS = 8192, NAMES_BYTES = 1 << 20, NO_SLOT = -1, PAGE_BYTES = 4096 };
 typedef enum { OPEN_ENTRY = 1, LOT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
@@ -24,7 +24,7 @@ static inline int64_t load(const Word *word) { return atomic_load_explicit(word,
 typedef struct {
     char magic[8];
     Word rank, slots, names_bytes, incarnation, published, slots_used, closed, blocked_us;
-    Word tally_first, tally_last, tally_samples, reserved, blocked_step;
+    Word tally_first, tally_last, tally_samples, reserved, blocked_step, unexcused_us, unexcused_step;
     _Alignas(128) _Atomic double keep_rate; /* from here on, the feeder writes */
     Word stopped, feeder, releases, refused;
 } Header;
@@ -51,7 +51,7 @@ typedef struct {
 
 typedef struct {
     int64_t incarnation, step, samples, wanted, kept, cut_reason, bytes, name_at, first_chunk;
-    double keep_share, blocked_ms, put_at;
+    double keep_share, blocked_ms, put_at, excused_ms;
 } LotEntry;
 
 typedef struct {

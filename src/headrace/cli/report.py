@@ -39,6 +39,10 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
                 f"Open range: rank {rank}, from step {step} on, if it had a start that left no record."
             )
     console.print(f"{len(ranges) or 'No'} open range(s).")
+    console.print(
+        f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
+        f"less waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
+    )
     _tell_of_ranks(ledger, console)
     if totals["offered"]:
         console.print(Padding(_bias(ledger), (1, 0), expand=False))

@@ -58,6 +58,7 @@ class Offered(Record):
     nbytes: int
     keep_share: float  # each sample's chance under the keep rate and the policy
     blocked_ms: float  # the rank's time in our calls for this step, up to and including this lot
+    excused_ms: float = 0.0  # of that, what it spent waiting for a core
 
 
 class Held(Record):
@@ -140,6 +141,7 @@ class Stalled(Record):
     rank: int
     step: int
     blocked_ms: float
+    raw: bool = False  # with its waits for a core. The longest step without them may be another.
 
 
 class Relayed(Record):

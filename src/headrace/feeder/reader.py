@@ -116,10 +116,10 @@ class RingReader:
     def ending(self) -> Ending | None:
         return ring.ENDINGS.get(self._header[ring.CLOSED])
 
-    @property
-    def longest_block(self) -> tuple[float, int]:
+    def longest_block(self, raw: bool) -> tuple[float, int]:
         """In milliseconds, and its step, which is negative until the first put."""
-        return self._header[ring.BLOCKED_US] / 1e3, self._header[ring.BLOCKED_STEP]
+        us, step = (ring.BLOCKED_US, ring.BLOCKED_STEP) if raw else (ring.UNEXCUSED_US, ring.UNEXCUSED_STEP)
+        return self._header[us] / 1e3, self._header[step]
 
     @property
     def reserved_bytes(self) -> int:
@@ -187,5 +187,6 @@ def _sensible(entry: Entry) -> bool:
                 and 0 <= entry.nbytes < 1 << 56
                 and 0 <= entry.keep_share <= 1
                 and math.isfinite(entry.blocked_ms + entry.put_at)
+                and math.isfinite(entry.excused_ms)
             )
     return False

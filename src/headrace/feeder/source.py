@@ -58,7 +58,7 @@ class Source:
         self.demand = Demand()
         self.hung_up = False  # set by whoever sees the rank's socket close
         self.has_gone: Callable[[], bool] = lambda: False  # looks at that socket, ahead of its turn
-        self.blocked_ms = 0.0  # the longest step that is written down
+        self.blocked_ms = self._unexcused_ms = 0.0  # the longest steps that are written down
         self.ended = False  # nothing more will be read
         self._pairs = Pairs(backlog, seed)
         self._stopped = False
@@ -134,17 +134,23 @@ class Source:
 
     def note_longest_block(self, last_chance: bool) -> None:
         """It may still grow after `ended`, since a rank says that it has closed before the call returns."""
-        rank, (blocked_ms, step) = self.reader.rank, self.reader.longest_block
-        # Opening counts towards the first step, so it waits until that is known.
-        if blocked_ms > self.blocked_ms and (last_chance or (step >= 0 and not self._diary.full)):
-            self.blocked_ms, step = blocked_ms, max(0, step)
-            self._diary.write(Stalled(rank, step, blocked_ms))
-            self._diary.note_put(rank, step, 0, 0, blocked_ms)
+        for raw in (False, True):
+            blocked_ms, step = self.reader.longest_block(raw)
+            known_ms = self.blocked_ms if raw else self._unexcused_ms
+            # Opening counts towards the first step, so it waits until that is known.
+            if blocked_ms > known_ms and (last_chance or (step >= 0 and not self._diary.full)):
+                self._note_block(blocked_ms, 0.0 if raw else blocked_ms)
+                self._diary.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
+                self._diary.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms)
 
     def confirm(self) -> None:
         """More of the diary has become durable."""
         while self._once_durable and self._once_durable[0][0] <= self._diary.durable:
             self._once_durable.popleft()[1]()
+
+    def _note_block(self, blocked_ms: float, unexcused_ms: float) -> None:
+        self.blocked_ms = max(self.blocked_ms, blocked_ms)
+        self._unexcused_ms = max(self._unexcused_ms, unexcused_ms)
 
     def _write_outlived(self, incarnation: int) -> None:
         if self._outlived:
@@ -219,8 +225,8 @@ class Source:
         reader, diary = self.reader, self._diary
         intact = chunks[-1].hi if chunks else 0
         counted = reader.is_recorded(place)
-        diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms))
-        self.blocked_ms = max(self.blocked_ms, entry.blocked_ms)
+        diary.write(Offered(lot, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
+        self._note_block(entry.blocked_ms, entry.blocked_ms - entry.excused_ms)
         if not counted:
             diary.counts.update(offered=lot.count, offered_bytes=entry.nbytes)
             diary.note_put(lot.rank, lot.step, lot.count, intact, entry.blocked_ms)

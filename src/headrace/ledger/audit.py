@@ -26,6 +26,15 @@ class Violation(NamedTuple):
         return f"{self.promise}: {self.sentence}"
 
 
+class Block(NamedTuple):
+    """How long a step held up a rank."""
+
+    rank: int
+    step: int
+    raw_ms: float
+    unexcused_ms: float  # less its waits for a core
+
+
 def audit(
     fold: Fold, history: History, counts: Mapping[Lot, Counter[Fate]], holdout: Holdout
 ) -> list[Violation]:
@@ -51,14 +60,27 @@ def audit(
     return violations
 
 
-def _long_blocks(fold: Fold) -> Iterator[str]:
-    too_long = {key: blocked_ms for key, blocked_ms in fold.stalls.items() if not blocked_ms <= MAX_BLOCK_MS}
+def blocks(fold: Fold) -> Iterator[Block]:
+    """A step may have several, each a lower bound."""
+    for row in fold.stalls:
+        yield Block(row.rank, row.step, row.blocked_ms, 0.0 if row.raw else row.blocked_ms)
     for lot, facts in fold.lots.items():
-        if facts.offered and not facts.offered.blocked_ms <= MAX_BLOCK_MS:
-            key = lot.rank, lot.step
-            too_long[key] = max(facts.offered.blocked_ms, too_long.get(key, 0.0))
-    for (rank, step), blocked_ms in too_long.items():
-        yield f"The simulation was blocked for {blocked_ms:.0f} ms at rank {rank}, step {step}."
+        if put := facts.offered:
+            yield Block(lot.rank, lot.step, put.blocked_ms, put.blocked_ms - put.excused_ms)
+
+
+def _long_blocks(fold: Fold) -> Iterator[str]:
+    by_step: defaultdict[tuple[int, int], list[Block]] = defaultdict(list)
+    for block in blocks(fold):
+        if not block.raw_ms <= MAX_BLOCK_MS:
+            by_step[block.rank, block.step].append(block)
+    for (rank, step), long in by_step.items():
+        raw_ms, unexcused_ms = max(b.raw_ms for b in long), max(b.unexcused_ms for b in long)
+        if not unexcused_ms <= MAX_BLOCK_MS:
+            yield (
+                f"The simulation was blocked for {raw_ms:.0f} ms at rank {rank}, step {step}: "
+                f"{unexcused_ms:.0f} ms, less its waits for a core."
+            )
 
 
 def _unaccounted(counts: Mapping[Lot, Counter[Fate]]) -> Iterator[str]:

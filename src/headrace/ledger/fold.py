@@ -63,7 +63,7 @@ class Fold:
         self.lots: defaultdict[Lot, LotFacts] = defaultdict(LotFacts)
         self.incarnations: defaultdict[tuple[int, int], Incarnation] = defaultdict(Incarnation)
         self.relayed: defaultdict[tuple[int, int], dict[int, records.Relayed]] = defaultdict(dict)
-        self.stalls: dict[tuple[int, int], float] = {}  # milliseconds, by rank and step
+        self.stalls: list[records.Stalled] = []
         self.timeline: list[Version | Commit | Lost | PhaseChange] = []
         self.trainer_events: list[records.TrainerEvent] = []
         self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
@@ -194,8 +194,8 @@ class Fold:
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation, how):
                 self._incarnation(rank, incarnation, writer).closed = how
-            case records.Stalled(rank, step, blocked_ms):
-                self.stalls[rank, step] = max(blocked_ms, self.stalls.get((rank, step), 0.0))
+            case records.Stalled():
+                self.stalls.append(row)
             case records.Outlived(rank, incarnation, segment):
                 life = self._incarnation(rank, incarnation, writer)
                 life.ran_past = max(life.ran_past, segment)

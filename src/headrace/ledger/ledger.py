@@ -4,7 +4,6 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import cached_property
-from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,7 +16,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.holdout import Holdout
 from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot, Lottery, SampleId
-from headrace.ledger.audit import Violation, audit
+from headrace.ledger.audit import Violation, audit, blocks
 from headrace.ledger.bias import Bias, bias
 from headrace.ledger.fates import Fate, Fates, OpenRange, reached
 from headrace.ledger.fold import Fold
@@ -137,9 +136,9 @@ class Ledger:
     def skipped_steps(self) -> list[Skip]:
         return skips(self._fold, self.open_ranges())
 
-    def max_block_ms(self) -> float:
-        puts = (facts.offered.blocked_ms for facts in self._fold.lots.values() if facts.offered)
-        return max(chain(puts, self._fold.stalls.values()), default=0.0)
+    def max_block_ms(self, raw: bool = True) -> float:
+        """If not `raw`, less the rank's waits for a core."""
+        return max((b.raw_ms if raw else b.unexcused_ms for b in blocks(self._fold)), default=0.0)
 
     def used_by_lot(self) -> dict[Lot, int]:
         return {

@@ -18,7 +18,7 @@ MARGIN = 1.25  # on a need that must be met in full
 class Budget:
     def __init__(self, deadline_s: float) -> None:
         self._deadline_s = deadline_s
-        self.spent_s = 0.0
+        self.spent_s = self.excused_s = 0.0  # the second is a part of the first: see stopwatch.py
         self._needs_s: dict[str, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
         self.has_whole = False

@@ -22,6 +22,7 @@ from headrace.producer.handover import Doorbell, create_ring_file
 from headrace.producer.rank import Rank, checked_step
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
+from headrace.producer.stopwatch import Stopwatch, core_waits_s
 from headrace.wire.memory import MADV_POPULATE_WRITE
 from headrace.wire.run import Run
 
@@ -62,7 +63,8 @@ class Producer:
     def __init__(
         self, run: str | os.PathLike[str] | None = None, *, rank: int | None = None, node: str | None = None
     ) -> None:
-        began = time.monotonic()
+        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s)
+        stopwatch.start()
         opened = Run.open(run)
         rank = _rank_from_environment() if rank is None else operator.index(rank)
         if not 0 <= rank <= MAX_COUNT:
@@ -87,12 +89,12 @@ class Producer:
                 finally:
                     lock.release()
 
-        self._rank = Rank(opened.config, rank, self._memory, geometry, time.monotonic, SystemRandom(), remind)
+        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, SystemRandom(), remind)
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
         doorbell.ring()
-        self._rank.spend(time.monotonic() - began)
+        self._rank.spend()
 
     @property
     def rank(self) -> int:
@@ -133,24 +135,23 @@ class Producer:
         attributes: dict[str, Any] | None = None,
     ) -> None:
         """Say how a kind's whole arrays become samples: before its first put, and again to move `origin`."""
-        began = time.monotonic()
+        self._stopwatch.start()
         declared = declaration.declare(
             tile=tile, halo=halo, ghosts=ghosts, periodic=periodic, bunch=bunch, origin=origin,
             target_after=target_after, match=match, attributes=attributes,
         )  # fmt: skip
         self._rank.declare(kind, declared)
-        self._rank.spend(time.monotonic() - began)
+        self._rank.spend()
 
     @_alone
     def put(self, /, step: int, kind: str = "default", **fields: Any) -> Receipt:
         """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""
         receipt = self._rank.put(step, kind, fields)
-        began = self._rank.charged_until
         self._doorbell.ring()
-        self._footprint.note(step, self._rank.writer.extents.top, began)
+        self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
-        self._rank.spend(time.monotonic() - began)
+        self._rank.spend()
         return receipt
 
     @_alone
@@ -178,12 +179,12 @@ class Producer:
         with self._lock:
             if self._refusal:
                 return
-            began = time.monotonic()
+            began = self._stopwatch.start()
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
             while not self._doorbell.ring() and time.monotonic() < give_up_at:
                 time.sleep(RETRY_S)
-            self._rank.spend(time.monotonic() - began)
+            self._rank.spend()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             self._disown("This Producer is closed: put before closing it, or open a new one.")
 

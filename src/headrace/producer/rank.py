@@ -20,6 +20,7 @@ from headrace.producer.declaration import Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, Fields
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import Ending, Geometry, LotEntry
+from headrace.producer.stopwatch import Stopwatch
 from headrace.producer.whole import Awaited, Whole
 from headrace.producer.writer import Chunk, Published, RingWriter
 
@@ -38,17 +39,17 @@ class Rank:
         rank: int,
         buffer: Any,
         geometry: Geometry,
-        now: Callable[[], float],
+        stopwatch: Stopwatch,
         random: Random,
         remind: Callable[[], object] = lambda: None,
     ) -> None:
         """`remind` is called whenever a receipt is found not to be staged yet."""
-        self._config, self._now, self._random, self._remind = config, now, random, remind
+        self._config, self._random, self._remind = config, random, remind
+        self._stopwatch, self._now = stopwatch, stopwatch.now
         self.rank, self.incarnation = rank, new_id(random)
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = Budget(config.simulation.deadline_ms / 1e3)
-        self.charged_until = 0.0  # the latest put's time from here on is for the caller to `spend`
         self._step: int | None = None
         self._step_bytes = 0
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
@@ -63,7 +64,7 @@ class Rank:
         self._declared[kind] = declaration
 
     def put(self, step: int, kind: str, values: Mapping[str, Any]) -> Receipt:
-        began = self._now()
+        began = self._stopwatch.start()
         step = checked_step(step)
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
@@ -98,7 +99,7 @@ class Rank:
         share = min(1.0, writer.keep_rate * weight)
         if not writer.catch_up(self.incarnation):
             writer.tally(step, lot.count)
-            self._charge(kind, began, done=1)
+            self._charge(kind, done=1)
             writer.end()
             return Receipt(lot, lottery, 0, lot.count, Reason.RING_FULL, lambda: False)
 
@@ -121,27 +122,32 @@ class Rank:
         kept = chunks[-1][1] if chunks else 0
         if kept and target_after:
             self._awaited.add(kind, step + target_after, chunks[0][3])
-        self._charge(kind, began, done)
+        self._charge(kind, done)
         entry = LotEntry(
             self.incarnation, step, lot.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began,
+            name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began, budget.excused_s * 1e3,
         )  # fmt: skip
         published = writer.publish_lot(entry, chunks)
         writer.end()
         return Receipt(lot, lottery, kept, wanted, cut, lambda: self._is_staged(published))
 
-    def spend(self, seconds: float) -> None:
-        """Count time that the caller spent for the present step, outside `put`."""
-        self.budget.spent_s += seconds
-        self.writer.note_blocked(self.budget.spent_s, self._step)
+    def spend(self) -> None:
+        """Count the stopwatch's lap, which the caller spent outside `put`, towards the present step."""
+        elapsed_s, excused_s = self._stopwatch.lap()
+        self.budget.spent_s += elapsed_s
+        self._note_blocked(excused_s)
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)
 
-    def _charge(self, kind: str, began: float, done: float) -> None:
-        self.charged_until = self._now()
-        self.budget.charge(kind, self.charged_until - began, done)
-        self.writer.note_blocked(self.budget.spent_s, self._step)
+    def _charge(self, kind: str, done: float) -> None:
+        elapsed_s, excused_s = self._stopwatch.lap()
+        self.budget.charge(kind, elapsed_s, done)
+        self._note_blocked(excused_s)
+
+    def _note_blocked(self, excused_s: float) -> None:
+        self.budget.excused_s += excused_s
+        self.writer.note_blocked(self.budget.spent_s, self.budget.excused_s, self._step)
 
     def _learn(self, kind: str, schema: bytes) -> tuple[int, float]:
         known = self._kinds.get(kind)

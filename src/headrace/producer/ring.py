@@ -14,12 +14,12 @@ import xxhash
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG2", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG3", "little")  # a new one for every change of layout
 PAGE_BYTES = 4096
 
 # The header's words, written by the rank,
 VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, BLOCKED_US = range(9)
-TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP = range(9, 14)
+TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP, UNEXCUSED_US, UNEXCUSED_STEP = range(9, 16)
 # and by the feeder.
 KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED = range(16, 21)
 
@@ -59,6 +59,7 @@ class LotEntry(NamedTuple):
     keep_share: float
     blocked_ms: float
     put_at: float
+    excused_ms: float
 
 
 class ChunkEntry(NamedTuple):
@@ -86,7 +87,7 @@ class RelayedEntry(NamedTuple):
 Entry = OpenEntry | LotEntry | ChunkEntry | TallyEntry | RelayedEntry
 _FORMATS: dict[type[Entry], tuple[int, struct.Struct]] = {
     OpenEntry: (1, struct.Struct("<2q")),
-    LotEntry: (2, struct.Struct("<9q3d")),
+    LotEntry: (2, struct.Struct("<9q4d")),
     ChunkEntry: (3, struct.Struct("<5q")),
     TallyEntry: (4, struct.Struct("<4q")),
     RelayedEntry: (5, struct.Struct("<4q")),

@@ -161,10 +161,12 @@ class RingWriter:
             self._publish(self._relayed.popleft())
         self.end()
 
-    def note_blocked(self, seconds: float, step: int | None) -> None:
-        if (blocked_us := int(seconds * 1e6)) >= self._header[ring.BLOCKED_US]:
-            self._header[ring.BLOCKED_STEP] = ring.NO_STEP if step is None else step
-            self._header[ring.BLOCKED_US] = blocked_us
+    def note_blocked(self, seconds: float, excused_s: float, step: int | None) -> None:
+        header, step = self._header, ring.NO_STEP if step is None else step
+        if (blocked_us := int(seconds * 1e6)) >= header[ring.BLOCKED_US]:
+            header[ring.BLOCKED_STEP], header[ring.BLOCKED_US] = step, blocked_us
+        if (unexcused_us := int((seconds - excused_s) * 1e6)) >= header[ring.UNEXCUSED_US]:
+            header[ring.UNEXCUSED_STEP], header[ring.UNEXCUSED_US] = step, unexcused_us
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)
