@@ -99,18 +99,8 @@ try:
         time.sleep(options.compute_s)
         keep_device_busy()
         outcome = trainer.step(loss)
-        notes.write(
-            "step",
-            name=name,
-            id=trainer.id,
-            number=outcome.number,
-            version=outcome.version,
-            status=outcome.status,
-            scale=scale,
-            overflowed=scaler.get_scale() < scale,
-            size=len(batch),
-            fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
-            wrong=[samples.kind for samples in kinds if not is_intact(samples)],
-        )
+        scaling = {"scale": scale, "overflowed": scaler.get_scale() < scale}
+        wrong = [samples.kind for samples in kinds if not is_intact(samples)]
+        notes.write_step(name, trainer, outcome, batch, wrong, status=outcome.status, **scaling)
 except headrace.HeadraceError as error:
     notes.write("refusal", name=name, error=str(error))

@@ -32,14 +32,5 @@ for batch in trainer.batches(64):
     loss.backward()
     time.sleep(compute_s)
     outcome = trainer.step(loss)
-    kinds = batch.kinds.values()
-    notes.write(
-        "step",
-        name=os.environ["HEADRACE_NAME"],
-        id=trainer.id,
-        number=outcome.number,
-        version=outcome.version,
-        size=len(batch),
-        fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
-        wrong=[found for samples in kinds for found in wrong(samples)],
-    )
+    faults = [found for samples in batch.kinds.values() for found in wrong(samples)]
+    notes.write_step(os.environ["HEADRACE_NAME"], trainer, outcome, batch, faults)

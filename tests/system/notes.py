@@ -16,6 +16,13 @@ class Notes:
         with (self.directory / f"{what}.{socket.gethostname()}.{os.getpid()}.jsonl").open("a") as file:
             file.write(json.dumps(fields) + "\n")
 
+    def write_step(self, name, trainer, outcome, batch, wrong, **more):
+        """A batch was trained on. `wrong` lists whatever in it was not what had been put."""
+        kinds = batch.kinds.values()
+        fresh = [s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new]
+        which = {"name": name, "id": trainer.id, "number": outcome.number, "version": outcome.version}
+        self.write("step", **which, size=len(batch), fresh=fresh, wrong=wrong, **more)
+
     def write_exam(self, version, batch, loss, wrong, training):
         """A held-out batch was scored. `training` is the mode that the model was in."""
         ids = [sample for samples in batch.kinds.values() for sample in samples.ids]

@@ -75,17 +75,8 @@ try:
         loss.backward()
         time.sleep(options.compute_s)
         outcome = trainer.step(loss)
-        kinds = batch.kinds.values()
-        notes.write(
-            "step",
-            name=name,
-            id=trainer.id,
-            number=outcome.number,
-            version=outcome.version,
-            size=len(batch),
-            fresh=[s for samples in kinds for s, new in zip(samples.ids, samples.fresh, strict=True) if new],
-            wrong=[wrong for samples in kinds for wrong in wrong_fields(samples)],
-        )
+        wrong = [field for samples in batch.kinds.values() for field in wrong_fields(samples)]
+        notes.write_step(name, trainer, outcome, batch, wrong)
         while notes.raised("be-busy"):  # as with a long validation
             time.sleep(0.05)
         if notes.raised(f"leave-{name}"):

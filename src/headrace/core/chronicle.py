@@ -42,7 +42,8 @@ class Blocks(Struct, array_like=True):
                 self._keep_worst(block)
 
     def _keep_worst(self, block: Blocked) -> None:
-        key = block[1] // self.width
+        _, step, _ = block
+        key = step // self.width
         self.bins[key] = max(block, self.bins.get(key, block))
 
 

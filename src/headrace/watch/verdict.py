@@ -202,9 +202,8 @@ def _incidents(run: Situation) -> Iterator[Finding]:
             yield Finding("lost", f"{plural(len(lost), role)} lost", evidence, advice)
     if run.count(f"dropped/{Reason.ROLLED_BACK}"):
         evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
-        yield Finding(
-            "rolled_back", "rolled back", evidence, "lower training.checkpoint_every_s to lose less"
-        )
+        advice = "lower training.checkpoint_every_s to lose less"
+        yield Finding("rolled_back", "rolled back", evidence, advice)
     if refused := _refused(run):
         yield refused
     if skipped := status.get("skipped_steps"):
