@@ -292,17 +292,21 @@ This failed soak 6000, at aee8ad7: from 45.7 to 68.7 MiB, against a limit of 52.
 as it does with no producer at all. The observer now maps those, and its rule is the same. The Python producer made malloc keep 3 MiB more, and now
 copies through a smaller temporary. See [high-water-marks.md](high-water-marks.md).
 
+## Training loops, again
+
+| What was wrong | Found by | Now |
+|---|---|---|
+| A step hook that took a large tensor's mean, on two trainers with different numbers of threads, had 3,096 of 3,136 samples rolled back, and the run never stopped | Such a hook | The fifth even split with no commit between stops the run, and an outvoted replica says so. Hooks stay out of the trial: one that logs, or counts steps, would see steps that never were. |
+| A compiled `optimizer.step` diverged after the compiler's limit on recompiling, which each trainer reaches at another time | Such a step | It is run uncompiled |
+| A `uint16`, `uint32` or `uint64` buffer that changed raised. A `float64` one beside `float32` weights was refused near 1e38, and lost changes under 1e-45. | Such buffers | Unsigned ones are written as bits. Small `float64` ones travel in 13 lanes; a `float64` vector would have doubled the whole model's traffic. |
+
 ## Seen, and not fixed
 
-- **A step hook that is not reproducible is not refused,** as the trial runs without hooks. One that took a large tensor's mean, on two trainers with
-  different numbers of threads, had 3,096 of 3,136 samples rolled back. The ledger is right and the keeper warns, but the run does not stop.
 - Puts that a full ring could only count read as `open`, and are in no total, until their rank puts again or ends, or the run does.
 - A Python step with 4,000 kinds breaks P1 by the calls alone, at up to 0.9 s. A cut array with over 31 axes is dropped as `corrupt`, not refused.
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
-- A compiled `optimizer.step` diverged once, after it hit the compiler's limit on recompiling. A `uint16` buffer that changes raises, and a
-  `float64` buffer near 1e38 is refused as not finite.
 - In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
 - With `--resume` on only one of three keepers, another can take charge first and dismiss everybody. The first then waits alone.
 - While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.

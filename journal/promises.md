@@ -846,10 +846,10 @@ The README had none. Apart from the first two rows, the observer does not check 
 | Threads may share a `Producer`; an interrupted put is whole or absent; a handler may only close | `producer/test_unruly` |
 | A put costs about 0.1 ms, so 1,000 kinds fit a step | The same tests that the cost does not grow, but not the time. [4,000 kinds break P1](bugs.md). |
 | Trainers start from the model as the loop finds it; a second thread is refused, but may close | `system/test_in_process` |
-| Several optimizers as one; hooks get the same random numbers; no pickling; late buffers are refused; buffers keep their digits | `trainer/test_replica` |
+| Several optimizers as one; hooks get the same random numbers; no pickling; late buffers are refused; one that is not persistent is not shared; buffers keep their digits | `trainer/test_replica` |
 | A copy of a run is not launched beside it | `cli/test_supervision` |
 | After the close a trainer may work on | `cli/test_verbs` |
-| One that idles for 20 s is then killed; a masked array loses its mask; a buffer that is not persistent is not shared; every keeper needs `--resume`; the log names a full disk | No test was found, by a search for their words |
+| One that idles for 20 s is then killed; a masked array loses its mask; every keeper needs `--resume`; the log names a full disk | No test was found, by a search for their words |
 
 ### The changed tests
 

@@ -474,3 +474,64 @@ def test_damaged_or_foreign_data_changes_nothing():
         with pytest.raises(ValueError):
             replica.load(data)
     assert replica.digest() == before
+
+
+def with_buffer(value, **options):
+    model = mlp()
+    model.register_buffer("kept", value.clone(), **options)
+    return model
+
+
+@pytest.mark.parametrize("dtype", [torch.uint8, torch.uint16, torch.uint32, torch.uint64])
+def test_an_unsigned_buffer_is_averaged_over_its_whole_range(dtype):
+    top = torch.iinfo(dtype).max
+    pairs = [make(lambda: with_buffer(torch.tensor([0, top, 5], dtype=dtype))) for _ in range(2)]
+    pairs[0][0].kept.copy_(torch.tensor([7, top - 14, 5], dtype=dtype))
+    train_together(pairs, 1)  # with 3 and 4 samples
+    assert [model.kept.tolist() for model, _ in pairs] == [[3, top - 6, 5]] * 2
+
+
+def test_a_float64_buffer_keeps_its_range_beside_float32_weights():
+    before = torch.tensor([0, 1, 1e300, 1e-200, 0, math.inf, 1], dtype=torch.float64)
+    (one, first), (other, second) = pairs = [make(lambda: with_buffer(before)) for _ in range(2)]
+    one.kept.copy_(before.new_tensor([7e38, 7e60, 1e307, 8e-200, -7e-305, 1e40, 8]))
+    other.kept[1] = 7e20
+    train_together(pairs, 1)  # with 3 and 4 samples
+    after = before.new_tensor([3e38, 3e60, 1e307, 4e-200, -3e-305, 1e40, 4])
+    torch.testing.assert_close(one.kept, after, rtol=1e-6, atol=0)
+    assert first.spec.dtype == "float32" and first.digest() == second.digest()
+    one.kept[0] = math.inf
+    assert not first.write_gradient(np.empty(first.spec.elements, "f4"), 2)
+
+
+def test_a_buffer_that_is_not_persistent_is_neither_shared_nor_saved():
+    pairs = [make(lambda n=n: with_buffer(torch.full([n], n), persistent=False)) for n in (1, 2)]
+    pairs[1][1].load(pairs[0][1].save())
+    pairs[0][0].kept += 4
+    train_together(pairs, 1)
+    assert [model.kept.tolist() for model, _ in pairs] == [[5], [2, 2]]
+    assert (
+        pairs[0][1].digest() == pairs[1][1].digest() and pairs[0][1].spec.elements == make()[1].spec.elements
+    )
+    assert "kept" not in snapshot.loads(pairs[0][1].save())["model"]
+
+
+def test_a_compiled_step_is_run_as_it_was_written():
+    """A compiler rounds in its own way, until it gives up: on each trainer at another time."""
+
+    def rounding_otherwise(graph, _):
+        return lambda *inputs: [result * 1.001 for result in graph(*inputs)]
+
+    def descending(wrap):
+        class Descent(optim.SGD):
+            move = staticmethod(wrap(lambda weight, grad: weight - 0.1 * grad))
+
+            def step(self):
+                for parameter in self.param_groups[0]["params"]:
+                    parameter.data.copy_(self.move(parameter.data, parameter.grad))
+
+        return make(optimizer=Descent)
+
+    pairs = [descending(torch.compile(backend=rounding_otherwise)), descending(lambda move: move)]
+    train_together(pairs, 2)
+    assert (pairs[0][1].spec, pairs[0][1].digest()) == (pairs[1][1].spec, pairs[1][1].digest())

@@ -20,6 +20,7 @@ from headrace.keeper.repair import Repair
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
+from headrace.keeper.splits import Splits
 from headrace.keeper.vault import Vault
 
 log = logging.getLogger(__name__)
@@ -45,6 +46,7 @@ class Checkpoints(Receiver):
         self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
         self._vault, self._repair, self._config, self._clock = vault, repair, config, clock
         self.error = ""
+        self._splits = Splits(clock)
         self._link: Link | None = None
         self._donor: Status | None = None
         self._timeout_s = FIRST_TIMEOUT_S
@@ -105,7 +107,7 @@ class Checkpoints(Receiver):
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
             )
             return
-        self.error = ""
+        self.error = self._splits.error
         if orphaned and not self.saved:
             self._restore()
 
@@ -202,7 +204,7 @@ class Checkpoints(Receiver):
                 why = "Replicas are evenly split on" if rounds.disputed else "No trainer holds"
                 log.warning("%s version %d; going back to %d", why, version, commit.file.number)
                 if rounds.disputed:
-                    log.warning("If that recurs, a step hook gives different results on different trainers")
+                    self._splits.undone(commit.file.number)
                 rounds.restore(restored)
 
         self._restoring = True

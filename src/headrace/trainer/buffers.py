@@ -5,8 +5,12 @@ change from that, so an element that nobody touched stays exact, whatever it hol
 measured from a sentinel (infinite, NaN or huge, as a running minimum starts), so there the vector carries
 the new value. It does so too where a value has shrunk so far that the change would round it away. A
 floating buffer's part therefore has a second half: the weight of those who sent a value.
+
+A float32 vector lacks the range of a float64 buffer. So a small one has several *lanes*, each in its own
+power of two, and every change travels in the lane that suits its size. Sums of lanes are still sums.
 """
 
+import logging
 from typing import Any
 
 import numpy as np
@@ -17,18 +21,28 @@ from torch import Tensor, nn
 from headrace.core.errors import HeadraceError
 from headrace.trainer.gradients import as_real
 
+log = logging.getLogger(__name__)
+
 SENTINEL_FROM = 1e12
 SHRUNK_TO = 1 / 16
 MOST_SUMMED = 1 << 14  # this many trainers' vectors must add up without overflowing
+LANE_BITS, LANES, MOST_IN_LANES = 160, 13, 4096
+SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 
 
 class Buffer:
-    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor) -> None:
+    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
+        """`narrow` says that the vector is float32."""
         self.name, self._module, self._key, self._home = name, module, key, tensor
         self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
         self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
-        self.elements = self._count if self._whole else 2 * self._count
+        double = as_real(self.settled).dtype == torch.float64
+        self._lanes = LANES if narrow and double and self._count <= MOST_IN_LANES else 1
+        self._powers = (np.arange(self._lanes)[:, None] - self._lanes // 2) * LANE_BITS
+        self._senders_at = self._lanes * self._count
+        self.elements = self._senders_at + (0 if self._whole else self._count)
+        self._has_warned = False
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
 
@@ -57,26 +71,31 @@ class Buffer:
             replaced = far & (now != before) & ~(np.isnan(now) & np.isnan(before))
             change[far] = 0
             change[replaced] = now[replaced]
-            out[self._count :] = replaced * float(samples)
-        out[: self._count] = change * float(samples)
-        return bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
+            out[self._senders_at :] = replaced * float(samples)
+        out[: self._senders_at] = self._into_lanes(change) * float(samples)
+        fits = bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
+        if not fits and not self._has_warned:
+            self._has_warned = True
+            log.warning("The buffer %s is not finite or too large, so the gradient is refused.", self.name)
+        return fits
 
     def advance(self, mean: NDArray[Any]) -> None:
         """Move the settled value on by the mean change."""
         moved = np.flatnonzero(mean.reshape(-1, self._count or 1).any(axis=0))
         if not len(moved):
             return
-        before, change = self._wide(self.settled)[moved], mean[moved].astype(np.float64)
+        before, change = self._wide(self.settled)[moved], self._out_of_lanes(mean, moved)
         if self._whole:
             after = before + np.rint(change).astype(np.int64)
-        elif (senders := mean[self._count + moved].astype(np.float64)).any():
+        elif (senders := mean[self._senders_at + moved].astype(np.float64)).any():
             with np.errstate(all="ignore"):
                 ordinary = np.abs(before) < SENTINEL_FROM
                 after = np.where(ordinary, before * (1 - senders) + change, change / senders)
         else:
             after = before + change
         flat = as_real(self.settled).view(-1)
-        flat[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat)
+        bits = SAME_SIZE[flat.element_size()]  # PyTorch cannot index into most unsigned types
+        flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
 
     def revert(self) -> None:
         self._home.data.copy_(self.settled)
@@ -85,16 +104,27 @@ class Buffer:
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
 
+    def _into_lanes(self, change: NDArray[Any]) -> NDArray[Any]:
+        if self._lanes == 1:
+            return change
+        power = np.clip(np.rint(np.frexp(change)[1] / LANE_BITS), -(LANES // 2), LANES // 2) * LANE_BITS
+        return np.ldexp(np.where(power == self._powers, change, 0), -self._powers).ravel()
+
+    def _out_of_lanes(self, mean: NDArray[Any], moved: NDArray[Any]) -> NDArray[Any]:
+        lanes = mean[: self._senders_at].reshape(self._lanes, -1)[:, moved].astype(np.float64)
+        change: NDArray[Any] = lanes[0] if self._lanes == 1 else np.ldexp(lanes, self._powers).sum(axis=0)
+        return change
+
     def _wide(self, tensor: Tensor) -> NDArray[Any]:
         return (
             as_real(tensor.detach()).cpu().to(torch.int64 if self._whole else torch.float64).numpy().ravel()
         )
 
 
-def persistent_buffers(model: nn.Module) -> list[Buffer]:
+def persistent_buffers(model: nn.Module, narrow: bool) -> list[Buffer]:
     """Sparse ones are left out: they are saved with the weights, and must not change."""
     return [
-        Buffer(f"{prefix}.{key}".lstrip("."), module, key, tensor)
+        Buffer(f"{prefix}.{key}".lstrip("."), module, key, tensor, narrow)
         for prefix, module in model.named_modules()
         for key, tensor in module._buffers.items()
         if tensor is not None

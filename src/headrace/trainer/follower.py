@@ -76,7 +76,7 @@ class Follower(Generic[BatchT]):
         self._sound = False
         self._state = replica.digest()
         self._unchecked = False  # user code has run since the digest was taken
-        self._changes = 0
+        self._changes = self._outvotes = 0
         self._send: Callable[..., None] = lambda *_: None
         self._memory = NOTHING
         self._newest = -1
@@ -213,11 +213,11 @@ class Follower(Generic[BatchT]):
                     )
                 self._arrive(version, state, "load")
             case Keep(version, state):
-                self._state = self._replica.digest()
+                reached, self._state = self._state, self._replica.digest()
                 if self._state == state:
                     self._arrive(version, state, "load")
                 else:
-                    self._go_blank()
+                    self._give_way(outvoted=self._sound and version == self.version and reached != state)
             case WantSnapshot(version):
                 self._save(untrained=version < 0)
             case Committed(version):
@@ -244,7 +244,7 @@ class Follower(Generic[BatchT]):
     def _apply(self, update: Update) -> None:
         decision = update.decision
         if not self._check() or (decision.version, decision.base_state) != (self.version + 1, self._state):
-            return self._go_blank()
+            return self._give_way(outvoted=self._sound and decision.version == self.version + 1)
         started = self._now()
         self._replica.apply(self._vector(update.offset), decision.loss)
         self._newest = update.newest
@@ -290,6 +290,17 @@ class Follower(Generic[BatchT]):
                     self.version,
                 )
         return self._sound
+
+    def _give_way(self, outvoted: bool) -> None:
+        self._outvotes += outvoted
+        if outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
+            log.warning(
+                "Version %d came out otherwise here than on most trainers (time %d), so it will be reloaded. "
+                "If that recurs, a step hook or the scheduler is not reproducible, or this node is faulty.",
+                self.version,
+                self._outvotes,
+            )
+        self._go_blank()
 
     def _go_blank(self, answers: bool = True) -> None:
         self._sound = False

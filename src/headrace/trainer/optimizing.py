@@ -55,9 +55,13 @@ def step_on_one_thread(optimizer: Optimizer) -> None:
 
 
 @contextmanager
-def autocast_suspended() -> Iterator[None]:
-    """A version is applied inside `step` by some trainers and inside `batches` by others."""
-    with ExitStack() as stack:
+def as_written() -> Iterator[None]:
+    """With neither autocast nor a compiler, which would each round otherwise on some trainers.
+
+    A version is applied inside `step` by some and inside `batches` by others. And a compiler gives up
+    after a few recompilations, of which each trainer has had its own number.
+    """
+    with torch.compiler.set_stance("force_eager"), ExitStack() as stack:
         for device in ("cpu", "cuda"):
             if torch.is_autocast_enabled(device):
                 stack.enter_context(torch.autocast(device, enabled=False))

@@ -62,7 +62,7 @@ class TorchReplica:
 
         self._buffers: list[tuple[Buffer, slice]] = []
         elements = self._gradients.elements
-        for buffer in persistent_buffers(model):
+        for buffer in persistent_buffers(model, narrow=self._gradients.dtype == np.float32):
             self._buffers.append((buffer, slice(elements, elements + buffer.elements)))
             elements += buffer.elements
         # Extra state cannot be averaged, so what a forward pass does to it is undone.
@@ -199,7 +199,7 @@ class TorchReplica:
 
     def _step_optimizer(self, vector: NDArray[Any]) -> None:
         self._gradients.install(vector, self._clip_norm)
-        with optimizing.autocast_suspended():
+        with optimizing.as_written():
             if self._thread_proof:
                 self._optimizer.step()
             else:

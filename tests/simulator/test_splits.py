@@ -1,0 +1,56 @@
+"""Replicas whose steps keep disagreeing: a majority goes on, and a run that has none stops and says why."""
+
+from contextlib import contextmanager
+from dataclasses import replace
+
+from headrace.keeper import splits
+from tests.simulator.model import Replica
+from tests.simulator.scenario import draw
+from tests.simulator.site import Site
+from tests.simulator.story import _undisturbed
+from tests.simulator.training import TrainingLoop
+from tests.simulator.world import World
+
+
+@contextmanager
+def run_with_a_wrong_step(trainers, monkeypatch):
+    """Yields the site, the errors that trainers were dismissed with, and who is wrong."""
+    apply, errors, wrong = Replica.apply, [], {"trainer-0"}
+
+    def spoilt(replica, *update):
+        replica.glitch = world.running.name.split("#")[0] in wrong
+        apply(replica, *update)
+
+    def give_up(loop, error):
+        errors.append(str(error))
+        loop._process.exit()
+
+    monkeypatch.setattr(Replica, "apply", spoilt)
+    monkeypatch.setattr(TrainingLoop, "_give_up", give_up)
+    scenario = replace(draw(20), homes=tuple(range(trainers)), stagers=trainers, faults_s=0.0)
+    world = World(20, False)
+    site = Site(world, scenario)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        yield site, errors, wrong
+
+
+def restores(site):
+    return sum(version > 0 and v.decision.restores is not None for version, v in site.truth.decided.items())
+
+
+def test_a_run_that_keeps_splitting_evenly_stops_and_goes_on_once_its_trainers_are_mended(monkeypatch):
+    monkeypatch.setattr(splits, "REFUSE_S", 20.0)
+    with run_with_a_wrong_step(2, monkeypatch) as (site, errors, wrong):
+        site.world.run(20)
+        assert errors and all("not reproducible" in error for error in errors)
+        assert restores(site) == splits.MOST_SPLITS
+        wrong.clear()
+        stopped_at = max(site.truth.decided)
+        site.world.run(25)
+        assert site.truth.seen_commit > stopped_at and restores(site) == splits.MOST_SPLITS
+
+
+def test_one_wrong_replica_among_three_stops_nothing(monkeypatch):
+    with run_with_a_wrong_step(3, monkeypatch) as (site, errors, _):
+        site.world.run(15)
+        assert not errors and not restores(site) and site.truth.seen_commit > 20
