@@ -273,6 +273,21 @@ against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
 | A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
 | Threads that shared a Python `Producer` lost puts, with no error. So did a put during which a signal's handler closed it. | Four threads, a kind each | A lock; and that put raises |
 
+## Odd streams, arrays and settings
+
+Found with small writers in Python, C++ and Fortran, each compared byte for byte with what arrived.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Uninitialised memory went in as samples, if a global array's blocks overlapped by as much as they left out | Two such blocks | The bridge checks where they lie, not only their sizes |
+| Any `uint8` or `int8_t` array ended the bridge with a traceback: ADIOS2's bindings take its greatest value for text | One array of each dtype | It then asks for the blocks one by one |
+| An openPMD species with an 8-bit record ended the bridge in a step with no particles | The same | `char` attributes are read |
+| A mesh with no `tile` that grew was cut into overlapping tiles of its first size | A growing mesh | It is refused |
+| An empty block or mesh with a `tile`, a variable with 64 KB of attributes, or a `step` kept in an array of one, ended the bridge | Each of them | They are left out |
+| Steps discarded just where a stream went back to an earlier step had the reason `restart` | Reading | A rewind is not a restart |
+| Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
+| With `ranks = 2147483647`, reading the ledger took 17 GB before it was stopped; `LocalRun` could not write `inf` | Each setting at its limits | At most 2<sup>22</sup> ranks; TOML's own word |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,

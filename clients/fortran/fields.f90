@@ -129,7 +129,7 @@ contains
         if (components < 0 .or. components >= max(axes, 1)) return
         field%ndim = axes
         field%data = c_locate(array, strides)
-        field%shape(:axes) = shape(array, c_int64_t)
+        field%shape(:axes) = max(0_c_int64_t, shape(array, c_int64_t))  ! gfortran makes `0:-1` a negative size
         field%shape(:axes) = cshift(field%shape(axes:1:-1), components)
         field%strides(:axes) = cshift(strides(axes:1:-1), components)
         if (present(offsets)) then

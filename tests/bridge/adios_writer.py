@@ -41,11 +41,12 @@ with adios2.Stream(io, sys.argv[1], "w") as stream:
         write_global(stream, "flow/u", values("u", step, (*MESH, 3), "c16"))
         write_local(stream, "xv", values("xv", step, (sum(BLOCK_ROWS), 6)), BLOCK_ROWS)
         write_local(stream, "kind", values("kind", step, sum(BLOCK_ROWS), "i1"), BLOCK_ROWS)
-        write_local(stream, "patch", values("patch", step, (4 * 10, 6), "u2"), [10] * 4)
-        if mistake != "missing":
-            write_global(
-                stream, "n", values("n", step, MESH), QUARTERS[:3] if mistake == "holed" else QUARTERS
-            )
+        write_local(stream, "patch", values("patch", step, (4 * 10, 6), "u1"), [0, 10, 10, 0, 10, 10])
+        write_global(stream, "mask", values("mask", step, MESH, "u1"), QUARTERS + QUARTERS[:1])
+        stream.write("void", np.zeros((0, 6)), [0, 6], [0, 0], [0, 6])
+        if mistake != "missing":  # a hole that the blocks' sizes do not give away, since one comes twice
+            quarters = QUARTERS[:3] + QUARTERS[2:3] if mistake == "holed" else QUARTERS
+            write_global(stream, "n", values("n", step, MESH), quarters)
         if mistake.startswith("openPMD "):
             stream.write_attribute("/openPMD", mistake.split()[1])
             if "snapshot" in mistake:
@@ -54,6 +55,7 @@ with adios2.Stream(io, sys.argv[1], "w") as stream:
             stream.write("title", "a string")
             stream.write_attribute("unit", "V", "phi")
             stream.write_attribute("spacing", np.array([0.1, 1 / 3]), "phi")
+            stream.write_attribute("coordinates", values("x", 0, 5000), "phi")
             stream.write_attribute("code", "plain")
             stream.write_attribute("input", "x" * 70_000)
         stream.end_step()

@@ -46,8 +46,8 @@ for number, line in enumerate(sys.stdin):
     density = iteration.meshes["rho"]  # in a window that moves by three cells an iteration
     density.grid_spacing, density.grid_global_offset = [0.1, 0.1], [0.3 * number, -0.2]
     store(density, values("rho", step, MESH))
-    if number % 2 == 0:
-        store_constant(iteration.meshes["B"]["z"], np.float64(step / 3), (4, 4))
+    if number % 2 == 0 or "grown" in line:
+        store_constant(iteration.meshes["B"]["z"], np.float64(step / 3), (5 if "grown" in line else 4, 4))
 
     electrons, count = iteration.particles["electrons"], particles(step)
     electrons["position"].unit_dimension = electrons["positionOffset"].unit_dimension = {LENGTH: 1}
@@ -57,6 +57,7 @@ for number, line in enumerate(sys.stdin):
     store_constant(electrons["positionOffset"]["y"], np.int32(5), [count], unit=3e-7)
     store_constant(electrons["charge"], np.float64(-1), [count], unit=1.602176634e-19)
     store(electrons["id"], values("id", step, count, "i4" if "retyped" in line else "u8"))
+    store(electrons["spin"], values("spin", step, count, "i1"))
     store(iteration.particles["ions"]["position"]["x"], values("ion", step, 9))
     store_constant(iteration.particles["ions"]["positionOffset"]["x"], np.int32(7), [9])
     iteration.close()

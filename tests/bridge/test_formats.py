@@ -30,7 +30,10 @@ tile = [4, 4]
 halo = 1
 ghosts = 1
 [kinds.rows]
-take = ["n"]
+take = ["n", "mask"]
+[kinds.void]
+take = ["void"]
+tile = [4, 6]
 """
 
 OPENPMD = """
@@ -84,7 +87,7 @@ def test_three_bridges_share_global_arrays_and_local_blocks(rig):
             for at in range(0, rows, 4)
         },
     )
-    patches = {s: values("patch", s, (40, 6), "u2").reshape(4, 1, 10, 6) for s in steps}
+    patches = {s: values("patch", s, (40, 6), "u1").reshape(4, 1, 10, 6) for s in steps}
     rig.expect(
         "patches",
         {
@@ -92,7 +95,14 @@ def test_three_bridges_share_global_arrays_and_local_blocks(rig):
             for s, block, at in product(steps, range(4), (0, 4))
         },
     )
-    rig.expect("rows", {(s, at): {"n": values("n", s, MESH)[at]} for s in steps for at in range(MESH[0])})
+    rig.expect(
+        "rows",
+        {
+            (s, at): {"n": values("n", s, MESH)[at], "mask": values("mask", s, MESH, "u1")[at]}
+            for s in steps
+            for at in range(MESH[0])
+        },
+    )
     assert {sample.rank for sample in rig.samples("fields")} == {0, 1, 2}
     assert ledger.totals()["dropped"] == {"no_target": 2 * len(CORNERS)}
     assert (ledger.skipped_steps(), list(ledger.endings().values())) == ([], ["finished"] * 3)
@@ -168,6 +178,7 @@ def test_two_bridges_share_an_openpmd_series(rig, encoding):
             "position/y": inside["y"] + 5 * 3e-7,
             "charge": np.full(count, -1.0),
             "id": values("id", step, count, "u8"),
+            "spin": values("spin", step, count, "i1"),
         }
 
     units = rig.expect(

@@ -1,8 +1,10 @@
 import time
 
+import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
+from headrace.bridge.blocks import Block, fill
 from headrace.bridge.contact import claim_name
 from headrace.bridge.room import Room
 from headrace.bridge.share import Share
@@ -19,6 +21,19 @@ def test_any_number_of_bridges_cut_the_tiles_that_one_would(tile, spare, ranks):
     shares = [Share(rank, ranks).rows(tile + spare, tile, overlap=True) for rank in range(ranks)]
     assert all(len(rows) >= tile for rows in shares if rows)
     assert [at for rows in shares for at in starts(rows)] == starts(range(tile + spare))
+
+
+spans = st.tuples(st.integers(0, 4), st.integers(0, 4)).map(sorted)
+
+
+@given(st.lists(st.tuples(spans, spans)), st.booleans())
+def test_blocks_fill_an_array_only_if_every_cell_is_in_one(boxes, nearly):
+    boxes += [([0, 3], [0, 4]), ([0, 4], [1, 4])] * nearly
+    written = np.zeros((4, 4), bool)
+    for rows, columns in boxes:
+        written[slice(*rows), slice(*columns)] = True
+    blocks = [Block((bottom - top, right - left), (top, left)) for (top, bottom), (left, right) in boxes]
+    assert fill(blocks, (4, 4)) == written.all()
 
 
 def test_two_readers_never_open_under_one_name(tmp_path):

@@ -1,3 +1,4 @@
+import math
 import re
 from pathlib import Path
 
@@ -28,6 +29,7 @@ def test_given_settings_come_back():
     config = parse_config(render({"drops": drops, "run": {"keepers": ["a:1"]}}).encode())
     assert config.drops.weight(2, 'odd "kind"') == 5
     assert config.run.keepers == ("a:1",)
+    assert parse_config(render({"drops": {"max_age_s": math.inf}}).encode()).drops.max_age_s == math.inf
 
 
 @pytest.mark.parametrize(

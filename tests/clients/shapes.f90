@@ -36,7 +36,7 @@ program shapes
     c4 = cmplx(i1, -1)
     c8 = c4
     dust = [(particle(i, 10*i), i=0, 4)]
-    allocate (none(3, 0))
+    allocate (none(3, 0:-1))
 
     call out%put(0, [headrace_field("x", tiles)], stat=stat)
     call expect(HEADRACE_NOT_OPEN)
@@ -49,7 +49,8 @@ program shapes
     call out%put(0_int64, [headrace_field("i1", i1), headrace_field("i2", i2), headrace_field("c4", c4), &
                            headrace_field("c8", c8), headrace_field("x", dust%x), headrace_field("id   ", dust%id)], "types")
     call out%put(0, [headrace_field("x", i4, offsets=ends), headrace_field("end", ends(1:))], "ragged")
-    call out%put(0, [headrace_field("x", none)], "empty")
+    call out%put(0, [headrace_field("x", none)], "empty", stat=stat)
+    call expect(HEADRACE_OK)
     call out%declare("mesh", tile=[4, 2], halo=[1], ghosts=[1, 0], periodic=[.false., .true.], origin=[100, 7], &
                      attributes='{"phi": {"unitSI": 1.5}}')
     call out%put(0, [headrace_field("phi", phi), headrace_field("u", u, component_axes=1), headrace_field("v", v)], "mesh")

@@ -28,6 +28,7 @@ def test_weights_multiply_and_the_least_is_one():
         ('[run]\nkeepers = ["a"]', "host:port"),
         ("[run]\nlost_after_s = nan", "run.lost_after_s"),
         ("[simulation]\ndeadline_ms = 500", "simulation.deadline_ms"),
+        ("[simulation]\nranks = 2_000_000_000", "simulation.ranks"),
         ("[drops]\nkind_weights = {a = 2}", "weighted"),
         (WEIGHTED + 'rank_weights = {"1-" = 2}', "0-63"),
         (WEIGHTED + 'rank_weights = {"9-3" = 2}', "0-63"),

@@ -35,12 +35,12 @@ class Array:
         return out
 
     def stacked(self) -> "Array":
-        """A local array whose blocks are all of one size, with a new first axis that counts them."""
+        """A local array of like blocks, with a new first axis that counts those that are not empty."""
         assert self.blocks
-        rows, rest = self.blocks[0], self.shape[1:]
+        rows, rest = max(self.blocks), self.shape[1:]
         return replace(
             self,
-            shape=(len(self.blocks), rows, *rest),
+            shape=(self.shape[0] // rows, rows, *rest),
             fill=lambda block, out: self.fill(block * rows, out.reshape(-1, *rest)),
         )
 

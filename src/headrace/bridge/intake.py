@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 
 STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
 MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
+MOST_FIELD_BYTES = declaration.MAX_ATTRIBUTES_BYTES - 2 * MOST_STREAM_BYTES
 RESERVED = ("self", "step", "kind", POSITION, STREAM_KEY)
 GIVES_MEANING = re.compile("unit|^grid|^position$", re.IGNORECASE)
 
@@ -46,11 +47,14 @@ class Intake:
         self._tile = kind.tile
 
     def read(self, frame: Frame) -> Load | None:
-        """None if the kind is optional, and not in this frame."""
+        """None if the kind is optional and not in this frame, or is a mesh with no cells."""
         arrays = self._renamed(frame.arrays(self._kind))
-        if not arrays:
+        is_mesh = self._kind.tile or (frame.is_openpmd and not self._kind.species and not self._kind.bunch)
+        if not arrays or (is_mesh and all(0 in array.shape for array in arrays.values())):
             return None
         try:
+            if is_mesh and not self._kind.tile:
+                self._take_whole(next(iter(arrays.values())).shape)
             load = self._read(frame, arrays)
             cut, origin, _ = declaration.declare(**load.options)
             if cut:
@@ -61,10 +65,15 @@ class Intake:
             ) from None
         return load
 
+    def _take_whole(self, shape: tuple[int, ...]) -> None:
+        self._tile = self._tile or shape
+        if shape != self._tile:
+            raise ValueError(
+                f"Give a `tile` to a mesh that changes its size: it was {self._tile}, and is now {shape}."
+            )
+
     def _read(self, frame: Frame, arrays: dict[str, Array]) -> Load:
         kind, first = self._kind, next(iter(arrays.values()))
-        if self._tile is None and frame.is_openpmd and not kind.species and not kind.bunch:
-            self._tile = first.shape
         axes = len(self._tile or (1,))
         meshes = {(array.shape[:axes], array.blocks) for array in arrays.values()}
         if len(meshes) > 1 or len(first.shape) < axes:
@@ -91,10 +100,8 @@ class Intake:
         )
         origin = self._window(first, len(tile))
         if first.blocks:
-            if len(set(first.blocks)) > 1:
-                raise ValueError(
-                    f"Write blocks of one size to tile them, not of {sorted(set(first.blocks))} rows."
-                )
+            if len(sizes := set(first.blocks) - {0}) > 1:
+                raise ValueError(f"Write blocks of one size to tile them, not of {sorted(sizes)} rows.")
             arrays = {name: array.stacked() for name, array in arrays.items()}
             tile, origin = (1, *tile), [0, *origin]
             halo, ghosts, periodic = [0, *halo], [0, *ghosts], [False, *periodic]
@@ -154,7 +161,8 @@ class Intake:
             for attributes in own.values():
                 attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
         if not self._attributes:
-            self._attributes = own | {STREAM_KEY: _shortest(frame.attributes)}
+            self._attributes = _shortest(own, MOST_FIELD_BYTES)
+            self._attributes |= _shortest({STREAM_KEY: frame.attributes}, MOST_STREAM_BYTES)
         for name, attributes in own.items():
             for key, was in self._attributes[name].items():
                 if GIVES_MEANING.search(key) and (now := attributes.get(key, was)) != was:
@@ -170,14 +178,16 @@ def _describe(field: tuple[str, tuple[int, ...]] | None) -> str:
     return f"{dtype} with further axes {components}" if components else dtype
 
 
-def _shortest(attributes: Attributes) -> Attributes:
-    """As many as there is room for: a stream may carry its whole input file."""
-    room, kept = MOST_STREAM_BYTES, {}
-    for size, name in sorted((len(json.dumps({name: value})), name) for name, value in attributes.items()):
+def _shortest(owners: dict[str, Attributes], room: int) -> dict[str, Attributes]:
+    """As many as there is room for: a stream may carry its whole input file, and a mesh its coordinates."""
+    kept: dict[str, Attributes] = {owner: {} for owner in owners}
+    room, left_out = room - len(json.dumps(kept)), []
+    sizes = [(len(json.dumps({key: own[key]})), owner, key) for owner, own in owners.items() for key in own]
+    for size, owner, name in sorted(sizes):
         if (room := room - size) >= 0:
-            kept[name] = attributes[name]
-    if len(kept) < len(attributes):
-        log.warning(
-            "There is no room for the attributes %s.", listed(sorted(attributes.keys() - kept.keys()))
-        )
+            kept[owner][name] = owners[owner][name]
+        else:
+            left_out.append(f"{owner}/{name}".lstrip("/"))
+    if left_out:
+        log.warning("There is no room for the attributes %s.", listed(sorted(left_out)))
     return kept

@@ -8,16 +8,17 @@ from headrace.core.errors import HeadraceError
 
 def frames(step: Step, step_variable: str | None) -> list[Frame]:
     names = {name.strip("/"): name for name in step.variables}
+    counter = step_variable and step_variable.strip("/")
 
     def arrays(kind: Kind) -> dict[str, Array]:
         if kind.species or kind.moving:
             raise HeadraceError("This stream is not openPMD: remove `species` and `moving` from its kinds.")
-        offered = [name for name in names if kind.take or step.is_array(names[name])]
+        offered = [name for name in names if kind.take or (name != counter and step.is_array(names[name]))]
         return {name: step.array(names[name]) for name in choose(offered, kind, f"Step {step.number}")}
 
     number: int | None = step.number
-    if step_variable is not None:
-        name = names.get(step_variable.strip("/"))
+    if counter is not None:
+        name = names.get(counter)
         number = step.integer(name) if name else None
     if number is None or not 0 <= number < 1 << 63:
         raise HeadraceError(

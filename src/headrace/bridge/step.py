@@ -1,6 +1,5 @@
 """One open step of an ADIOS2 stream: its variables as arrays, and its attributes as plain values."""
 
-import math
 from collections import defaultdict
 from functools import partial
 from typing import Any
@@ -9,6 +8,7 @@ import numpy as np
 from adios2 import bindings as adios
 
 from headrace.bridge.arrays import Array, Attributes, Values
+from headrace.bridge.blocks import blocks_of, fill
 from headrace.core.errors import HeadraceError
 
 DTYPES: dict[str, np.dtype[Any]] = {
@@ -28,7 +28,12 @@ class Step:
         self._io, self._engine = io, engine
         self.number: int = engine.CurrentStep()
         self.variables: dict[str, dict[str, str]] = io.AvailableVariables()
-        self._described: dict[str, dict[str, str]] = io.AvailableAttributes()
+        try:
+            self._described: dict[str, dict[str, str]] = io.AvailableAttributes()
+        except UnicodeDecodeError as error:
+            raise HeadraceError(
+                f"Write every attribute as UTF-8, which {error.object[:80]!r} is not."
+            ) from None
         self.owners: defaultdict[str, list[str]] = defaultdict(list)  # `phi/unit` is `unit`, owned by `phi`
         for name in self._described:
             self.owners[name.rpartition("/")[0]].append(name)
@@ -40,7 +45,7 @@ class Step:
         found = self._io.InquireAttribute(name)
         if found.Type() == "string":
             values = found.DataString()
-        elif found.Type() in DTYPES and found.Type() != "char":
+        elif found.Type() in DTYPES:
             values = found.Data()
         elif found.Type() == "long double":  # the bindings give these only as text, with six digits
             values = np.array(self._described[name]["Value"].strip("{ }").split(","), np.float64)
@@ -73,18 +78,17 @@ class Step:
             raise HeadraceError(f"{where} has the type {variable.Type()!r}: take only NumPy's number types.")
         if not self.is_array(name):
             raise HeadraceError(f"{where} is a single value: take only arrays.")
-        counts = [
-            tuple(map(int, block["Count"].split(","))) for block in self._engine.BlocksInfo(name, self.number)
-        ]
+        blocks = blocks_of(self._engine, variable)
         if variable.ShapeID() == adios.ShapeID.LocalArray:
-            if len({count[1:] for count in counts}) != 1:
+            counts = [block.sizes for block in blocks]
+            rests = {count[1:] for count in counts if count[0]} or {max(counts)[1:]}
+            if len(rests) != 1:
                 raise HeadraceError(f"The blocks of {where} differ after their first axis: write them alike.")
             rows = tuple(count[0] for count in counts)
-            fill = partial(self._fill_from_blocks, variable, rows)
-            return Array((sum(rows), *counts[0][1:]), dtype, fill, self.attributes(name), rows)
+            read = partial(self._fill_from_blocks, variable, rows)
+            return Array((sum(rows), *rests.pop()), dtype, read, self.attributes(name), rows)
         shape = tuple(variable.Shape())
-        # ADIOS2 would leave whatever was in memory in the cells that nobody wrote.
-        if sum(map(math.prod, counts)) < math.prod(shape):
+        if not fill(blocks, shape):
             raise HeadraceError(f"The writers filled only part of {where}, of shape {shape}: write it all.")
         return Array(shape, dtype, partial(self._fill, variable), self.attributes(name))
 

@@ -38,7 +38,8 @@ class RunSettings(Section, frozen=True):
 
 
 class SimulationSettings(Section, frozen=True):
-    ranks: Count = 0  # the stream ends once this many have finished; with 0, at `headrace stop`
+    # The stream ends once this many have finished; with 0, at `headrace stop`. A ledger may list them all.
+    ranks: Annotated[int, Meta(ge=0, le=1 << 22)] = 0
     deadline_ms: Annotated[float, Meta(gt=0, le=450)] = 400.0
     ring_mb: Positive = 4096.0  # the most that one rank's ring may grow to
 

@@ -91,4 +91,6 @@ def render(settings: Settings) -> str:
 def _toml(value: object) -> str:
     if isinstance(value, Mapping):
         return "{" + ", ".join(f"{_toml(str(key))} = {_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, float):
+        return str(float(value))  # JSON has another word for `inf`
     return json.dumps(value.item() if isinstance(value, np.generic) else value, ensure_ascii=False)

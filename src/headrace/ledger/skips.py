@@ -33,26 +33,31 @@ class Skip(NamedTuple):
 def skips(fold: Fold, open_ranges: list[OpenRange]) -> list[Skip]:
     gone = {key for key, life in fold.incarnations.items() if life.closed}  # these will write no more
     gone |= {(gap.rank, gap.incarnation) for gap in open_ranges}
+    rewound = {key for key, life in fold.incarnations.items() if life.closed == "rewound"}
     found: list[Skip] = []
     for (rank, stream), by_number in sorted(fold.relayed.items()):
         rows = [by_number[number] for number in sorted(by_number)]
-        found += _gaps(rows)
+        found += _gaps(rows, rewound)
         last = rows[-1]
         if last.step is not None and (rank, last.incarnation) in gone:
             found.append(Skip(rank, stream, last.number + 1, None, "unread", last.step, None))
     return found
 
 
-def _gaps(rows: list[Relayed]) -> Iterator[Skip]:
+def _gaps(rows: list[Relayed], rewound: set[tuple[int, int]]) -> Iterator[Skip]:
     for before, row in zip([None, *rows], rows, strict=False):
         first = before.number + 1 if before else 0
         if first < row.number:
+            # A bridge that follows its stream back to an earlier step is still the same process.
+            same = before and (
+                before.incarnation == row.incarnation or (row.rank, before.incarnation) in rewound
+            )
             yield Skip(
                 row.rank,
                 row.stream,
                 first,
                 row.number - 1,
-                "late" if not before else "discarded" if before.incarnation == row.incarnation else "restart",
+                "late" if not before else "discarded" if same else "restart",
                 before.step if before else None,
                 row.step,
             )
