@@ -257,7 +257,9 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | With `checkpoint/` deleted under two running keepers, nothing was ever committed again. With `logs/` deleted, the next restart ended the whole run. | `rm -r` | They are made again |
 | Under `ulimit -f` or `-v` a stager ended in a traceback. With a full disk, `status` advised restarting keepers that were all up. | Low limits; a small tmpfs | Each names its cause |
 | Keepers on consecutive ports of one host were accepted, though each needs three | `init --keepers` | Refused |
-| `export -o .` ended in a traceback | Odd paths | One sentence |
+| `export -o .` ended in a traceback, and so did four verbs in a directory whose path is not UTF-8 | Odd paths | One sentence |
+| With `--resume` on one keeper of three, another could take charge and dismiss everybody, and the first waited alone | Doing so | Pulses carry the wish. It counts only with keepers that have not seen the run open, so a late one cannot undo the next close. |
+| While etcd could not run, `headrace run` printed nothing. On a disk with no room for `run.toml` it ended in a traceback, and left an empty secret that every later try refused. | A small tmpfs | It says how long no keeper has been in charge, and what room is left. A secret that cannot be written is removed. |
 
 Then the simulation's side, with 40 random declarations checked against a plain reference, and the Parquet export
 against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
@@ -322,9 +324,6 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
-- In a run directory whose path is not UTF-8, a run works, but `init`, `status --json`, `tensorboard` and `ledger export` end in a traceback.
-- With `--resume` on only one of three keepers, another can take charge first and dismiss everybody. The first then waits alone.
-- While etcd cannot run, as on a full disk, `headrace run` prints nothing. `headrace status` and the keepers' logs tell.
 - **A ring that is too small for a step starves the later kind.** With 3 MB for two kinds of 2.5 MB, the first had 100% used and the second 20%,
   the rest dropped as `ring_full`. Kinds share the deadline, but not the ring.
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.

@@ -849,7 +849,8 @@ The README had none. Apart from the first two rows, the observer does not check 
 | Several optimizers as one; hooks get the same random numbers; no pickling; late buffers are refused; one that is not persistent is not shared; buffers keep their digits | `trainer/test_replica` |
 | A copy of a run is not launched beside it | `cli/test_supervision` |
 | After the close a trainer may work on | `cli/test_verbs` |
-| One that idles for 20 s is then killed; a masked array loses its mask; every keeper needs `--resume`; the log names a full disk | No test was found, by a search for their words |
+| One that idles is then killed; the launcher and the keeper's log name a full disk | No test was found then. Now `cli/test_verbs`, with 1 s for the 20, and `cli/test_full_disk` |
+| A masked array loses its mask; one keeper's `--resume` is enough | Likewise: `producer/test_conformance`, `system/test_missed_end` |
 
 ### The changed tests
 

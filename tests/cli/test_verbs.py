@@ -60,6 +60,8 @@ def wait_until(condition):
         (["keeper", "{}", "--index", "1"], "from 0 to 0"),
         (["run", "{}", "--simulation", "no-such-program"], "python sim.py"),
         (["run", "{}", "--keepers", "2"], "1, 3 or 5"),
+        (["init", "{}/caf\udce9"], "not UTF-8"),
+        (["status", "{}/caf\udce9", "--json"], "not UTF-8"),
         (["demo", "{}"], "name another path"),
     ],
 )
@@ -153,6 +155,24 @@ def test_a_trainer_may_work_on_after_its_loop(tmp_path):
     with headrace.LocalRun(tmp_path, simulation=SIMULATION, training=training) as run:
         run.wait()
     assert (tmp_path / "evaluated").exists()
+
+
+def test_after_the_close_a_busy_rank_is_waited_for_until_it_idles(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.aftermath.GRACE_S", 0.1)
+    monkeypatch.setattr("headrace.launch.aftermath.IDLE_S", 1.0)
+    script = f"""
+import headrace, os, time
+headrace.Producer().close()
+while not os.path.exists("{tmp_path}/closed"): time.sleep(0.01)
+rest_at = time.monotonic() + 2.5
+while time.monotonic() < rest_at: pass
+print("done"), time.sleep(300)
+"""
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", script], stagers=0) as run:
+        wait_until(lambda: run.closed)
+        (tmp_path / "closed").touch()
+        run.wait()
+        assert (run.log_tail("rank-0")[-4:], run.exit_codes()["rank-0"]) == ("done", -signal.SIGKILL)
 
 
 def test_the_demo_survives_its_faults_and_learns(tmp_path):

@@ -37,6 +37,7 @@ def test_every_layout_and_dtype_arrives_exact(world):
         "structured": noise((20, 2), [("a", "i1"), ("b", ">f8", (2,))])[::2],
         "dates": noise((17,), "M8[ns]"),
         "text": np.array(["a", "bcd", "é"]),
+        "masked": np.ma.masked_less(np.arange(12.0).reshape(6, 2), 5),
         "one byte": noise((1000,), "u1"),
         "zero-size": np.empty((12, 0, 3), "f4"),
         "no samples": np.empty((0, 4), "f4"),
@@ -63,7 +64,7 @@ def test_every_layout_and_dtype_arrives_exact(world):
             world.until(lambda receipt=receipt: receipt.staged)
             dense = isinstance(x, np.ndarray)
             expected = {
-                i: {"a": tag[i].tobytes(), "x": (x[i : i + 1] if dense else x[i]).tobytes()}
+                i: {"a": tag[i].tobytes(), "x": (np.asarray(x)[i : i + 1] if dense else x[i]).tobytes()}
                 | ({} if dense else {"x.rows": len(x[i])})
                 for i in range(len(x))
             }

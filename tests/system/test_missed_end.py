@@ -8,6 +8,8 @@ import subprocess
 import pytest
 
 import headrace
+from headrace.ledger.source import heads_on_disk
+from headrace.wire.run import Run
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 QUICK = {"run": {"lost_after_s": 3}}
@@ -66,3 +68,15 @@ def test_status_says_when_most_keepers_have_lost_their_disks(tmp_path):
         assert "Most keepers have lost" in headrace.status(tmp_path)["error"]
         with pytest.raises(headrace.HeadraceError, match="Most keepers have lost"):
             headrace.stop(tmp_path)
+
+
+def test_one_keeper_with_resume_is_enough_though_another_takes_charge(tmp_path):
+    close_empty_run(tmp_path, keepers=3)
+    last = (max(heads_on_disk(Run.open(tmp_path)), key=lambda head: head.serial).keeper + 2) % 3
+
+    def only_one(name, argv):
+        return [word for word in argv if word != "--resume" or name == f"keeper-{last}"]
+
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0, wrap=only_one) as run:
+        until(lambda: run.closed or run.status().get("phase") == "running")
+        assert not run.closed

@@ -8,7 +8,7 @@ from rich.console import Console
 from rich.live import Live
 
 from headrace.core.messages import Ask
-from headrace.launch.local import LocalRun
+from headrace.launch.local import NO_KEEPER_S, LocalRun, no_keeper
 from headrace.ledger.keepers import ask
 from headrace.watch import terminal
 from headrace.watch.overview import Overview, Watcher
@@ -16,11 +16,13 @@ from headrace.wire.run import Run
 
 REFRESH_S = 0.5
 LINE_EVERY_S = 3.0
+WARN_EVERY_S = 30.0
 
 
 def follow(run: LocalRun, console: Console) -> Iterator[Overview]:
     """Shows and yields what a launched run is doing, until it has closed."""
     watcher = Watcher(Run.open(run.directory))
+    warn_at = time.monotonic() + NO_KEEPER_S
     with _display(console) as show:
         while not run.closed:
             # What is on disk may be the end of an earlier run, and the launcher restarts keepers by itself.
@@ -29,8 +31,12 @@ def follow(run: LocalRun, console: Console) -> Iterator[Overview]:
                     break
                 show(seen)
                 yield seen
+                warn_at = time.monotonic() + NO_KEEPER_S
             elif ask(watcher.run, Ask(), REFRESH_S).error:  # no keeper can ever take charge
                 break
+            elif time.monotonic() > warn_at:
+                warn_at = time.monotonic() + WARN_EVERY_S
+                console.print(no_keeper(watcher.run), style="red")
             time.sleep(REFRESH_S)
     run.wait()
 

@@ -266,7 +266,7 @@ def audit(
 def keeper(
     run_dir: RunDir,
     index: Annotated[int, Option(min=0, help="Which of run.keepers this is.")] = 0,
-    resume: Annotated[bool, Option("--resume", help="Open a closed run; give it to every keeper.")] = False,
+    resume: Annotated[bool, Option("--resume", help="Open the run again, if it has closed.")] = False,
 ) -> None:
     """Decide versions, and keep the ledger and checkpoints."""
     from headrace.keeper.service import run_keeper

@@ -37,8 +37,9 @@ class Keeper(Receiver):
     ) -> None:
         self._store_error = store_error
         self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
-        self._resume = resume  # until the run has been seen open
         self._peers = Peers(host, disk, config.run.keepers, index)
+        self._peers.resume = resume
+        self._seen_open = self._term_reopens = False
         self._vault = Vault(host, disk, self._peers)
         self._repair = Repair(host, disk, self._peers, self._vault)
         self._election = Election(host, store, self._peers, self._take_charge)
@@ -63,9 +64,14 @@ class Keeper(Receiver):
             case _:
                 link.close()
 
+    @property
+    def _resume(self) -> bool:
+        """One keeper's wish does for all, but only for a close that came before they started."""
+        return not self._seen_open and self._peers.any_resuming()
+
     def _take_charge(self, contents: Contents) -> None:
         log.info("In charge, for term %d", self._peers.head.term)
-        self._peers.active = True
+        self._peers.active, self._term_reopens = True, self._resume
         self.term = Term(
             self._host,
             self._store,
@@ -74,20 +80,21 @@ class Keeper(Receiver):
             self._repair,
             self._config,
             contents,
-            self._resume,
+            self._term_reopens,
         )
 
     def _tick(self) -> None:
         peers = self._peers
-        if self.term and (self.term.ended or peers.head.term > self.term.scribe.head.term):
+        if peers.confirmed and peers.head.phase is not Phase.CLOSED:
+            self._seen_open, peers.resume = True, False
+        asked_late = self._resume and not self._term_reopens  # only a term's start opens the run
+        if self.term and (self.term.ended or peers.head.term > self.term.scribe.head.term or asked_late):
             log.info("No longer in charge")
             self.term.end()
             self.term, peers.active = None, False
         peers.deaf = self.term is not None and self.term.deaf
         if self.term is None:
             self._election.consider()
-        if peers.confirmed and peers.head.phase is not Phase.CLOSED:
-            self._resume = False
         if self._resume or peers.head.phase is not Phase.CLOSED:
             self._open_at = peers.clock()
         done = peers.confirmed and self._repair.caught_up

@@ -19,7 +19,7 @@ class Peers(Receiver):
         self.others = {peer: address for peer, address in enumerate(addresses) if peer != index}
         self.copies = min(2, len(addresses))
         self.clock = AwakeClock(host, 2 * PULSE_S)
-        self.active = self.deaf = False  # see Pulse
+        self.active = self.deaf = self.resume = False  # see Pulse
         self.active_is_deaf = False
         self.noted = disk.noted() or Head()
         self.head = self.noted  # the newest that we know to have been in etcd
@@ -28,6 +28,7 @@ class Peers(Receiver):
         self.longest_gap_s = 0.0  # between its pulses, of late
         self._heard_at: dict[int, float] = {}
         self._noted_by: dict[int, int] = {}
+        self._resuming: dict[int, bool] = {}
         self._links: dict[int, Link] = {}
         self._waiting: list[tuple[int, Callable[[], None]]] = []
         self._noting = False
@@ -37,6 +38,9 @@ class Peers(Receiver):
         """The peers that are worth sending to."""
         horizon = self.clock() - FRESH_S
         return {peer: self.others[peer] for peer, at in self._heard_at.items() if at > horizon}
+
+    def any_resuming(self) -> bool:
+        return self.resume or any(self._resuming[peer] for peer in self.fresh())
 
     def learn(self, head: Head, confirmed: bool = True) -> None:
         self.confirmed |= confirmed
@@ -57,7 +61,7 @@ class Peers(Receiver):
         if not isinstance(message, Pulse) or message.keeper not in self.others:
             return link.close()
         now = self._heard_at[message.keeper] = self.clock()
-        self._noted_by[message.keeper] = message.noted
+        self._noted_by[message.keeper], self._resuming[message.keeper] = message.noted, message.resume
         if message.head.serial >= self.head.serial:
             self.learn(message.head, message.active)
         if message.active and (message.head.term, message.keeper) == (self.head.term, self.head.keeper):
@@ -79,7 +83,7 @@ class Peers(Receiver):
         self._pulse()
 
     def _pulse(self) -> None:
-        pulse = Pulse(self.index, self.active, self.head, _segments(self.noted), self.deaf)
+        pulse = Pulse(self.index, self.active, self.head, _segments(self.noted), self.deaf, self.resume)
         for link in self._links.values():
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(pulse)

@@ -5,7 +5,9 @@ an earlier run in the directory, and it needs no route to the keepers, which may
 """
 
 import contextlib
+import logging
 import os
+import shutil
 import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -24,8 +26,24 @@ from headrace.ledger.vigil import last_close, phase_on_disk
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
+log = logging.getLogger(__name__)
+
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 ROLES_START_S = 20.0  # the longest that ranks are held back
+NO_KEEPER_S = 5.0  # for so long, keepers with none in charge are not worth a word
+ETCD_MB = 130  # it sets aside two log files of 64 MB
+
+
+def no_keeper(run: Run) -> str:
+    """Why none is in charge, as far as can be told from here. A full disk has no room for a log to say so."""
+    with contextlib.suppress(OSError):
+        free_mb = shutil.disk_usage(run.directory).free // 10**6
+        if free_mb < ETCD_MB * len(run.config.run.keepers):
+            return (
+                f"No keeper is in charge, and the disk has only {free_mb} MB free, "
+                f"while each keeper's etcd takes {ETCD_MB}: make room under {run.directory}."
+            )
+    return f"No keeper is in charge: see the keepers' logs in {run.directory / 'logs'}."
 
 
 class LocalRun:
@@ -158,10 +176,14 @@ class LocalRun:
         if phase_on_disk(run) not in (Phase.DRAINING, Phase.CLOSING):
             return
         with LocalRun(self.directory, feeders=0, stagers=0, env=self._env, wrap=self._wrap) as keepers:
+            warn_at = time.monotonic() + NO_KEEPER_S
             # If it had closed after all, they have opened it again.
             while not keepers.closed and phase_on_disk(run) is not Phase.RUNNING:
-                if error := keepers.status().get("error"):
+                if error := (status := keepers.status()).get("error"):
                     raise HeadraceError(error)
+                if time.monotonic() > warn_at and not status.get("live"):
+                    warn_at = time.monotonic() + 60
+                    log.warning(no_keeper(run))
                 time.sleep(0.25)
 
     def _prepare(self, exits: contextlib.ExitStack) -> None:

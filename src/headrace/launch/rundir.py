@@ -13,7 +13,7 @@ import numpy as np
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.wire.locks import locked
-from headrace.wire.run import Run, create_secret
+from headrace.wire.run import Run, check_path, create_secret
 
 Settings = Mapping[str, Mapping[str, Any]]
 
@@ -46,6 +46,7 @@ NOTES = {
 
 def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
     """Makes the directory if need be, and keeps other launchers out of it during the block."""
+    check_path(directory)
     return locked(directory / LAUNCHER_LOCK, "stop that run, or choose another path", patience_s)
 
 
@@ -65,10 +66,13 @@ def claim_secret(run: Run) -> AbstractContextManager[object]:
 
 def create_run(directory: Path, settings: Settings) -> None:
     text = render(settings)
-    create_secret(directory)
     draft = directory / "run.toml.new"
-    draft.write_text(text)
-    draft.replace(directory / "run.toml")
+    try:
+        create_secret(directory)
+        draft.write_text(text)
+        draft.replace(directory / "run.toml")
+    except OSError as error:
+        raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
 
 
 def render(settings: Settings) -> str:

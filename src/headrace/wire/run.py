@@ -27,7 +27,7 @@ class Run:
             raise HeadraceError(
                 "Start this program with `headrace run`, or set HEADRACE_RUN to the run directory."
             )
-        path = Path(directory).absolute()
+        check_path(path := Path(directory).absolute())
         try:
             text = (path / "run.toml").read_bytes()
         except OSError as error:
@@ -53,6 +53,14 @@ class Run:
         return self.keeper_directory(index) / "lock"
 
 
+def check_path(directory: Path) -> None:
+    """JSON, Parquet and TensorBoard can name no other."""
+    try:
+        str(directory.absolute()).encode()
+    except UnicodeEncodeError:
+        raise HeadraceError(f"The path {os.fsencode(directory)!r} is not UTF-8: choose another.") from None
+
+
 def node_name(node: str | None = None) -> str:
     return node or os.environ.get("HEADRACE_NODE") or socket.gethostname()
 
@@ -63,10 +71,14 @@ def create_secret(directory: Path) -> None:
         descriptor = os.open(directory / "secret", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     except FileExistsError:
         return
-    with os.fdopen(descriptor, "w") as file:
-        file.write(secrets.token_hex(32) + "\n")
-        file.flush()
-        os.fsync(descriptor)
+    try:
+        with os.fdopen(descriptor, "w") as file:
+            file.write(secrets.token_hex(32) + "\n")
+            file.flush()
+            os.fsync(descriptor)
+    except OSError:
+        (directory / "secret").unlink()  # an empty one would be refused ever after
+        raise
 
 
 def _read_secret(path: Path) -> bytes:

@@ -14,6 +14,7 @@ class Pulse(Message):
     head: Head
     noted: int  # the number of the last segment that the head on its disk names
     deaf: bool = False  # it is active, and has heard from no stager with a trainer for a while
+    resume: bool = False  # it was told to open a closed run, and has not seen the run open yet
 
 
 class FileChunk(Cargo):

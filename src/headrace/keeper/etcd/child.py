@@ -99,8 +99,12 @@ class Child:
         code = self.process.wait()
         if code <= 0 and -code not in (signal.SIGSEGV, signal.SIGBUS, signal.SIGABRT):
             return False
+        return not self.hindrance()
+
+    def hindrance(self) -> str:
+        """What it lacked, if its last words say."""
         said = self.log_path.read_bytes()[self._log_start :][-16384:]
-        return not any(reason in said for reason in NOT_THE_DATAS_FAULT)
+        return next((reason.decode() for reason in NOT_THE_DATAS_FAULT if reason in said), "")
 
     def kill(self) -> None:
         """All that etcd has acknowledged is synced, and a polite stop waits seconds for absent peers."""

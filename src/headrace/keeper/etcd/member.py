@@ -167,7 +167,8 @@ class Member:
             self._child, self._running = None, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data()
-            logger.warning("etcd ended with status %d; see %s", child.process.returncode, child.log_path)
+            why = child.hindrance() or f"status {child.process.returncode}"
+            logger.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
 
     def _become_voter(self) -> bool:
