@@ -287,6 +287,7 @@ Found with small writers in Python, C++ and Fortran, each compared byte for byte
 | A mesh with no `tile` that grew was cut into overlapping tiles of its first size | A growing mesh | It is refused |
 | An empty block or mesh with a `tile`, a variable with 64 KB of attributes, or a `step` kept in an array of one, ended the bridge | Each of them | They are left out |
 | Steps discarded just where a stream went back to an earlier step had the reason `restart` | Reading | A rewind is not a restart |
+| A complex component such as `cells%psi` arrived with other cells' bytes, or crashed the rank, if the type's size was no multiple of the component's. gfortran 12 rebuilds a descriptor wrongly on entering a procedure. | Random derived types, under ASan | The constructors are in C, and read the caller's descriptor |
 | Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
 | With `ranks = 2147483647`, reading the ledger took 17 GB before it was stopped; `LocalRun` could not write `inf` | Each setting at its limits | At most 2<sup>22</sup> ranks; TOML's own word |
 

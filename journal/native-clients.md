@@ -50,7 +50,8 @@ does not compile. The price is the `target` attribute.
 
 - **gfortran 12 passed `particles%id` with the address of `particles`.** The wrong values arrived, and nothing failed but the
   comparison with NumPy. Of fourteen ways to declare the argument, one refuses temporaries, takes any rank and
-  gets the address right: a pointer, in a `bind(c)` function. That needs gfortran 12. A section of a pointer to a component was
+  gets the address right: a pointer, in a `bind(c)` function. That needs gfortran 12, and for the strides a function written in C.
+  A section of a pointer to a component was
   wrong in every way that compiled, and the guide warns of it. The compiler's own `q => p(2:)` is wrong too, and the result looks
   just like a pointer to the next component, so no module could detect it.
 - **A kind that got no time could starve for good.** Its need was guessed as one deadline, while the kind before it had measured

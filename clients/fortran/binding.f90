@@ -91,11 +91,5 @@ module headrace_binding
             import :: c_ptr, c_size_t
             type(c_ptr), value :: text
         end function
-
-        type(c_ptr) function c_locate(array, strides) bind(c, name="headrace_fortran_locate")
-            import :: c_int64_t, c_ptr
-            type(*), intent(in), target :: array(..)
-            integer(c_int64_t), intent(out) :: strides(*)
-        end function
     end interface
 end module

@@ -3,10 +3,10 @@
 !> The axes are reversed, as HDF5 and netCDF do: `tiles(32, 16, n)` is `[n, 16, 32]` in C and in the trainer, and no
 !> value moves. A field outlives the call that makes it, so its array is taken as a pointer. The compiler then accepts
 !> only an array with the TARGET or POINTER attribute, and never passes a temporary copy that would be gone by the put.
-!> The constructors are BIND(C) because gfortran 12 otherwise passes `particles%x` with the address of `particles`.
+!> The constructors are in descriptor.c. Without BIND(C), gfortran 12 gives `particles%x` the address of `particles`.
 module headrace_fields
     use, intrinsic :: iso_c_binding
-    use headrace_binding, only: c_field, c_locate, max_axes
+    use headrace_binding, only: c_field, max_axes
     implicit none
     private
     public :: headrace_field, to_c, mistake_in
@@ -30,117 +30,72 @@ module headrace_fields
     !> With `offsets`, sample i is `array(..., offsets(i) + 1 : offsets(i + 1))`.
     !> With `component_axes`, that many of the last axes are components, as in `u(nx, ny, 3)` or `xv(np, 6)`.
     interface headrace_field
-        module procedure of_real32, of_real64, of_complex32, of_complex64, of_int8, of_int16, of_int32, of_int64
+        type(headrace_field) function headrace_field_of_real32(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            real(c_float), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_real64(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            real(c_double), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_complex32(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            complex(c_float_complex), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_complex64(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            complex(c_double_complex), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_int8(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            integer(c_int8_t), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_int16(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            integer(c_int16_t), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_int32(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            integer(c_int32_t), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
+
+        type(headrace_field) function headrace_field_of_int64(name, array, offsets, component_axes) bind(c)
+            import
+            character(*, c_char), intent(in) :: name
+            integer(c_int64_t), pointer, intent(in) :: array(..)
+            integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+            integer(c_int), intent(in), optional :: component_axes
+        end function
     end interface
 
 contains
-
-    type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        real(c_float), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<f4")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        real(c_double), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<f8")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        complex(c_float_complex), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<c8")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        complex(c_double_complex), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<c16")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        integer(c_int8_t), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "|i1")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        integer(c_int16_t), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<i2")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        integer(c_int32_t), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<i4")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field) bind(c, name="")
-        character(*, c_char), intent(in) :: name
-        integer(c_int64_t), pointer, intent(in) :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        field = named(name, "<i8")
-        if (associated(array)) call describe(field, array, offsets, component_axes)
-    end function
-
-    type(headrace_field) function named(name, dtype) result(field)
-        character(*), intent(in) :: name, dtype
-        integer :: length
-        length = min(len_trim(name), max_name + 1)
-        field%name(:length) = transfer(name, field%name, length)
-        field%dtype(:len(dtype)) = transfer(dtype, field%dtype)
-    end function
-
-    subroutine describe(field, array, offsets, component_axes)
-        type(headrace_field), intent(inout) :: field
-        type(*), intent(in), target :: array(..)
-        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
-        integer(c_int), intent(in), optional :: component_axes
-        integer(c_int64_t) :: strides(max_rank)
-        integer :: axes, components
-        axes = rank(array)
-        components = 0
-        if (present(component_axes)) components = component_axes
-        field%mistake = bad_components
-        if (components < 0 .or. components >= max(axes, 1)) return
-        field%ndim = axes
-        field%data = c_locate(array, strides)
-        field%shape(:axes) = max(0_c_int64_t, shape(array, c_int64_t))  ! gfortran makes `0:-1` a negative size
-        field%shape(:axes) = cshift(field%shape(axes:1:-1), components)
-        field%strides(:axes) = cshift(strides(axes:1:-1), components)
-        if (present(offsets)) then
-            field%mistake = bad_offsets
-            if (.not. associated(offsets)) return
-            if (size(offsets) == 0 .or. .not. is_contiguous(offsets)) return
-            field%offsets = c_loc(offsets(lbound(offsets, 1)))
-            field%samples = size(offsets, kind=c_int64_t) - 1
-        end if
-        field%mistake = none
-    end subroutine
 
     !> Blank unless a field has a fault that C could not see.
     function mistake_in(fields) result(mistake)

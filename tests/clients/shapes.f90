@@ -9,6 +9,11 @@ program shapes
         integer(int32) :: id  ! not at the start, which is what a compiler can get wrong
     end type
 
+    type :: cell
+        real(real32) :: weight(3)
+        complex(real32) :: psi  ! so the stride is no multiple of its size
+    end type
+
     type(headrace_producer) :: out
     type(headrace_receipt) :: receipt
     real(real32), target :: tiles(4, 3, 5), phi(0:9, -1:4), u(10, 6, 3)
@@ -20,6 +25,7 @@ program shapes
     integer(int32), target :: i4(2, 7)
     integer(int64), target :: ends(0:3) = [0, 3, 3, 7]
     type(particle), target :: dust(5)
+    type(cell), target :: cells(4, 3)
     real, pointer :: nothing(:) => null()
     real, allocatable, target :: never(:), none(:, :)
     character(200) :: message
@@ -36,6 +42,7 @@ program shapes
     c4 = cmplx(i1, -1)
     c8 = c4
     dust = [(particle(i, 10*i), i=0, 4)]
+    cells = reshape([(cell(-1, i), i=0, 11)], shape(cells))
     allocate (none(3, 0:-1))
 
     call out%put(0, [headrace_field("x", tiles)], stat=stat)
@@ -48,6 +55,7 @@ program shapes
     if (receipt%kept /= 5 .or. sum(headrace_index(receipt, [1, 2, 3, 4, 5, 6])) /= 15) error stop "receipt"
     call out%put(0_int64, [headrace_field("i1", i1), headrace_field("i2", i2), headrace_field("c4", c4), &
                            headrace_field("c8", c8), headrace_field("x", dust%x), headrace_field("id   ", dust%id)], "types")
+    call out%put(0, [headrace_field("psi", cells%psi)], "cells")
     call out%put(0, [headrace_field("x", i4, offsets=ends), headrace_field("end", ends(1:))], "ragged")
     call out%put(0, [headrace_field("x", none)], "empty", stat=stat)
     call expect(HEADRACE_OK)

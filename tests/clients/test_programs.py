@@ -117,6 +117,7 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
             i: {"x": pairs[lo:hi].tobytes(), "x.rows": hi - lo, "end": np.int64(hi).tobytes()}
             for i, (lo, hi) in enumerate([(0, 3), (3, 3), (3, 7)])
         },
+        "cells": {i: {"psi": row.tobytes()} for i, row in enumerate(np.arange(12, dtype="c8").reshape(3, 4))},
         "empty": {},
         "mesh": as_delivered(reference.cut(mesh, **how)),
         "particles": as_delivered(reference.cut(particles, bunch=3, origin=1 << 40), ragged=True),
