@@ -258,6 +258,10 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | Under `ulimit -f` or `-v` a stager ended in a traceback. With a full disk, `status` advised restarting keepers that were all up. | Low limits; a small tmpfs | Each names its cause |
 | Keepers on consecutive ports of one host were accepted, though each needs three | `init --keepers` | Refused |
 | `export -o .` ended in a traceback, and so did four verbs in a directory whose path is not UTF-8 | Odd paths | One sentence |
+| **A trainer restarted after `seed` was edited gave its samples the wrong indices.** Only keepers and stagers checked it, and only where a keeper's directory was in sight. | Editing `run.toml` under a live run | Trainers and feeders check too, and the links' key depends on the seed and the held-out share |
+| With the checkpoint spoilt on all keepers, the error went when the dismissed trainers did, and `status` said to start some. `wait` could miss it, and waited for ever. | Flipping a bit in each copy | It stays until there is a good copy or a replica |
+| With one segment spoilt on all keepers, nothing was logged, and `export` refused a good checkpoint | The same | Keepers log it, and `export` reads only the head and the checkpoint |
+| With a wrong secret, `status` and `stop` said to start the keepers. A feeder with no free descriptor said that its ranks had the wrong secret. | Those slips | Each names its cause, and roles lift their soft limit on descriptors |
 | With `--resume` on one keeper of three, another could take charge and dismiss everybody, and the first waited alone | Doing so | Pulses carry the wish. It counts only with keepers that have not seen the run open, so a late one cannot undo the next close. |
 | While etcd could not run, `headrace run` printed nothing. On a disk with no room for `run.toml` it ended in a traceback, and left an empty secret that every later try refused. | A small tmpfs | It says how long no keeper has been in charge, and what room is left. A secret that cannot be written is removed. |
 

@@ -202,3 +202,13 @@ def test_a_stager_under_a_limit_on_file_size_says_which_limit_to_lift(tmp_path):
     ]
     result = subprocess.run(argv, capture_output=True, text=True, timeout=240, check=False)
     assert result.returncode == 2 and "lift `ulimit -f`" in result.stderr
+
+
+def test_a_role_lifts_its_soft_limit_on_descriptors_and_a_second_stager_is_told_why_not(tmp_path):
+    def wrap(name, argv):
+        return ["sh", "-c", 'ulimit -Sn 16; exec "$@"', "-", *argv]
+
+    with headrace.LocalRun(tmp_path, wrap=wrap) as run:
+        wait_until(lambda: run.closed or (run.status().get("groups") and run.status().get("feeders")))
+        twin = headrace_command("stager", tmp_path, "--node", "stager-0")
+    assert twin.returncode == 2 and "has a stager already" in twin.stderr

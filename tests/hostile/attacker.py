@@ -38,7 +38,7 @@ class Wiretap:
 def shake_hands(sock, run):
     """Returns what an eavesdropper would have of our side."""
     tap = Wiretap(sock)
-    list(Handshake(tap, run.key("link")).dial())
+    list(Handshake(tap, run.link_key).dial())
     return tap.sent
 
 

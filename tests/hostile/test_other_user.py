@@ -55,7 +55,7 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     assert as_nobody("ask_etcd", target.ports("etcd")) == []
 
     sockets = [target.run.local_address(role, f"{role}-0") for role in ("stager", "feeder")]
-    assert as_nobody("dial_with_the_key", sockets, target.run.key("link").hex()) == []
+    assert as_nobody("dial_with_the_key", sockets, target.run.link_key.hex()) == []
     assert "another user" in target.log("stager-0") and "another user" in target.log("feeder-0")
 
     # An abstract socket's name is public, and anybody's to take while its owner is down.

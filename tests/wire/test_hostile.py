@@ -39,7 +39,7 @@ def raw(address):
 
 def proved(host, address):
     sock = raw(address)
-    for _ in Handshake(sock, RUN.key("link")).dial():
+    for _ in Handshake(sock, RUN.link_key).dial():
         idle(host, 0)
     return sock
 
@@ -235,7 +235,7 @@ def test_silence_times_out_either_way_but_a_pause_in_the_handshake_does_not(host
     address = host.listen(ANY_PORT, server, limit=8)
     with raw(address) as silent, raw(address) as paused, socket.create_server(("127.0.0.1", 0)) as deaf:
         host.dial(f"127.0.0.1:{deaf.getsockname()[1]}", client)
-        steps = Handshake(paused, RUN.key("link")).dial()
+        steps = Handshake(paused, RUN.link_key).dial()
         next(steps)
         idle(host, 3)
         assert not client.down and not hung_up(silent)

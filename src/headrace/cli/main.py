@@ -1,6 +1,8 @@
 """The `headrace` command. Each verb imports what it needs when it runs, so that roles start fast."""
 
+import contextlib
 import io
+import resource
 import shlex
 import signal
 import socket
@@ -239,10 +241,14 @@ def export(
 ) -> None:
     """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
     from headrace.cli.weights import write_weights
+    from headrace.ledger.ledger import weights_of
+    from headrace.ledger.source import Source
 
-    ledger, output = headrace.Ledger.open(run_dir), output or run_dir / "model.pt"
-    write_weights(ledger.state_dict(), output)
-    print(f"Wrote version {ledger.committed} to {output}.")
+    source, output = Source.with_records(Run.open(run_dir)), output or run_dir / "model.pt"
+    commit = source.head.commit if source.head else None
+    write_weights(weights_of(commit, source.checkpoint), output)
+    assert commit is not None
+    print(f"Wrote version {commit.file.number} to {output}.")
 
 
 @app.command()
@@ -274,6 +280,7 @@ def keeper(
     run = Run.open(run_dir)
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
+    _allow_descriptors()
     run_keeper(run, index, resume)
 
 
@@ -299,6 +306,7 @@ def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
     from headrace.feeder.service import run_feeder
 
+    _allow_descriptors()
     run_feeder(Run.open(run_dir), node, host)
 
 
@@ -307,6 +315,7 @@ def stager(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Hold samples, and sum gradients, for this node's trainers."""
     from headrace.stager.service import run_stager
 
+    _allow_descriptors()
     run_stager(Run.open(run_dir), node, host)
 
 
@@ -332,6 +341,13 @@ def _console() -> "Console":
         sys.stdout.reconfigure(errors="replace")
     # Names and logs are the user's text, in which brackets are no markup.
     return Console(markup=False, highlight=False, emoji=False, soft_wrap=not sys.stdout.isatty())
+
+
+def _allow_descriptors() -> None:
+    """The usual soft limit is for programs that use `select`. A feeder needs two for each rank."""
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(OSError, ValueError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
 def _exit_on_sigterm() -> None:

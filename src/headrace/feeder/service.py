@@ -18,6 +18,7 @@ from headrace.producer.handover import find_rings, receive_ring, same_user, sock
 from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import Complaints, start_logging
 from headrace.wire.run import Run, node_name
+from headrace.wire.settled import check_settled
 
 SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
 MAX_UNPROVED, PROOF_S = 64, 5.0
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     """Returns once the run has closed."""
     start_logging("feeder", node_name(node))
+    check_settled(run)
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
     service.collect_rings()

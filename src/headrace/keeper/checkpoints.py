@@ -45,7 +45,8 @@ class Checkpoints(Receiver):
     ) -> None:
         self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
         self._vault, self._repair, self._config, self._clock = vault, repair, config, clock
-        self.error = ""
+        self.error = ""  # with which trainers are dismissed
+        self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
         self._splits = Splits(clock)
         self._link: Link | None = None
         self._donor: Status | None = None
@@ -102,12 +103,12 @@ class Checkpoints(Receiver):
         gone = not donors and now - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         orphaned = gone or self._rounds.disputed
         if orphaned and ruined and head.commit:
-            self.error = (
+            self.error = self.ruin = (
                 f"Checkpoint {head.commit.file.name} is damaged or missing on every keeper and "
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
             )
             return
-        self.error = self._splits.error
+        self.error, self.ruin = self._splits.error, self.ruin if ruined and not donors else ""
         if orphaned and not self.saved:
             self._restore()
 

@@ -39,6 +39,7 @@ class Repair:
         self._walking = self._scrubbing = False
         self._scrubbed: FileRef | None = None
         self._scrub_at = 0.0
+        self._missing: FileRef | None = None  # the last segment that was found on no keeper
         self._tick()
 
     @property
@@ -74,6 +75,11 @@ class Repair:
             if previous := msgspec.msgpack.decode(data.data, type=_Link).previous:
                 self._to_check.append(previous)
             self._walk()
+        elif denied and self._missing != self._to_check[-1]:
+            self._missing = self._to_check[-1]
+            log.error(
+                "No keeper has a good copy of segment %s, so the ledger cannot be read", self._missing.name
+            )
 
     def _scrub(self, file: FileRef) -> None:
         def checked(data: Bytes | None, denied: bool) -> None:

@@ -128,7 +128,8 @@ class Term:
         status: dict[str, Any] = describe(
             self.scribe, self._roster, self._rounds, self._orders, self._feeders
         )
-        status |= {"etcd_leader": self._store.leader, "error": self._checkpoints.error or None}
+        error = self._checkpoints.error or self._checkpoints.ruin
+        status |= {"etcd_leader": self._store.leader, "error": error or None}
         # A keeper knows only of the feeders that have reported to it, and the chronicle of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._monitor.worst_block_ms)
         link.send(Answer(published.head, status, self._monitor.pack() if chronicle else b""))

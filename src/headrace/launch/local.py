@@ -181,7 +181,9 @@ class LocalRun:
             while not keepers.closed and phase_on_disk(run) is not Phase.RUNNING:
                 if error := (status := keepers.status()).get("error"):
                     raise HeadraceError(error)
-                if time.monotonic() > warn_at and not status.get("live"):
+                if status.get("live"):
+                    warn_at = time.monotonic() + NO_KEEPER_S
+                elif time.monotonic() > warn_at:
                     warn_at = time.monotonic() + 60
                     log.warning(no_keeper(run))
                 time.sleep(0.25)

@@ -37,7 +37,7 @@ def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, 
     while True:
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
-        answer, alive, error, *_ = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
+        answer, alive, error, _, refusal = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.head, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
@@ -51,6 +51,8 @@ def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, 
             raise HeadraceError(error)
         elif not alive and _has_closed(run, heard):
             return
+        elif refusal and not alive and heard is None:
+            raise HeadraceError(f"{refusal}.")
         elif time.monotonic() - heard_at > GIVE_UP_S:
             raise HeadraceError(
                 f"No keeper of {run.directory} is in charge and the run has not closed: "

@@ -171,20 +171,7 @@ class Ledger:
         return sorted(violations, key=lambda violation: violation.promise)
 
     def state_dict(self) -> dict[str, Any]:
-        if not self._history.commits:
-            raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
-        try:
-            from headrace.wire import snapshot
-        except ImportError as error:
-            raise HeadraceError(f"Weights need {error.name}: run `pip install 'headrace[train]'`.") from None
-        data = self._read_checkpoint(self._history.commits[-1])
-        try:
-            return dict(snapshot.loads(data)["model"])
-        except (ValueError, TypeError, KeyError) as error:
-            raise HeadraceError(
-                f"The latest checkpoint makes no sense ({error}): "
-                "read it with the version of Headrace that wrote it."
-            ) from None
+        return weights_of(self._history.commits[-1] if self._history.commits else None, self._read_checkpoint)
 
     @cached_property
     def _lots(self) -> dict[tuple[int, int, int, str], Lot]:
@@ -193,3 +180,21 @@ class Ledger:
     @cached_property
     def _counts(self) -> dict[Lot, Counter[Fate]]:
         return {lot: self._fates.counts(lot) for lot in self._fold.lots}
+
+
+def weights_of(commit: records.Commit | None, read: Callable[[records.Commit], bytes]) -> dict[str, Any]:
+    """The head names the latest commit, so this works even where the rest of the ledger is damaged."""
+    if commit is None:
+        raise HeadraceError("The run has no checkpoint yet: wait until a trainer has joined it.")
+    try:
+        from headrace.wire import snapshot
+    except ImportError as error:
+        raise HeadraceError(f"Weights need {error.name}: run `pip install 'headrace[train]'`.") from None
+    data = read(commit)
+    try:
+        return dict(snapshot.loads(data)["model"])
+    except (ValueError, TypeError, KeyError) as error:
+        raise HeadraceError(
+            f"The latest checkpoint makes no sense ({error}): "
+            "read it with the version of Headrace that wrote it."
+        ) from None

@@ -102,8 +102,10 @@ class Doorbell:
 
 def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
     """The feeder's end: the ring's inode and memory. A bad offer raises ValueError or OSError."""
-    token, fds, _, _ = socket.recv_fds(peer, TOKEN_BYTES, 1)
+    token, fds, flags, _ = socket.recv_fds(peer, TOKEN_BYTES, 1)
     try:
+        if not fds and flags & socket.MSG_CTRUNC:
+            raise ValueError("no descriptor is free (see ulimit -n)")
         if len(fds) != 1 or not hmac.compare_digest(token, _token(run, fds[0])):
             raise ValueError("it did not prove that it knows the secret")
         return _map(fds[0])

@@ -4,6 +4,7 @@ import logging
 import os
 import sys
 
+from headrace.core.errors import HeadraceError
 from headrace.ledger.vigil import Vigil
 from headrace.stager.stager import Stager
 from headrace.wire.host import RealHost, own_address
@@ -29,7 +30,13 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
 
     stager = Stager(world, arena, run.config, end)
     ip = own_address(run, host)
-    world.listen(run.local_address("stager", node), stager.trainers, limit=MAX_TRAINERS, share_fd=arena.fd)
+    door = run.local_address("stager", node)
+    try:
+        world.listen(door, stager.trainers, limit=MAX_TRAINERS, share_fd=arena.fd)
+    except HeadraceError:
+        raise HeadraceError(
+            f"The node {node_name(node)!r} has a stager already: stop it, or choose another --node."
+        ) from None
     address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)
     intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)

@@ -29,6 +29,7 @@ from headrace.wire.blocking import Connection
 from headrace.wire.logs import offer_logging
 from headrace.wire.memory import ArenaView
 from headrace.wire.run import Run, node_name
+from headrace.wire.settled import check_settled
 
 log = logging.getLogger(__name__)
 
@@ -60,6 +61,7 @@ class Trainer:
         name: str | None = None,
     ) -> None:
         self._run, self._node = Run.open(run), node_name(node)
+        check_settled(self._run)
         self._vigil = Vigil(self._run, f"`headrace stager` on node {self._node}")
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype

@@ -55,7 +55,7 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     old = f"these figures are {duration(seen['age_s'])} old"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
-    if replies.refusal and not answering and not seen["as_of"]:
+    if replies.refusal and not answering:
         return unreadable(replies.refusal)
     if replies.silent and not seen["as_of"]:
         advice = "see that they are not frozen, and that this machine can reach them"

@@ -33,7 +33,7 @@ class Connection:
         self._sock = sockets.connect(sockets.resolve(address), run.config.run.lost_after_s)
         self._poll = select.poll()
         try:
-            self._open(run.key("link"), timeout_s)
+            self._open(run.link_key, timeout_s)
         except BaseException as error:
             self._give_up(error)
             raise

@@ -22,7 +22,9 @@ PROTOCOL = b"headrace" + (1).to_bytes(2, "little")
 NONCE_BYTES, MAC_BYTES = 16, 32
 GREETING_BYTES = len(PROTOCOL) + NONCE_BYTES + MAC_BYTES  # and the challenge's
 
-WRONG_SECRET = "it has a different secret, so give both ends the same `secret` file or HEADRACE_SECRET"
+WRONG_SECRET = (
+    "it has a different secret, seed or held_out_share, so give both ends the same secret and run.toml"
+)
 WRONG_PROTOCOL = "it does not speak this protocol, so check the address and that both ends run one version"
 
 

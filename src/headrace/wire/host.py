@@ -25,7 +25,7 @@ class RealHost:
         self.after, self.in_thread = loop.after, loop.in_thread
         self.watch, self.unwatch = loop.watch, loop.unwatch
         self.run, self.stop = loop.run, loop.stop
-        self._network = Network(loop, run.key("link"), run.config.run.lost_after_s)
+        self._network = Network(loop, run.link_key, run.config.run.lost_after_s)
         self._names = Names(loop)
         self._listeners: list[Listener] = []
 

@@ -41,6 +41,11 @@ class Run:
         """A key of its own for each use of the secret."""
         return hmac.digest(self.secret, purpose.encode(), "sha256")
 
+    @property
+    def link_key(self) -> bytes:
+        """With another seed or share, a process would misname samples or train on held-out ones."""
+        return self.key(f"link/{self.config.run.seed}/{float(self.config.training.held_out_share)}")
+
     def local_address(self, role: str, node: str | None = None) -> str:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""
         return "@headrace-" + self.key(f"address/{role}/{node_name(node)}").hex()[:32]

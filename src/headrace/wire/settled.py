@@ -2,6 +2,7 @@
 
 Another seed would give every recorded sample another index. Another seed or share would have a step that
 was held out trained on when it is put again. Each keeper notes them in its directory as it first starts.
+A machine with no such note in sight is refused by the others instead: see `Run.link_key`.
 """
 
 import contextlib

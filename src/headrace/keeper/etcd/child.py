@@ -15,7 +15,13 @@ from headrace.keeper.etcd.tls import write_credentials
 from headrace.wire.run import Run
 
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
-NOT_THE_DATAS_FAULT = (b"address already in use", b"no space left", b"too many open files")
+NOT_THE_DATAS_FAULT = (
+    b"address already in use",
+    b"no space left",
+    b"disk quota exceeded",
+    b"too many open files",
+    b"file descriptor limit of etcd process is too low",
+)
 
 SETTINGS = {
     "heartbeat-interval": 20,
