@@ -11,10 +11,11 @@ import pytest
 
 from headrace.keeper.etcd import member
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
-from headrace.keeper.etcd.child import MAX_LOG_BYTES, data_directory
+from headrace.keeper.etcd.child import MAX_LOG_BYTES
 from headrace.keeper.etcd.member import WAIT_FOR_ALL_S
 from headrace.keeper.etcd.membership import NoAnswer, Peer
 from headrace.keeper.etcd.roll_call import Standing, starters
+from headrace.keeper.etcd.settings import data_directory
 from headrace.keeper.etcd.wal import Log, read_log
 from headrace.wire import logs
 

@@ -1,4 +1,4 @@
-"""One life of an etcd process: its settings, its tie to the keeper's life, and its bounded log."""
+"""One life of an etcd process: its tie to the keeper's life, and its bounded log."""
 
 import contextlib
 import os
@@ -10,8 +10,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
-from headrace.keeper.etcd.tls import write_credentials
+from headrace.keeper.etcd.addresses import Address
+from headrace.keeper.etcd.settings import data_directory, settings_file
 from headrace.wire.run import Run
 
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
@@ -22,29 +22,6 @@ NOT_THE_DATAS_FAULT = (
     b"too many open files",
     b"file descriptor limit of etcd process is too low",
 )
-
-SETTINGS = {
-    "heartbeat-interval": 20,
-    "election-timeout": 200,
-    "pre-vote": "true",
-    # Nobody reads an old revision. The "revision" mode would compact only every five minutes.
-    "auto-compaction-mode": "periodic",
-    "auto-compaction-retention": "1s",
-    "snapshot-count": 500,
-    "max-snapshots": 2,
-    "max-wals": 2,
-    "quota-backend-bytes": 8 << 30,
-    "max-request-bytes": 16 << 20,
-    "max-txn-ops": 16384,
-    # The check refuses any new member while another is down. A learner cannot cost the quorum.
-    "strict-reconfig-check": "false",
-    "client-cert-auth": "true",
-    "peer-client-cert-auth": "true",
-    # A machine with several addresses may call from one that run.toml does not list.
-    "experimental-peer-skip-client-san-verification": "true",
-    "logger": "zap",
-    "log-level": "warn",
-}
 
 # Left alone, Go adds threads up to the machine's cores as the hours pass, and lets its heap double.
 RUNTIME = {"GOMAXPROCS": "4", "GOGC": "50"}
@@ -57,10 +34,6 @@ ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
 if os.getppid() == int(sys.argv[1]):
     os.execv(sys.argv[2], sys.argv[2:])
 """
-
-
-def data_directory(run: Run, index: int) -> Path:
-    return run.keeper_directory(index) / "etcd"
 
 
 class Guise(NamedTuple):
@@ -78,16 +51,23 @@ class Child:
     ) -> None:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
-        settings = _settings(run, index, joining, guise.aliases if guise else ())
-        flags = [f"--{name}={value}" for name, value in settings.items()]
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
-        with self.log_path.open("ab") as log:  # not a pipe, which would block etcd while its keeper is paused
+        with (
+            settings_file(run, index, joining, guise.aliases if guise else ()) as settings,
+            self.log_path.open("ab") as log,  # not a pipe, which would block etcd while its keeper is paused
+        ):
+            # Beside a file etcd ignores other flags. The directory is there for whoever reads `ps`.
+            flags = [
+                f"--config-file=/proc/self/fd/{settings.fileno()}",
+                f"--data-dir={data_directory(run, index)}",
+            ]
             self._log_start = log.tell()
             self.process = subprocess.Popen(
                 [sys.executable, "-I", "-S", "-c", DIE_WITH_PARENT, str(os.getpid()), binary, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
+                pass_fds=[settings.fileno()],
                 env=env | ({"HTTPS_PROXY": guise.proxy} if guise else {}),
             )
 
@@ -120,30 +100,3 @@ class Child:
 
 def _would_mislead(variable: str) -> bool:
     return variable.startswith(("ETCD_", "HEADRACE_")) or variable.endswith("_PROXY")
-
-
-def _settings(
-    run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]
-) -> dict[str, object]:
-    peers, client = peer_addresses(run), client_addresses(run)[index]
-    cluster = [f"keeper-{i}={peer.url}" for i, peer in enumerate(peers) if not joining or peer.url in joining]
-    credentials = write_credentials(run, index, aliases)
-    direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
-    tls = {
-        "trusted-ca-file": credentials.authority,
-        "cert-file": credentials.certificate,
-        "key-file": credentials.key,
-    }
-    return {
-        **SETTINGS,
-        **tls,
-        **{f"peer-{name}": path for name, path in tls.items()},
-        "name": f"keeper-{index}",
-        "data-dir": data_directory(run, index),
-        "listen-client-urls": client.to_bind().url,
-        "advertise-client-urls": client.url,
-        "listen-peer-urls": ",".join(dict.fromkeys(own.to_bind().url for own in (peers[index], *direct))),
-        "initial-advertise-peer-urls": peers[index].url,
-        "initial-cluster": ",".join(cluster),
-        "initial-cluster-state": "existing" if joining else "new",
-    }

@@ -15,10 +15,11 @@ import time
 
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
-from headrace.keeper.etcd.child import Child, data_directory
+from headrace.keeper.etcd.child import Child
 from headrace.keeper.etcd.doorman import Doorman
 from headrace.keeper.etcd.membership import NoAnswer, Peer, Seat
 from headrace.keeper.etcd.roll_call import RollCall, Standing, learner_mark, standing_on_disk, starters
+from headrace.keeper.etcd.settings import data_directory
 from headrace.keeper.etcd.tls import write_credentials
 from headrace.keeper.etcd.wal import Log
 from headrace.wire.run import Run

@@ -17,11 +17,12 @@ from pathlib import Path
 from headrace.core.errors import HeadraceError
 from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
-from headrace.keeper.etcd.child import Child, Guise, data_directory
+from headrace.keeper.etcd.child import Child, Guise
 from headrace.keeper.etcd.detour import detour
 from headrace.keeper.etcd.member import HOPELESS, MAX_TIMEOUT_S, POLL_S, WAIT_FOR_BARE_MAJORITY_S
 from headrace.keeper.etcd.membership import NoAnswer, Peer
 from headrace.keeper.etcd.roll_call import standing_on_disk, starters
+from headrace.keeper.etcd.settings import data_directory
 from headrace.keeper.etcd.tls import write_credentials
 from headrace.wire.run import Run
 

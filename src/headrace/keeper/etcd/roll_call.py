@@ -21,7 +21,7 @@ import msgspec
 
 from headrace.keeper.disk import HEAD_FILE
 from headrace.keeper.etcd.addresses import peer_addresses
-from headrace.keeper.etcd.child import data_directory
+from headrace.keeper.etcd.settings import data_directory
 from headrace.keeper.etcd.wal import Log, read_log
 from headrace.wire.logs import Complaints
 from headrace.wire.run import Run

@@ -1,0 +1,89 @@
+"""What an etcd member is told, and the two things in it that keep its memory level.
+
+Left alone, a member grows for minutes as it keeps its last 5,000 entries, and for hours as elections and
+new links first use queues that it allocated at its start. So it keeps fewer entries, and its queues are
+made resident at once. journal/high-water-marks.md has the measurements.
+"""
+
+import json
+import os
+from collections.abc import Sequence
+from pathlib import Path
+from typing import BinaryIO
+
+from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
+from headrace.keeper.etcd.tls import write_credentials
+from headrace.wire.run import Run
+
+# A member that is further behind is sent the database, which is about as large as these are.
+KEPT_ENTRIES = 1000
+
+# Go zeroes, and so touches, only memory that it has used before. etcd reads this file whole, twice, and has
+# let go of the first copy when it makes its peers' queues. So padding puts them on used memory.
+PADDING_BYTES_A_PEER = 10 << 20
+END = b"\n---" + b"\n" * 8192  # etcd parses one YAML document, and looks a little beyond it
+
+SETTINGS = {
+    "heartbeat-interval": 20,
+    "election-timeout": 200,
+    "pre-vote": True,
+    # Nobody reads an old revision. The "revision" mode would compact only every five minutes.
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "1s",
+    "snapshot-count": 500,
+    "max-snapshots": 2,
+    "max-wals": 2,
+    "quota-backend-bytes": 8 << 30,
+    "max-request-bytes": 16 << 20,
+    "max-txn-ops": 16384,
+    # The check refuses any new member while another is down. A learner cannot cost the quorum.
+    "strict-reconfig-check": False,
+    "enable-grpc-gateway": True,
+    "logger": "zap",
+    "log-level": "warn",
+    # This has no flag before 3.6, which is why the settings go in a file. Unknown names are ignored there.
+    **dict.fromkeys(("SnapshotCatchUpEntries", "snapshot-catchup-entries"), KEPT_ENTRIES),
+    # A machine with several addresses may call from one that run.toml does not list.
+    "PeerTLSInfo": {"SkipClientSANVerify": True},
+}
+
+
+def data_directory(run: Run, index: int) -> Path:
+    return run.keeper_directory(index) / "etcd"
+
+
+def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]) -> BinaryIO:
+    """It is in memory, since the disk may be full. Its padding is a hole, which takes no room."""
+    credentials = write_credentials(run, index, aliases)
+    security = {
+        "client-cert-auth": True,
+        "trusted-ca-file": str(credentials.authority),
+        "cert-file": str(credentials.certificate),
+        "key-file": str(credentials.key),
+    }
+    settings = {
+        **SETTINGS,
+        **_places(run, index, joining, aliases),
+        "client-transport-security": security,
+        "peer-transport-security": security | {"skip-client-san-verification": True},  # its name from 3.6 on
+    }
+    file = os.fdopen(os.memfd_create("etcd-settings"), "wb")
+    length = file.write(json.dumps(settings, ensure_ascii=False).encode() + END)
+    file.truncate(length + PADDING_BYTES_A_PEER * (len(run.config.run.keepers) - 1))
+    return file
+
+
+def _places(run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]) -> dict[str, str]:
+    peers, client = peer_addresses(run), client_addresses(run)[index]
+    cluster = [f"keeper-{i}={peer.url}" for i, peer in enumerate(peers) if not joining or peer.url in joining]
+    direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
+    return {
+        "name": f"keeper-{index}",
+        "data-dir": str(data_directory(run, index)),
+        "listen-client-urls": client.to_bind().url,
+        "advertise-client-urls": client.url,
+        "listen-peer-urls": ",".join(dict.fromkeys(own.to_bind().url for own in (peers[index], *direct))),
+        "initial-advertise-peer-urls": peers[index].url,
+        "initial-cluster": ",".join(cluster),
+        "initial-cluster-state": "existing" if joining else "new",
+    }
