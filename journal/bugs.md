@@ -262,6 +262,9 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | With the checkpoint spoilt on all keepers, the error went when the dismissed trainers did, and `status` said to start some. `wait` could miss it, and waited for ever. | Flipping a bit in each copy | It stays until there is a good copy or a replica |
 | With one segment spoilt on all keepers, nothing was logged, and `export` refused a good checkpoint | The same | Keepers log it, and `export` reads only the head and the checkpoint |
 | With a wrong secret, `status` and `stop` said to start the keepers. A feeder with no free descriptor said that its ranks had the wrong secret. | Those slips | Each names its cause, and roles lift their soft limit on descriptors |
+| With `run.keepers` edited by hand, a run waited for ever, and `status` blamed the disk. With one address changed it ran, on an etcd of four seats and three members. | Shortening, reordering and renaming the list | Each keeper notes the list, and refuses another |
+| With all of etcd's directories put back from old copies, only a log said why nothing happened | Doing so | It is the run's `error` |
+| A keeper whose directory was deleted ran on and stored nothing, while the run was called healthy | `rm -r` | It exits, and is refilled when it starts again |
 | With `--resume` on one keeper of three, another could take charge and dismiss everybody, and the first waited alone | Doing so | Pulses carry the wish. It counts only with keepers that have not seen the run open, so a late one cannot undo the next close. |
 | While etcd could not run, `headrace run` printed nothing. On a disk with no room for `run.toml` it ended in a traceback, and left an empty secret that every later try refused. | A small tmpfs | It says how long no keeper has been in charge, and what room is left. A secret that cannot be written is removed. |
 

@@ -17,7 +17,7 @@ from headrace.core.config import RunSettings, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import replace_durably
 from headrace.keeper.etcd.addresses import peer_addresses
-from headrace.keeper.etcd.move import move_members, moving_mark
+from headrace.keeper.etcd.move import addresses_note, move_members, moving_mark
 from headrace.keeper.etcd.roll_call import standing_on_disk
 from headrace.launch.ports import free_keepers
 from headrace.wire.locks import locked
@@ -72,7 +72,8 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
             _write(mark, b"")
         move_members(here, known, peer_addresses(moved))
         _write(run.directory / "run.toml", text)
-        for mark in marks:
+        for index, mark in enumerate(marks):
+            _write(addresses_note(run, index), json.dumps(list(keepers)).encode())
             mark.unlink()
 
 

@@ -25,6 +25,7 @@ STAGGER_S = 0.08
 UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
 KNOCKING_S = 1.0
+FORGOTTEN = "etcd has forgotten part of this run: put back the keepers' latest etcd directories."
 
 
 class Election:
@@ -36,7 +37,7 @@ class Election:
         self._read_at = float("-inf")
         self._serial, self._unchanged_since = -1, 0.0
         self._knocking_since = self._knocked_at = float("-inf")
-        self._complained = False
+        self.error = ""  # why no keeper may take charge until somebody steps in
 
     def note_knock(self) -> None:
         """A stager with a trainer hears no orders, yet can reach us."""
@@ -70,10 +71,11 @@ class Election:
         revision, keys = contents
         head = msgspec.msgpack.decode(keys[HEAD_KEY], type=Head) if HEAD_KEY in keys else Head()
         if head.serial < known.serial:
-            if not self._complained:
-                log.error("etcd has forgotten part of this run; restore the keepers' etcd directories")
-            self._complained = True
+            if not self.error:
+                log.error(FORGOTTEN)
+            self.error = FORGOTTEN
             return
+        self.error = ""
         if head.serial != self._serial:
             self._serial, self._unchanged_since = head.serial, now
         # The keeper that we were hearing may have swapped once or twice after its last pulse.

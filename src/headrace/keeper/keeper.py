@@ -60,7 +60,7 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, Knock) and message.has_trainers:
                         self._election.note_knock()
-                    turn_away(link, message, self._store_error())
+                    turn_away(link, message, self._store_error() or self._election.error)
             case _:
                 link.close()
 

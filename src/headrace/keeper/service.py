@@ -1,5 +1,9 @@
 """The keeper's process, with its etcd member beside it."""
 
+import os
+import sys
+from pathlib import Path
+
 from headrace.core.errors import HeadraceError
 from headrace.keeper.disk import FileDisk
 from headrace.keeper.etcd.gateway import Gateway
@@ -16,6 +20,7 @@ from headrace.wire.settled import settle
 
 # The relay tree's first level, the other keepers, and callers that come and go. The rest wait their turn.
 MAX_LINKS = FANOUT + 24
+LOOK_EVERY_S = 1.0
 
 
 def run_keeper(run: Run, index: int, resume: bool) -> None:
@@ -38,8 +43,20 @@ def _serve(run: Run, index: int, resume: bool) -> None:
     keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     Tidying(world, lambda: keeper.term.scribe.head.term if keeper.term else None)
+    _exit_without(run.keeper_lock(index), world)
     member.start()
     try:
         world.run()
     finally:
         member.stop()
+
+
+def _exit_without(lock: Path, world: RealHost) -> None:
+    """With its directory deleted, etcd would go on vouching for files that no longer exist."""
+
+    def looked(there: bool) -> None:
+        if not there:
+            sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
+        world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world))
+
+    world.in_thread(lambda: os.path.exists(lock), looked)

@@ -8,6 +8,7 @@ old one would take it for a stranger's, and ask for a second seat.
 """
 
 import contextlib
+import json
 import shutil
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -15,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
+from headrace.keeper.disk import replace_durably
 from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
 from headrace.keeper.etcd.child import Child, Guise
@@ -35,12 +37,28 @@ def moving_mark(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "moving"
 
 
+def addresses_note(run: Run, index: int) -> Path:
+    """`run.keepers`, as that keeper's etcd knows them."""
+    return run.keeper_directory(index) / "keepers.json"
+
+
 def check_not_moved(run: Run, index: int) -> None:
     """For a keeper that has just taken its lock."""
     if moving_mark(run, index).exists():
         raise HeadraceError("A move of this run's keepers was cut short: run `headrace move` again.")
     if Run.open(run.directory).config.run.keepers != run.config.run.keepers:
         raise HeadraceError("The keepers have just moved: start this one at its new address.")
+    note, listed = addresses_note(run, index), json.dumps(run.config.run.keepers)
+    known = note.read_text(errors="replace") if note.exists() else ""
+    if known == listed:
+        return
+    # With another list, etcd would find no quorum, or keep a seat for a member that never comes back.
+    if known and standing_on_disk(run, index).has_history:
+        raise HeadraceError(
+            f"This run has keepers = {known}: put that back in {run.directory / 'run.toml'}, "
+            "and change it only with `headrace move`."
+        )
+    replace_durably(note, memoryview(listed.encode()))
 
 
 def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Address]) -> None:
