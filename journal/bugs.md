@@ -325,6 +325,16 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 | A compiled `optimizer.step` diverged after the compiler's limit on recompiling, which each trainer reaches at another time | Such a step | It is run uncompiled |
 | A `uint16`, `uint32` or `uint64` buffer that changed raised. A `float64` one beside `float32` weights was refused near 1e38, and lost changes under 1e-45. | Such buffers | Unsigned ones are written as bits. Small `float64` ones travel in 13 lanes; a `float64` vector would have doubled the whole model's traffic. |
 
+## Bad links
+
+The numbers are in [bad-links.md](bad-links.md).
+
+| What went wrong | The fix |
+|---|---|
+| A cut left a decided version in pieces, and everything since the last commit was undone with every trainer alive | What they hold is committed first, so one version is undone |
+| Shunned stagers came back every 4 s and stalled the rest, whether or not they could reach them | They stay out while they cannot fetch what they missed |
+| Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
+
 ## Seen, and not fixed
 
 - Puts that a full ring could only count read as `open`, and are in no total, until their rank puts again or ends, or the run does.
@@ -336,9 +346,6 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
   the rest dropped as `ring_full`. Kinds share the deadline, but not the ring.
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
-- **A needless rollback.** In a one-way cut among stagers, a version was decided that no trainer then got, and it was
-  undone with every process alive (1 of 16 such cuts). Probably two groups' owners held it and could not pass it along
-  their rows. While anybody has lately been shunned, the keeper now waits for two whole copies instead. That leaves the round in
-  which the cut begins. Fetching slice by slice was not built: if the cut splits every row, neither side has them all.
-- **Training through such a cut is slow:** gaps of up to 6 s, and a third of the versions.
+- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
+  A slow link that never quite stalls sets everybody's pace. See [bad-links.md](bad-links.md#what-is-left).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.

@@ -107,7 +107,7 @@ class End:
         self.frames: deque[Frame | None] = deque()
         self.up = self.known = self.closed = self._ended = self._deaf = False
         self.due_at, self.missed_turns, self._nbytes = 0.0, 0, 0
-        self._held, self._held_turns = False, 0
+        self._held, self._held_turns, self.received = False, 0, 0
         self._placed: tuple[Cargo, Bytes] | None = None
         self._listener: Listener | None = None
 
@@ -193,6 +193,7 @@ class End:
             return self.go_down()
         body, parts, nbytes = frame
         self.known, payload = True, NOTHING
+        self.received += 1
         if self._placed:
             (message, payload), self._placed = self._placed, None
             payload[:] = np.frombuffer(_joined(parts), np.uint8)

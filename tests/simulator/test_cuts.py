@@ -6,11 +6,15 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from headrace.core.config import StagingSettings, TrainingSettings
+from headrace.core.messages import Message, Slice
+from headrace.core.records import Decision
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
-from tests.simulator.scenario import draw
+from tests.simulator.network import End
+from tests.simulator.scenario import Scenario, draw
 from tests.simulator.site import Site
-from tests.simulator.story import Result, _play, _undisturbed
+from tests.simulator.story import Result, _await, _play, _undisturbed
 from tests.simulator.world import World
 
 NODES = [f"node-{n}" for n in range(8)]
@@ -61,3 +65,68 @@ def test_versions_keep_coming_during_a_long_cut(sides: Sides, seed: int):
         # What a cut costs may be dropped, although this load is light.
         site.scenario = replace(scenario, calm=False)
         assert list(Checks(site).violations()) == []
+
+
+def two_rows_of_two(seed: int) -> Scenario:
+    """Everybody owns slices, and no commit is due for a while."""
+    scenario = draw(seed)
+    config = structs.replace(
+        scenario.config,
+        run=structs.replace(scenario.config.run, lost_after_s=5.0),
+        staging=StagingSettings(group_size=2),
+        training=TrainingSettings(checkpoint_every_s=10.0),
+    )
+    sizes = {"stagers": 4, "homes": (0, 1, 2, 3), "slices": 4, "feeders": 1, "ranks": 1, "lot_samples": 40}
+    pace = {"batch": 4, "compute_s": 0.1, "step_s": 0.5, "faults_s": 0.0, "ending": "stop"}
+    return replace(scenario, config=config, calm=False, **sizes, **pace)
+
+
+def columns(site: Site) -> list[frozenset[str]]:
+    rows = site.posts["stager-0"].program.view.layout.groups
+    return [frozenset(member.name for member in column) for column in zip(*rows, strict=True)]
+
+
+def cut_between(site: Site, left: frozenset[str], right: frozenset[str]) -> None:
+    site.network.cuts += [(left, right), (right, left)]
+
+
+def mend_and_check(site: Site, seed: int) -> None:
+    for cut in list(site.network.cuts):
+        site.network.mend(cut)
+    _play(site, Faults(site, seed), Result(seed))
+    assert list(Checks(site).violations()) == []
+
+
+def test_a_version_that_a_cut_leaves_in_pieces_is_the_only_one_undone():
+    world, scenario = World(0, False), two_rows_of_two(0)
+    site = Site(world, scenario)
+    truth = site.truth
+
+    def cut_the_rows_before_the_mean_goes_along_them(end: End, message: Message) -> None:
+        if isinstance(message, Slice) and (message.stage, message.base) == (2, 20) and not site.network.cuts:
+            cut_between(site, *columns(site))
+
+    def restores() -> list[Decision]:
+        return [v.decision for v in truth.decided.values() if v.decision.restores is not None]
+
+    with scenario.scaled_down(truth.spec.nbytes), _undisturbed(world):
+        site.network.show = cut_the_rows_before_the_mean_goes_along_them
+        _await(world, 10, lambda: "" if restores() else "the cut missed its moment")
+        site.network.show = None
+        assert (restores()[0].version, restores()[0].restores) == (22, 20)
+        mend_and_check(site, 0)
+
+
+def test_stagers_that_are_still_cut_off_do_not_come_back_to_stall_the_rest():
+    world, scenario = World(0, False), two_rows_of_two(0)
+    site = Site(world, scenario)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        _await(world, 20, lambda: "" if len(site.truth.updates) > 20 else "nothing is trained")
+        lonely = frozenset(["node-0"])
+        cut_between(site, lonely, frozenset(NODES[1:4]))
+        world.run(5)
+        for _ in range(20):
+            versions = len(site.truth.updates)
+            world.run(0.4)
+            assert len(site.truth.updates) > versions
+        mend_and_check(site, 0)

@@ -12,7 +12,8 @@ from headrace.core.records import FileRef
 
 CHUNK_BYTES = 4 << 20
 SILENCE_S = 3.0
-SLOWEST_BYTES_PER_S = 20e6  # of a disk or network that still counts as working
+SLOWEST_BYTES_PER_S = 20e6  # of a disk that still counts as working
+LOOK_EVERY_S = 0.25
 
 
 def send_file(host: Host, link: Link, file: FileRef, data: Bytes, offset: int = 0) -> None:
@@ -23,8 +24,22 @@ def send_file(host: Host, link: Link, file: FileRef, data: Bytes, offset: int = 
 
 
 def transfer_time_s(nbytes: int) -> float:
-    """After this long, a transfer has failed."""
+    """A transfer that stands still for this long has failed. Until then, a disk may be at work."""
     return SILENCE_S + 2 * nbytes / SLOWEST_BYTES_PER_S
+
+
+class Standstill:
+    """When to give a transfer up. Never while it moves: on a slow link, another try would do no better."""
+
+    def __init__(self, link: Link, clock: Callable[[], float], limit_s: float) -> None:
+        self._link, self._clock, self.limit_s = link, clock, limit_s
+        self._mark, self._moved_at = (link.received, link.backlog), clock()
+
+    def too_long(self) -> bool:
+        """Ask often."""
+        if (mark := (self._link.received, self._link.backlog)) != self._mark:
+            self._mark, self._moved_at = mark, self._clock()
+        return self._clock() - self._moved_at > self.limit_s
 
 
 class Assembly:
@@ -50,17 +65,37 @@ class Assembly:
         return True
 
 
-class Download(Receiver):
+class Transfer(Receiver):
+    """A link of its own for one file. If that stands still too long, a subclass hears that it is down."""
+
+    def __init__(self, host: Host, address: str, file: FileRef) -> None:
+        self._host = host
+        self._link = host.dial(address, self)
+        self._standstill: Standstill | None = Standstill(self._link, host.now, transfer_time_s(file.nbytes))
+        host.after(LOOK_EVERY_S, self._look)
+
+    def _look(self) -> None:
+        if self._standstill and self._standstill.too_long():
+            self.on_down(self._link)
+        elif self._standstill:
+            self._host.after(LOOK_EVERY_S, self._look)
+
+    def _hang_up(self) -> None:
+        self._link.close()
+        self._standstill = None
+        del self._link  # which refers to this, and would make a cycle for every segment
+
+
+class Download(Transfer):
     """Asks one keeper for a file. `done` gets it, or None and whether the keeper said that it has none."""
 
     def __init__(
         self, host: Host, address: str, file: FileRef, done: Callable[[Bytes | None, bool], None]
     ) -> None:
+        super().__init__(host, address, file)
         self._done = done
         self._assembly: Assembly | None = Assembly(file)
-        self._link = host.dial(address, self)
         self._link.send(WantFile(file))
-        host.after(transfer_time_s(file.nbytes), self._end)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if not isinstance(message, FileChunk) or self._assembly is None:
@@ -78,5 +113,5 @@ class Download(Receiver):
     def _end(self, data: Bytes | None = None, denied: bool = False) -> None:
         if self._assembly is not None:
             self._assembly = None
-            self._link.close()
+            self._hang_up()
             self._done(data, denied)

@@ -3,6 +3,8 @@
 A checkpoint is a snapshot from some trainer, stored on two keepers and then entered in the ledger behind
 its version. The first one is version 0. A restore is never begun while a commit is on its way into the
 head, and a snapshot from before a restore is never committed, so neither can overtake the other.
+If trainers are left that can no longer be brought up to date, what they hold is committed first, so that
+going back undoes only the versions that they lack.
 """
 
 import logging
@@ -11,7 +13,7 @@ from functools import partial
 
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
-from headrace.core.files import transfer_time_s
+from headrace.core.files import Standstill, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Hello, Message, Snapshot, Status, WantSnapshot
@@ -51,13 +53,17 @@ class Checkpoints(Receiver):
         self._link: Link | None = None
         self._donor: Status | None = None
         self._timeout_s = FIRST_TIMEOUT_S
-        self._asked_at = self._give_up_at = self._retry_at = 0.0
+        self._standstill: Standstill
+        self._asked_at = self._retry_at = 0.0
         self._storing = self._restoring = False
         self._entered = scribe.head.commit  # it may not be in the head yet
         # The time of day only carries the interval across a change of keeper, and only ever shortens it.
         age_s = max(0.0, host.wall() - self._entered.time) if self._entered else 0.0
         self._due_at = host.now() + config.training.checkpoint_every_s - age_s
         self._replica_seen_at = clock()
+        self._salvaged_at = (
+            -1
+        )  # a version: one try each, or a trainer that never answers would hold up the run
 
     @property
     def saved(self) -> bool:
@@ -68,6 +74,12 @@ class Checkpoints(Receiver):
         if head.decision is None or head.commit is None:
             return True
         return head.commit.file.number in (head.decision.version, head.decision.restores)
+
+    @property
+    def _newest_saved(self) -> int:
+        """The latest version that a checkpoint has the state of."""
+        restored_at, _ = self._scribe.books.restore
+        return max(self._entered.file.number, restored_at) if self._entered else -1
 
     def tick(self, final: bool, patient: bool) -> None:
         """`final` asks for the current version to be saved or, failing that, undone.
@@ -83,7 +95,7 @@ class Checkpoints(Receiver):
         if (
             self._link
             and self._donor
-            and (now > self._give_up_at or self._donor.stager in self._roster.silent())
+            and (self._standstill.too_long() or self._donor.stager in self._roster.silent())
         ):
             self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
             self._hang_up()
@@ -96,7 +108,7 @@ class Checkpoints(Receiver):
             or any(s.leaving > committed for s in statuses)
         )
         if donors and ((due and not self.saved) or (head.decision is None and not self._rounds.frozen)):
-            self._ask(self._host.random.choice(donors))
+            self._ask(self._host.random.choice(donors), self._rounds.version)
         if self._link or any(status.blank for status in statuses):
             self._rounds.record_state()
 
@@ -109,8 +121,17 @@ class Checkpoints(Receiver):
             )
             return
         self.error, self.ruin = self._splits.error, self.ruin if ruined and not donors else ""
-        if orphaned and not self.saved:
+        if orphaned and not self.saved and not (gone and self._salvaging(statuses)):
             self._restore()
+
+    def _salvaging(self, statuses: list[Status]) -> bool:
+        """Asks for the latest version that is left. True while a commit may come of that."""
+        furthest = max(statuses, key=lambda status: status.lacks, default=None)
+        if furthest and furthest.lacks - 1 > self._newest_saved and self._salvaged_at < self._rounds.version:
+            if self._ask(furthest, furthest.lacks - 1):
+                self._salvaged_at = self._rounds.version
+            return True
+        return self._link is not None or self._storing
 
     def _donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
@@ -125,22 +146,24 @@ class Checkpoints(Receiver):
         )
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 
-    def _ask(self, donor: Status) -> None:
+    def _ask(self, donor: Status, version: int) -> bool:
         if (
             self._link
             or self._storing
             or self._entered != self._scribe.head.commit
             or self._clock() < self._retry_at
         ):
-            return
+            return False
         self._link, self._donor = self._host.dial(self._roster.seen[donor.stager].member.address, self), donor
         self._link.send(Hello(0, donor.stager, "catch_up"))
-        self._link.send(WantSnapshot(self._rounds.version))
-        self._give_up_at = self._clock() + self._timeout_s + 3 * donor.compute_s + 4 * self._roster.patience_s
+        self._link.send(WantSnapshot(version))
+        limit_s = self._timeout_s + 3 * donor.compute_s + 4 * self._roster.patience_s
+        self._standstill = Standstill(self._link, self._clock, limit_s)
         self._asked_at = self._host.now()
+        return True
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        self._give_up_at = self._clock() + transfer_time_s(nbytes)
+        self._standstill.limit_s = transfer_time_s(nbytes)
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -167,9 +190,7 @@ class Checkpoints(Receiver):
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
-        restored_at, _ = self._scribe.books.restore
-        newest = max(self._entered.file.number, restored_at)
-        return newest < snapshot.version <= self._rounds.version and not self._restoring
+        return self._newest_saved < snapshot.version <= self._rounds.version and not self._restoring
 
     def _commit(self, snapshot: Snapshot, file: FileRef, model: ModelSpec | None) -> None:
         self._storing, scribe = False, self._scribe

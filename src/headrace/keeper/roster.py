@@ -90,6 +90,11 @@ class Roster:
             if seen.status and s not in silent and s in self._members
         ]
 
+    def lacks(self, stager: int) -> int:
+        """The update that this stager needs before any of its trainers can go on, or 0."""
+        status = self.seen[stager].status
+        return status.lacks if status and not status.replicas else 0
+
     def is_member(self, stager: int) -> bool:
         return stager in self._members
 

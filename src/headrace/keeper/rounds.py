@@ -143,7 +143,7 @@ class Rounds:
         if moved:
             self.layout = published.layout
             self._roster.follow(self.layout)
-        quiet = self._roster.quiet() | (self._outcasts.at(self._clock()) & self._roster.seen.keys())
+        quiet = self._roster.quiet() | self._outcasts.at(self._clock(), self.version, self._roster)
         if not moved and quiet == self.quiet:
             return False
         self.quiet = quiet
@@ -263,7 +263,7 @@ class Rounds:
         gaps = [
             (p, s.stager) for s in waiting if s.waiting[0] == stage for p in s.waiting[1] if p != s.stager
         ]
-        shunned = self._outcasts.blame(gaps, {bundle.stager for bundle in planned.bundles}, now)
+        shunned = self._outcasts.blame(gaps, {bundle.stager for bundle in planned.bundles}, self.version, now)
         names = [seen.member.name for stager, seen in self._roster.seen.items() if stager in shunned]
         log.warning("Slices are not arriving; trying again without %s", ", ".join(names[:8]) or "anybody")
         return True

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from headrace.core.columns import Bytes
-from headrace.core.files import Assembly, Download, send_file, transfer_time_s
+from headrace.core.files import Assembly, Download, Transfer, send_file
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, Stored, Unavailable, WantFile
 from headrace.core.records import FileRef
@@ -128,12 +128,11 @@ class FileServer(Receiver):
             send_file(self._host, link, file, data)
 
 
-class Upload(Receiver):
+class Upload(Transfer):
     def __init__(self, host: Host, address: str, file: FileRef, data: Bytes, done: Callable[[bool], None]):
+        super().__init__(host, address, file)
         self._done: Callable[[bool], None] | None = done
-        self._link = host.dial(address, self)
         send_file(host, self._link, file, data)
-        host.after(transfer_time_s(file.nbytes), lambda: self._end(False))
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         self._end(isinstance(message, Stored))
@@ -144,6 +143,5 @@ class Upload(Receiver):
     def _end(self, ok: bool) -> None:
         done, self._done = self._done, None
         if done:
-            self._link.close()
-            del self._link  # which refers to this, and would make a cycle for every segment
+            self._hang_up()
             done(ok)

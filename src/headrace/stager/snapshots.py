@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from headrace.core.columns import Bytes
-from headrace.core.files import Download, transfer_time_s
+from headrace.core.files import Download, Standstill, transfer_time_s
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Message, Snapshot, Unavailable, WantSnapshot, WantUpdates
 from headrace.stager.trainers import Trainers
@@ -110,14 +110,15 @@ class Joiner(Receiver):
         self._donor = 0
         self._downloading = False
         self._timeout_s = FIRST_TIMEOUT_S
-        self._give_up_at = self._retry_at = 0.0
+        self._standstill: Standstill
+        self._retry_at = 0.0
 
     def fetch(self) -> None:
         view, order = self._view, self._view.order
         if order is None:
             return
         gone = self._donor in order.quiet and order.snapshot_donors.get(view.me) != self._donor
-        if self._link and (gone or view.clock() > self._give_up_at):
+        if self._link and (gone or self._standstill.too_long()):
             self._timeout_s = min(2 * self._timeout_s, 600)  # the donor's steps may really be that long
             self._end()
         wanted = self._trainers.wanting_snapshot()
@@ -131,7 +132,7 @@ class Joiner(Receiver):
             oldest = max(first - 1, view.version - FRESH_VERSIONS) if last == view.version else view.version
             self._link, self._donor = view.dial(donor, "catch_up", self), donor
             self._link.send(WantSnapshot(max(oldest, 0, order.committed, *(s.furthest for s in wanted))))
-            self._give_up_at = view.clock() + self._timeout_s
+            self._standstill = Standstill(self._link, view.clock, self._timeout_s)
         elif donor == 0 and order.checkpoint:
             self._downloading = True
             snapshot = Snapshot(order.checkpoint.digest, view.version, order.state)
@@ -139,7 +140,7 @@ class Joiner(Receiver):
             Download(view.host, keeper, order.checkpoint, partial(self._on_downloaded, snapshot))
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        self._give_up_at = self._view.clock() + transfer_time_s(nbytes)
+        self._standstill.limit_s = transfer_time_s(nbytes)
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
-from headrace.core.files import transfer_time_s
+from headrace.core.files import Standstill, transfer_time_s
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import LoggedUpdate, Message, Unavailable, WantUpdates
 from headrace.core.records import Decision
@@ -24,7 +24,8 @@ class UpdateLog(Receiver):
         self.joining = False
         self._fetch: Link | None = None
         self._donor = 0
-        self._give_up_at = self._retry_at = 0.0
+        self._standstill: Standstill
+        self._retry_at = 0.0
 
     @property
     def capacity(self) -> int:
@@ -63,7 +64,7 @@ class UpdateLog(Receiver):
             return
         # A donor that is only shunned is quiet too, but the keeper goes on naming it.
         gone = self._donor in order.quiet and order.update_donors.get(view.me) != self._donor
-        if self._fetch and (gone or view.clock() > self._give_up_at):
+        if self._fetch and (gone or self._standstill.too_long()):
             self._end_fetch()
         donor = order.update_donors.get(view.me, 0)
         if self._fetch or not lacks or donor not in view.members or view.clock() < self._retry_at:
@@ -71,7 +72,7 @@ class UpdateLog(Receiver):
         last = min((version for version in self.entries if version > lacks), default=view.version + 1) - 1
         self._fetch, self._donor = view.dial(donor, "catch_up", self), donor
         self._fetch.send(WantUpdates(lacks, last))
-        self._give_up_at = view.clock() + transfer_time_s(max(model.nbytes, FETCH_BYTES))
+        self._standstill = Standstill(self._fetch, view.clock, transfer_time_s(model.nbytes))
         self._retry_at = view.clock() + order.beat_s
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:

@@ -48,6 +48,7 @@ class SocketLink:
         self.receiver = receiver
         self.peer = peer
         self.proved = self.closed = False
+        self.received = 0
         self._network, self._loop = network, network.loop
         self._sock: socket.socket | None = None
         self._handshake: Handshake | None = None
@@ -250,6 +251,7 @@ class SocketLink:
                 return self._go_down(error)
             if not count:
                 return self._go_down("the peer hung up")
+            self.received += count
             self._deliver()
             allowance -= count
             if allowance <= 0:

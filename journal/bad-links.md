@@ -1,0 +1,54 @@
+# Cut, slow and lossy links
+
+Measured on a busy machine, one run each. Real runs had five stagers in network namespaces and a model of 4 MB, under the
+observer, with `tbf` for rates and `nft` for losses and cuts. That kernel has no `netem`, so delay was only simulated.
+
+## A version in pieces
+
+A version is decided once two groups' owners hold their slices. If a cut then splits every row, nobody has it whole. After 3 s
+the keeper went back to the last commit, though every trainer held the version before. The simulator did it in 1 of 18 cuts
+aimed at that stage, and undid 73 versions.
+
+| Option | Verdict |
+|---|---|
+| Always wait for two whole copies | It slows every round for a rare fault: see [allreduce-speed.md](allreduce-speed.md). Done only after a shunning. |
+| Fetch slice by slice | Neither side need have them all |
+| Pass the slices through the keeper | A second path for gradients, used almost never |
+| Wait for the cut to heal | Training stops for as long as it lasts |
+| **Commit what the trainers hold, then go back to that** | No new message. The same cut undoes one version. It also helps if the only holders die. |
+
+## Coming back too soon
+
+Shunned stagers came back after at most 4 s, and each time an attempt had to stall before they went again. But a shunned
+stager already probes the cut, by fetching the updates that it misses. Now it stays out while that fails.
+
+| | Before | After |
+|---|---|---|
+| 18 simulated cuts between halves, 16 s each: share of the usual versions, median (least) | 0.58 (0.35) | 0.91 (0.40) |
+| The same: everybody back after healing, median (most), s | 1.5 (3.8) | 0.5 (1.2) |
+| The same: longest gap, median (most), s | 1.2 (4.5) | 1.2 (4.9) |
+| One real stager at 20 Mbit/s: share of the usual versions | 0.23 | 0.90 |
+| The same: longest gap, s | 5.2 | 1.7 |
+
+That slow stager's trainer was in no version, before or after: it cannot even receive the updates as fast as they come.
+
+## Transfers that never ended
+
+A checkpoint, snapshot or update had 3 s and a second for each 10 MB, and was then begun again with the same allowance. With the
+active keeper at 10 Mbit/s, nothing was committed. Doubling the allowance would also have doubled it after every pause or cut,
+so instead a link now counts what it receives, and the allowance runs from the last byte that moved.
+
+## The handoff's 902 samples
+
+The suspect was a pessimistic guess in the producer's `Budget`. But that benchmark puts one kind, which gets all the time that
+is left, and nothing is carried over from a slow step. On a made-up clock, copies that need 389 and 398 ms drop nothing, also after
+one of 800 ms; one that needs 416 drops 960 of 23,360. That run's puts took 1.27 times a plain copy of 250 to 306 ms, so 416 is in reach.
+
+One guess remains: a chunk is not begun if the time that the last one took would pass the deadline. A stall of 210 ms within a chunk
+therefore ended a put at 224 ms. That is kept, since a second such stall would otherwise come close to breaking P1.
+
+## What is left
+
+- The sides of a cut are found one stalled attempt at a time, and each attempt shows only the links that it uses.
+- Where a gap has two equal ends, the sound one may be shunned first. With 10% loss at one stager that made a gap of 4.9 s.
+- An owner whose slices keep trickling in is not shunned, so it sets the pace.
