@@ -43,3 +43,20 @@ def test_with_no_trainers_nothing_is_kept_until_they_come():
     rates, _, _ = play(3, 0.5, 6, trainers_from_s=40)
     assert max(rates[10:80]) == 0
     assert rates[150:] == pytest.approx([1 / 3] * 50, rel=0.05)
+
+
+def rate_with(fill: float, queued: float, overload: float) -> float:
+    """After two seconds in which training took one unit a second, from buffers that hold six."""
+    throttle = Throttle(1.0)
+    for tick in range(9):
+        throttle.update(tick * TICK_S, round(tick * TICK_S * 1e6), fill, 6e6, overload * 1e6, 0.5, queued)
+    return throttle.rate
+
+
+def test_a_flood_that_queues_in_the_rings_is_shed_though_the_buffers_look_roomy():
+    assert rate_with(fill=0.2, queued=0.0, overload=10) == rate_with(0.2, 0.6, 10) == 1
+    assert rate_with(fill=0.2, queued=0.8, overload=10) == pytest.approx(0.1)
+
+
+def test_a_queue_that_never_moves_does_not_starve_the_trainers():
+    assert rate_with(fill=0.0, queued=1.0, overload=3) > 1 / 3

@@ -140,3 +140,14 @@ def test_a_greatest_age_takes_the_same_share_of_large_blocks_as_of_small_ones():
         for _ in range(4):
             used.update(rank > 0 for rank, _, _ in tickets(shop.buffer.draw(32)))
     assert used[True] / (400 * 12) == pytest.approx(used[False] / (400 * 300), rel=0.15)
+
+
+@pytest.mark.parametrize("apart", [1, 1000])
+def test_a_few_batches_mix_the_ranks_better_than_a_shuffle_though_samples_travel_in_blocks(apart):
+    shop, offered = Shop(), np.array([1024] * 3 + [128] * 29)
+    for rank, count in enumerate(offered.tolist()):
+        shop.add(rank * apart, 0, count, 4)
+    ranks = [rank // apart for _ in range(16) for rank, _, _ in tickets(shop.buffer.draw(128))]
+    fair = offered / offered.sum()
+    shuffled = np.random.default_rng(0).multinomial(len(ranks), fair, 16) / len(ranks)
+    assert np.abs(np.bincount(ranks) / len(ranks) - fair).sum() < np.abs(shuffled - fair).sum(1).mean()

@@ -44,6 +44,9 @@ class Backlog:
             del sizes[lot]
         return parcel
 
+    def bytes_put_before(self, time: float) -> int:
+        return sum(lot.unsent_bytes for lot in self._lots if lot.put_at < time)
+
     def drop(self, reason: Reason, put_before: float = float("inf")) -> None:
         doomed = [lot for lot in self._lots if lot.put_at < put_before]
         if doomed:

@@ -25,6 +25,7 @@ from headrace.feeder.source import Source
 from headrace.feeder.uplink import Uplink
 
 LINGER_S = 0.2  # for the last bulletin to reach the children
+OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
 
 
 class Feeder:
@@ -146,6 +147,7 @@ class Feeder:
             burst_bytes=float(sum(source.burst_bytes for source in running)),
             sockets=self._host.sockets(),
             cycle_s=cycle_s(flows),
+            overdue_bytes=self._backlog.bytes_put_before(now - max(OVERDUE_S, step_s)),
         )
 
 

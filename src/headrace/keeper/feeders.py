@@ -126,6 +126,13 @@ class Feeders:
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now
             self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
 
+    def _queued(self, capacity: float) -> float:
+        """What is overdue in the rings, in bufferfuls. A node counts for at most its share of the demand."""
+        demand = sum(report.demand for report in self.reports.values())
+        if not demand or capacity <= 0:
+            return 0.0
+        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in self.reports.values())
+
     def _steer(self) -> None:
         statuses, books = self._rounds.statuses(), self._scribe.books
         if not (fed := [status for status in statuses if status.active] or statuses):
@@ -135,14 +142,16 @@ class Feeders:
         steps_s = [report.step_s for report in self.reports.values() if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
             flows = [(report.cycle_s, report.demand) for report in self.reports.values()]
-            demand = sum(rate for _, rate in flows)
-            demand *= 1 - self._config.training.held_out_share  # the rest fills no buffer
+            held_out = self._config.training.held_out_share  # fills no buffer
+            demand = (1 - held_out) * sum(rate for _, rate in flows)
+            capacity = sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB
             self.throttle.update(
                 self._clock(),
                 used_bytes=books.counts.get("used_bytes", 0),
                 fill=statistics.fmean(status.fill for status in fed),
-                capacity=sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB,
+                capacity=capacity,
                 demand=demand,
                 step_s=max(statistics.median(steps_s or [0.0]), cycle_s(flows)),
+                queued=self._queued(capacity / (1 - held_out)),
             )
             books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand

@@ -3,6 +3,9 @@
 The ranks should keep what training uses, plus a correction that holds the buffers' peak at a set level.
 It moves slowly, over whole steps of the simulation, because a rate that swings favours some times over
 others. It stays at 1 until the buffers are nearly full, so that a light load loses nothing.
+
+What queues in the rings counts as if it had arrived. Where a flood is more than the stagers can read, the
+buffers would otherwise look roomy while the rings overflow, and rings overflow at the heavy ranks first.
 """
 
 from collections import deque
@@ -11,6 +14,7 @@ TARGET_FILL, START_FILL = 0.7, 0.9
 MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
 MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
 MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no step goes unseen
+MAX_QUEUED = 0.5  # of the fill, so that nodes that are cut off from the stagers cannot starve the rest
 
 
 class Throttle:
@@ -21,9 +25,19 @@ class Throttle:
         self._history: deque[tuple[float, int, float]] = deque(maxlen=4096)
 
     def update(
-        self, now: float, used_bytes: int, fill: float, capacity: float, demand: float, step_s: float
+        self,
+        now: float,
+        used_bytes: int,
+        fill: float,
+        capacity: float,
+        demand: float,
+        step_s: float,
+        queued: float = 0.0,
     ) -> None:
-        """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate."""
+        """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate.
+
+        `queued` is what the rings would add to `fill`.
+        """
         history = self._history
         if not history or (not history[-1][2] and used_bytes == history[0][1]):
             self._idle_at = now
@@ -34,8 +48,9 @@ class Throttle:
         elapsed_s = now - history[0][0]
         # Time in which there was nothing to train on says nothing of what training can take.
         self.intake = intake = (used_bytes - history[0][1]) / max(min(elapsed_s, now - self._idle_at), 0.1)
-        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and peak < START_FILL):
+        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and max(peak, fill + queued) < START_FILL):
             return
+        peak = max(peak, fill + min(queued, MAX_QUEUED))
         gain = max(capacity / max(MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
         supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
         self.rate = min(1.0, supply / demand)

@@ -19,6 +19,7 @@ from headrace.core.columns import Columns
 from headrace.core.config import MB, Config
 from headrace.core.records import Reason
 from headrace.core.tickets import Lottery, Span
+from headrace.stager.strata import Strata
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # where many of them are small
@@ -76,8 +77,6 @@ class Shelf:
         return stock.luck in self._place
 
     def add(self, stock: Stock) -> None:
-        if stock in self:
-            return
         self._place[stock.luck] = len(self.stocks)
         self.stocks.append(stock)
         self.nbytes += stock.nbytes
@@ -152,6 +151,7 @@ class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
         self._config, self._random, self._drop = config, random, drop
         self._unseen = Shelf(config.staging.unseen_mb * MB, lambda stock: stock.ticket)
+        self._strata: Strata[Stock] = Strata(random)  # the same blocks
         self._reservoir = Reservoir(config.staging.reservoir_mb * MB)
         self._open: dict[Stock, int] = {}  # being drawn from, and their sizes; few, so that few are half used
         self.ready = 0  # unseen samples that can be drawn
@@ -234,7 +234,9 @@ class ReplayBuffer:
         return fresh
 
     def _shelve(self, stock: Stock) -> None:
-        self._unseen.add(stock)
+        if stock not in self._unseen:
+            self._unseen.add(stock)
+            self._strata.add(stock, stock.span.lot)
         for worst in self._unseen.overflow():
             self.evicted_bytes += worst.nbytes
             for draw in self._empty(worst):
@@ -245,6 +247,7 @@ class ReplayBuffer:
         stock.unseen = []
         self.ready -= _count(draws)
         self._unseen.remove(stock)
+        self._strata.remove(stock)
         self._open.pop(stock, None)
         return draws
 
@@ -272,7 +275,7 @@ class ReplayBuffer:
         while len(opened) < min(MOST_OPEN, len(stocks)) and (
             len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
         ):
-            while (stock := self._random.choice(stocks)) in opened:
+            while (stock := self._strata.pick()) in opened:
                 pass
             opened[stock] = len(stock.span)
 

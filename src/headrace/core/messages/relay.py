@@ -50,6 +50,7 @@ class FeederReport(Struct, array_like=True):
     burst_bytes: Amount = 0.0  # what its ranks offer in a step, or expect to
     sockets: Int31 = 0
     cycle_s: Amount = 0.0  # see cycle.py
+    overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
 
 
 class FeederReports(Message):
