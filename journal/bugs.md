@@ -324,6 +324,10 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 | A step hook that took a large tensor's mean, on two trainers with different numbers of threads, had 3,096 of 3,136 samples rolled back, and the run never stopped | Such a hook | The fifth even split with no commit between stops the run, and an outvoted replica says so. Hooks stay out of the trial: one that logs, or counts steps, would see steps that never were. |
 | A compiled `optimizer.step` diverged after the compiler's limit on recompiling, which each trainer reaches at another time | Such a step | It is run uncompiled |
 | A `uint16`, `uint32` or `uint64` buffer that changed raised. A `float64` one beside `float32` weights was refused near 1e38, and lost changes under 1e-45. | Such buffers | Unsigned ones are written as bits. Small `float64` ones travel in 13 lanes; a `float64` vector would have doubled the whole model's traffic. |
+| A loop that changed its weights or scheduler *after* `step` was never stopped, as each offer reset the count. Alone for 25 s, it kept no sample. | Shrinking weights after each step; `scheduler.step` after every tenth | The count also runs on if every step is followed by a change, or the same checkpoint is loaded again |
+| After `load_state_dict(assign=True)` nothing was trained, and the checkpoint that was committed could not be loaded | That call, after making the `Trainer` | Parameters that were replaced, moved or converted raise at the loop's start, the first step and every save |
+| After `close`, a new `Trainer` on the same optimizer was refused as another model, since its trial began from trained state | Leaving and joining in one process | It takes the first one's result |
+| `trainer.step` inside a compiled function crashed in the compiler. In inference mode it left a batch that could not be trained on. | Such loops | Headrace's calls run outside both |
 
 ## Bad links
 

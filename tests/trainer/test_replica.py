@@ -535,3 +535,25 @@ def test_a_compiled_step_is_run_as_it_was_written():
     pairs = [descending(torch.compile(backend=rounding_otherwise)), descending(lambda move: move)]
     train_together(pairs, 2)
     assert (pairs[0][1].spec, pairs[0][1].digest()) == (pairs[1][1].spec, pairs[1][1].digest())
+
+
+def test_an_optimizer_that_has_trained_is_known_again_by_a_second_trainer():
+    model = mlp()
+    optimizer = optim.Adam(model.parameters())
+    scheduler = schedules.StepLR(optimizer, 1)
+    first = TorchReplica(model, optimizer, scheduler)
+    train_together([(model, first)], 2)
+    second = TorchReplica(model, optimizer, scheduler)
+    assert (second.spec, second.digest()) == (first.spec, first.digest())
+    assert TorchReplica(model, optimizer, scheduler, clip_norm=1.0).spec != first.spec
+
+
+@pytest.mark.parametrize(
+    "change", [lambda model: model.load_state_dict(mlp().state_dict(), assign=True), nn.Module.double]
+)
+def test_parameters_that_were_replaced_or_converted_are_neither_trained_nor_saved(change):
+    model, replica = make()
+    change(model)
+    for call in (replica.start, replica.save):
+        with pytest.raises(HeadraceError, match="replaced, moved or converted"):
+            call()

@@ -12,6 +12,7 @@ from headrace.core.columns import LENGTH, POSITION, Bytes, parse_attributes, par
 from headrace.core.messages import Deal, Part
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import Lottery, SampleId
+from headrace.trainer.modes import outside_modes
 from headrace.trainer.recycler import Recycler
 
 _recycler = Recycler()
@@ -95,22 +96,26 @@ class Samples:
         return self._each([part.fresh for part in self._parts], np.bool_)
 
     @cached_property
+    @outside_modes
     def index(self) -> NDArray[np.int64]:
         spans = [part.span for part in self._parts]
         indices = [Lottery(self._seed, span.lot).indices(span.lo, span.hi) for span in spans]
         return np.concatenate(indices) if indices else np.empty(0, np.int64)
 
     @cached_property
+    @outside_modes
     def position(self) -> NDArray[np.int64]:
         if POSITION not in self._fields:
             return self.index[:, None]
         return np.asarray(self._fields[POSITION])
 
     @cached_property
+    @outside_modes
     def attributes(self) -> dict[str, Any]:
         return parse_attributes(self._schema)
 
     @cached_property
+    @outside_modes
     def ids(self) -> list[SampleId]:
         columns = (self.rank, self.incarnation, self.step, self.index)
         return [
@@ -118,6 +123,7 @@ class Samples:
             for rank, incarnation, step, index in zip(*(column.tolist() for column in columns), strict=True)
         ]
 
+    @outside_modes
     def _each(self, by_part: list[Any], dtype: type) -> NDArray[Any]:
         return np.repeat(np.array(by_part, dtype), np.array(self._counts, np.int64))
 

@@ -77,6 +77,9 @@ class Follower(Generic[BatchT]):
         self._state = replica.digest()
         self._unchecked = False  # user code has run since the digest was taken
         self._changes = self._outvotes = 0
+        self._just_changed = False  # since the last offer
+        self._set_back = False  # it has loaded one state twice, and seen no commit since: nothing is kept
+        self._loaded_state = 0
         self._send: Callable[..., None] = lambda *_: None
         self._memory = NOTHING
         self._newest = -1
@@ -160,7 +163,9 @@ class Follower(Generic[BatchT]):
             elif not self._replica.write_gradient(self._vector(deal.gradient), samples):
                 self._send(Abandon(deal.batch, "non_finite"))
             else:
-                self._outcome, self._changes, self._offered_loads = None, 0, self._loads
+                if not (self._just_changed or self._set_back):
+                    self._changes = 0
+                self._outcome, self._just_changed, self._offered_loads = None, False, self._loads
                 number, compute_s = self._offers, self._compute_s
                 self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
         self._replica.discard()
@@ -221,6 +226,7 @@ class Follower(Generic[BatchT]):
             case WantSnapshot(version):
                 self._save(untrained=version < 0)
             case Committed(version):
+                self._set_back &= version <= self.committed
                 self.committed = max(self.committed, version)
             case Dismiss(error):
                 self.dismissed = True
@@ -260,6 +266,7 @@ class Follower(Generic[BatchT]):
         self.version, self._state, self._sound, self._unchecked = version, state, True, False
         self.sit_out_until = 0.0
         if how == "load":
+            self._set_back, self._loaded_state = state == self._loaded_state, state
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         self._send(Reached(version, state, answers=True))
         if self._on_version:
@@ -277,7 +284,7 @@ class Follower(Generic[BatchT]):
         if self._sound and self._unchecked:
             self._unchecked = False
             if (state := self._replica.digest()) != self._state:
-                self._state, self._changes = state, self._changes + 1
+                self._state, self._changes, self._just_changed = state, self._changes + 1, True
                 self._go_blank(answers=False)
                 if self._changes >= MAX_CHANGES_IN_A_ROW:
                     raise HeadraceError(

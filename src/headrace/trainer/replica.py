@@ -8,6 +8,7 @@ the gradient alone: a few known steps must give the same bits twice, once throug
 import copy
 import math
 import warnings
+import weakref
 from contextlib import suppress
 from typing import Any
 
@@ -29,6 +30,8 @@ from headrace.wire import snapshot
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
+# An optimizer that has trained would give another result, so a second Trainer takes the first one's.
+_fingerprints: weakref.WeakKeyDictionary[Optimizer, dict[int, int]] = weakref.WeakKeyDictionary()
 
 
 class TorchReplica:
@@ -73,6 +76,7 @@ class TorchReplica:
         }
 
         self._names, self._has_offered = set(model.state_dict()), False
+        self._identities = _identities(model)
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
             [
@@ -99,7 +103,7 @@ class TorchReplica:
                 "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
             )
         if not self._has_offered:  # most such changes are made by the first forward pass
-            self._check_names()
+            self._check_entries()
             self._has_offered = True
         with np.errstate(all="ignore"):
             # If even the squares have a finite sum, no sum of such gradients can overflow.
@@ -126,11 +130,12 @@ class TorchReplica:
 
     def start(self) -> None:
         """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
+        self._check_entries()
         self._settle()
         self.discard()
 
     def save(self) -> bytes:
-        self._check_names()
+        self._check_entries()
         return snapshot.dumps(self._state())
 
     def load(self, data: Bytes | bytes) -> None:
@@ -151,12 +156,17 @@ class TorchReplica:
             optimizing.load_scheduler(self._scheduler, state["scheduler"])
         self._settle()
 
-    def _check_names(self) -> None:
-        """No new replica could load a state with other entries."""
+    def _check_entries(self) -> None:
+        """No new replica could load a state with other entries, or one that its digest does not describe."""
         if changed := self._names.symmetric_difference(self._model.state_dict()):
             raise HeadraceError(
                 f"The model's state_dict gained or lost {min(changed)}: create it before making the Trainer, "
                 "or register it with persistent=False."
+            )
+        if _identities(self._model) != self._identities:
+            raise HeadraceError(
+                "The model's parameters were replaced, moved or converted: do that before making the "
+                "optimizer and the Trainer."
             )
 
     def _state(self) -> dict[str, Any]:
@@ -238,7 +248,16 @@ class TorchReplica:
                 f"{name} or its scheduler is not reproducible, so replicas would drift apart: it must draw "
                 "no random numbers and keep all of its state in its state_dict."
             )
-        return direct
+        try:
+            earlier = _fingerprints.setdefault(self._optimizer, {})
+        except TypeError:  # a wrapper that cannot be a key
+            return direct
+        return earlier.setdefault(snapshot.digest([*self._setting(), id(self._scheduler)]), direct)
+
+    def _setting(self) -> list[Any]:
+        # A CPU and a GPU round differently, even if the trial's few steps do not show it.
+        places = [parameter.device.type for parameter in self._parameters]
+        return [self._structure, self._clip_norm and float(self._clip_norm), places]
 
     def _trial(self, reload: bool) -> int:
         """The digest after known steps from known weights."""
@@ -256,15 +275,16 @@ class TorchReplica:
             self._step_optimizer(known[step:])
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
-        clip_norm = self._clip_norm and float(self._clip_norm)
-        # A CPU and a GPU round differently, even if these few steps do not show it.
-        places = [parameter.device.type for parameter in self._parameters]
-        return self.device.digest([self._structure, clip_norm, places, trained, self._optimizing_state()])
+        return self.device.digest([*self._setting(), trained, self._optimizing_state()])
 
 
 def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
     real = as_real(tensor.detach())
     real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
+
+
+def _identities(model: nn.Module) -> list[tuple[int, torch.dtype, torch.device]]:
+    return [(id(parameter), parameter.dtype, parameter.device) for parameter in model.parameters()]
 
 
 def _form(value: Any) -> tuple[str, str, list[int]] | None:

@@ -23,6 +23,7 @@ from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.evaluation import Evaluate, examiner_for
 from headrace.trainer.follower import Follower, Outcome
+from headrace.trainer.modes import outside_modes
 from headrace.trainer.replica import TorchReplica
 from headrace.trainer.scaling import Scaling
 from headrace.wire.blocking import Connection
@@ -103,6 +104,7 @@ class Trainer:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
         return self._batches(min(int(size), LARGEST_BATCH))
 
+    @outside_modes
     def step(self, loss: Any) -> Outcome:
         """Offer the gradient, wait for the round, and apply what was decided."""
         if not self._in_batch:
@@ -127,6 +129,7 @@ class Trainer:
             follower.user_code_ran()
         return outcome
 
+    @outside_modes
     def close(self) -> None:
         """Leave the run. This may be the last replica, so wait a little for its version to be committed."""
         if self._closed or os.getpid() != self._pid:
@@ -167,6 +170,7 @@ class Trainer:
                 self._in_batch, why = True, "skipped"
             yield batch
 
+    @outside_modes
     def _next_batch(self, size: int) -> Batch | None:
         follower, wait_s = self._follower, 0.0
         while not (self._closed or follower.dismissed):
@@ -212,6 +216,7 @@ class Trainer:
         finally:
             self._in_use.release()
 
+    @outside_modes
     def _put_down(self, why: Any) -> None:
         if self._in_batch:
             self._in_batch = False
