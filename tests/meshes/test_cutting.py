@@ -230,6 +230,7 @@ def test_a_wrong_declaration_is_refused(how, error, words):
         ({"x": np.ones((8, 8), object)}, TypeError, "no Python objects"),
         ({"x": Ragged(np.ones((8, 8)), [0, 8])}, TypeError, "one whole array"),
         ({"target/x": np.ones((8, 8))}, ValueError, "Rename"),
+        ({"x": np.ones((8, 8, *[1] * 30))}, ValueError, "at most 31 axes"),
         ({"x": np.broadcast_to(1.0, (4, 4, 1 << 24))}, ValueError, "1 GiB"),
     ],
 )

@@ -62,7 +62,7 @@ def sent_by(drain):
 
 
 def test_a_put_that_is_interrupted_anywhere_harms_no_other():
-    for calls in range(260):
+    for calls in range(330):
         rank, buffer = make_rank(MB, slots=16)
         drain, rows, offered = Drain(buffer), [], Counter()
         for step in range(30):

@@ -6,52 +6,54 @@
 #define MARGIN 1.25 /* on a need that must be met in full */
 #define LEAST_NEED_S 1e-9
 
-Budget hr_next_budget(const Budget *budget, const Kind *kinds, uint64_t random) {
-    if (budget->starved && budget->spent_s < budget->deadline_s / 2)
-        return (Budget){.deadline_s = budget->deadline_s, .forgets = true, .is_ahead = true};
-    double needs_s = 0;
-    for (; kinds; kinds = kinds->next) needs_s += kinds->need_s;
-    bool take_turns = budget->has_whole && MARGIN * needs_s > budget->deadline_s;
-    return (Budget){.deadline_s = budget->deadline_s, .turns = take_turns ? random : 0, .is_ahead = true};
+static int place_of(const Budget *budget, const Kind *kind) {
+    return (int)(XXH3_64bits_withSeed(kind->name, strlen(kind->name), budget->turns) % PLACES);
 }
 
-bool hr_has_put(const Budget *budget, const Kind *kind) { return !budget->is_ahead && kind->need_s; }
-
-static double needed_s(const Budget *budget, const Kind *kind) {
-    return budget->forgets ? 0 : budget->is_ahead ? kind->need_s : kind->needed_s;
+/* What the kind needed in the step before, until it is put in this one. */
+static double owed_s(const Budget *budget, const Kind *kind) {
+    return !budget->forgets && kind->charged_in == budget->number - 1 ? kind->need_s : 0;
 }
 
-static uint64_t turn(const Budget *budget, const Kind *kind) {
-    return XXH3_64bits_withSeed(kind->name, strlen(kind->name), budget->turns);
-}
-
-double hr_allowance_s(const Budget *budget, const Kind *kinds, const Kind *kind) {
-    double left_s = budget->deadline_s - budget->spent_s, own_s = needed_s(budget, kind);
-    double later_s = 0, most_s = 0, ahead_s = 0;
-    for (const Kind *other = kinds; other; other = other->next) {
-        if (other == kind || hr_has_put(budget, other)) continue;
-        later_s += needed_s(budget, other);
-        most_s = MAX(most_s, needed_s(budget, other));
-        if (budget->turns && turn(budget, other) < turn(budget, kind)) ahead_s += needed_s(budget, other);
+void hr_next_budget(Budget *next, const Budget *budget, const Kind *kinds, uint64_t random) {
+    *next = (Budget){.deadline_s = budget->deadline_s,
+                     .number = budget->number + 1,
+                     .forgets = budget->starved && budget->spent_s < budget->deadline_s / 2};
+    for (const Kind *kind = kinds; kind; kind = kind->next) {
+        next->owed_kinds += owed_s(next, kind) > 0;
+        next->all_owed_s += owed_s(next, kind);
+        next->most_owed_s = MAX(next->most_owed_s, owed_s(next, kind));
     }
-    if (budget->turns && own_s) return left_s - MARGIN * ahead_s;
-    if (!later_s) return left_s;
-    if (!own_s) own_s = most_s;
+    if (!budget->has_whole || MARGIN * next->all_owed_s <= budget->deadline_s) return;
+    next->turns = random;
+    for (; kinds; kinds = kinds->next) next->owed_by_place_s[place_of(next, kinds)] += owed_s(next, kinds);
+}
+
+bool hr_has_put(const Budget *budget, const Kind *kind) {
+    return kind->need_s && kind->charged_in == budget->number;
+}
+
+double hr_allowance_s(const Budget *budget, const Kind *kind) {
+    double left_s = budget->deadline_s - budget->spent_s, own_s = owed_s(budget, kind);
+    if (budget->turns && own_s) {
+        for (int place = place_of(budget, kind); place--;) left_s -= MARGIN * budget->owed_by_place_s[place];
+        return left_s;
+    }
+    double later_s = budget->all_owed_s - own_s;
+    if (later_s <= 0 || budget->owed_kinds == (own_s > 0)) return left_s; /* the sum has been rounded */
+    if (!own_s) own_s = budget->most_owed_s;
     return MAX(left_s - later_s, left_s * own_s / (own_s + later_s));
 }
 
-void hr_charge(Budget *budget, Kind *kinds, Kind *kind, double spent_s, double done) {
-    double most_s = budget->deadline_s;
-    for (; kinds; kinds = kinds->next) {
-        if (budget->is_ahead) {
-            kinds->needed_s = needed_s(budget, kinds);
-            kinds->need_s = 0;
-        }
-        most_s = MAX(most_s, kinds->need_s);
-    }
-    budget->is_ahead = false;
+void hr_charge(Budget *budget, Kind *kind, double spent_s, double done) {
+    double own_s = owed_s(budget, kind);
+    budget->owed_kinds -= own_s > 0;
+    budget->all_owed_s -= own_s;
+    if (budget->turns) budget->owed_by_place_s[place_of(budget, kind)] -= own_s;
     budget->spent_s += spent_s;
     budget->starved |= !done;
-    double untried_s = budget->turns && kind->needed_s ? kind->needed_s : most_s;
+    double untried_s = budget->turns && own_s ? own_s : MAX(budget->deadline_s, budget->most_s);
     kind->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
+    kind->charged_in = budget->number;
+    budget->most_s = MAX(budget->most_s, kind->need_s);
 }

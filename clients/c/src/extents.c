@@ -4,7 +4,7 @@
 
 enum { ALIGNMENT = 64, IDLE_STEPS = 8, IDLE_S = 5, MOST_AT_ONCE_BYTES = 32 * MB };
 
-static int64_t aligned(int64_t bytes) { return MAX(ALIGNMENT, round_up(bytes, ALIGNMENT)); }
+int64_t hr_aligned(int64_t bytes) { return MAX(ALIGNMENT, round_up(bytes, ALIGNMENT)); }
 
 static void remove_hole(Extents *extents, int at) {
     memmove(&extents->holes[at], &extents->holes[at + 1],
@@ -18,7 +18,7 @@ int64_t hr_largest_free(const Extents *extents) {
 }
 
 bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset) {
-    bytes = aligned(bytes);
+    bytes = hr_aligned(bytes);
     for (int at = 0; at < extents->hole_count; at++) {
         Extent *hole = &extents->holes[at];
         if (hole->bytes < bytes) continue;
@@ -37,7 +37,7 @@ bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset) {
 
 void hr_give_back(Extents *extents, Extent extent) {
     Extent *holes = extents->holes;
-    int64_t start = extent.offset, end = start + aligned(extent.bytes);
+    int64_t start = extent.offset, end = start + hr_aligned(extent.bytes);
     extents->in_use -= end - start;
     int at = extents->hole_count;
     while (at && holes[at - 1].offset > start) at--;

@@ -20,6 +20,8 @@ typedef struct {
     Extent holes[SLOTS]; /* by offset; each is followed by a chunk, so there are no more than slots */
 } Extents;
 
+/* The room that so many bytes take. */
+int64_t hr_aligned(int64_t bytes);
 int64_t hr_largest_free(const Extents *extents);
 bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset);
 void hr_give_back(Extents *extents, Extent extent);

@@ -3,29 +3,37 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <xxhash.h>
 
 #include "status.h"
 #include "text.h"
 #include "whole.h"
 
-headrace_status hr_find_kind(Kind **kinds, const char *name, Kind **kind) {
+static Kind **bucket_of(Kinds *kinds, const char *name) {
+    return &kinds->by_hash[XXH3_64bits(name, strlen(name)) % BUCKETS];
+}
+
+headrace_status hr_find_kind(Kinds *kinds, const char *name, Kind **kind) {
     if (!name) name = "default";
-    for (*kind = *kinds; *kind; *kind = (*kind)->next)
+    Kind **bucket = bucket_of(kinds, name);
+    for (*kind = *bucket; *kind; *kind = (*kind)->next_in_bucket)
         if (!strcmp((*kind)->name, name)) return HEADRACE_OK;
     if (!hr_is_name(name))
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `kind` a name of 1 to %d bytes of UTF-8.",
                        MAX_NAME_BYTES);
     if (!(*kind = calloc(1, sizeof(Kind)))) return hr_no_memory();
     strcpy((*kind)->name, name);
-    (*kind)->next = *kinds;
-    *kinds = *kind;
+    (*kind)->next = kinds->newest;
+    (*kind)->next_in_bucket = *bucket;
+    kinds->newest = *bucket = *kind;
     return HEADRACE_OK;
 }
 
-void hr_forget_unused_kind(Kind **kinds) {
-    Kind *newest = *kinds;
+void hr_forget_unused_kind(Kinds *kinds) {
+    Kind *newest = kinds->newest;
     if (!newest || newest->schema || newest->declared.attributes || hr_cut_axes(&newest->declared)) return;
-    *kinds = newest->next;
+    kinds->newest = newest->next;
+    *bucket_of(kinds, newest->name) = newest->next_in_bucket;
     newest->next = NULL;
     hr_free_kinds(newest);
 }

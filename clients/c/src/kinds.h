@@ -8,22 +8,41 @@ typedef struct {
     int64_t step, bytes;
 } Awaited;
 
+typedef struct {
+    int64_t pieces, bytes;
+} Need;
+
+/* A kind's place in the plan of room.h. `part` and `granted` hold in the turn in which it is due. */
+typedef struct {
+    int64_t last_turn, due_turn, granted;
+    Need need;
+    double part;
+} Claim;
+
 typedef struct Kind {
-    struct Kind *next;
+    struct Kind *next, *next_in_bucket;
     char name[MAX_NAME_BYTES + 1];
     headrace_declaration declared; /* owns its strings */
     char *schema;                  /* NULL until the first put */
     int64_t name_at;
-    double need_s, needed_s; /* see budget.h */
-    Awaited *awaited;        /* a circle of SLOTS, if it is paired */
+    double need_s; /* see budget.h */
+    int64_t charged_in;
+    Claim claim;
+    Awaited *awaited; /* a circle of SLOTS, if it is paired */
     int64_t awaited_from, awaited_to, awaited_bytes;
 } Kind;
 
+enum { BUCKETS = 4096 };
+
+typedef struct {
+    Kind *newest, *by_hash[BUCKETS];
+} Kinds;
+
 /* Finds or adds a kind. A NULL name is "default". */
-headrace_status hr_find_kind(Kind **kinds, const char *name, Kind **kind);
+headrace_status hr_find_kind(Kinds *kinds, const char *name, Kind **kind);
 
 /* Forgets the newest kind if the call that added it failed, so that mistakes take no room. */
-void hr_forget_unused_kind(Kind **kinds);
+void hr_forget_unused_kind(Kinds *kinds);
 void hr_free_kinds(Kind *kinds);
 
 headrace_status hr_declare(Kind *kind, const headrace_declaration *declaration);

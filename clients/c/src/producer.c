@@ -95,7 +95,7 @@ static void destroy(headrace *out) {
     }
     hr_free_settings(&out->rank.settings);
     hr_free_writer(&out->rank.writer);
-    hr_free_kinds(out->rank.kinds);
+    hr_free_kinds(out->rank.kinds.newest);
     free(out);
 }
 

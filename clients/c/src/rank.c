@@ -11,7 +11,8 @@ enum { STEPS_OF_ROOM = 3 };
 typedef struct {
     Kind *kind;
     Fields fields;
-    Budget budget;
+    Budget *budget;
+    bool is_first; /* of its step */
     double stop_at;
     LotEntry lot;
 } Put;
@@ -21,14 +22,16 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (step < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a step from 0 to 2**63 - 1, not %ld.", step);
     TRY(hr_find_kind(&rank->kinds, name, &put->kind));
     Kind *kind = put->kind;
-    put->budget = rank->budget; /* opening counts towards the first step */
-    if (rank->step != NO_STEP && rank->step != step)
-        put->budget = hr_next_budget(&rank->budget, rank->kinds, (uint64_t)(rank->writer.incarnation ^ step));
-    if (hr_has_put(&put->budget, kind))
+    put->is_first = rank->step != step;
+    put->budget = &rank->budget; /* opening counts towards the first step */
+    if (put->is_first && rank->step != NO_STEP)
+        hr_next_budget(put->budget = &rank->next_budget, &rank->budget, rank->kinds.newest,
+                       (uint64_t)(rank->writer.incarnation ^ step));
+    if (hr_has_put(put->budget, kind))
         return hr_fail(HEADRACE_BAD_ARGUMENT,
                        "Put the kind '%s' only once in step %ld: join its arrays, or add a kind.", kind->name,
                        step);
-    put->stop_at = put->lot.put_at + hr_allowance_s(&put->budget, rank->kinds, kind);
+    put->stop_at = put->lot.put_at + hr_allowance_s(put->budget, kind);
     TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
     if (hr_cut_axes(&kind->declared)) TRY(hr_count_pieces(&put->fields, &kind->declared, &put->lot.samples));
     else TRY(hr_count_samples(&put->fields, &put->lot.samples));
@@ -40,36 +43,41 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
 static headrace_status move_to_step(Rank *rank, Put *put) {
     if (put->lot.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
-        hr_await_nothing(rank->kinds);
+        hr_await_nothing(rank->kinds.newest);
+        rank->awaited_bytes = 0;
     }
-    rank->step_bytes =
-        MIN(MAX_LOT_BYTES, put->fields.bytes + (put->lot.step == rank->step ? rank->step_bytes : 0));
+    rank->step_bytes = MIN(MAX_LOT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
     rank->step = put->lot.step;
-    rank->budget = put->budget;
+    if (put->budget != &rank->budget) rank->budget = *put->budget;
     return HEADRACE_OK;
 }
 
-static void make_room(Rank *rank) {
-    int64_t capacity = STEPS_OF_ROOM * rank->step_bytes;
+static void make_room(Rank *rank, const Put *put) {
     /* Twice what waits for a target, since the gaps between large pieces are of no use. */
-    for (const Kind *kind = rank->kinds; kind; kind = kind->next) capacity += 2 * kind->awaited_bytes;
-    hr_grow(&rank->writer, capacity);
+    hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->awaited_bytes);
     hr_reclaim(&rank->writer);
+    if (put->is_first) hr_plan_room(&rank->room, rank->kinds.newest, &rank->writer);
+}
+
+static Need need_of(const Put *put, int64_t wanted, bool is_target) {
+    const headrace_declaration *declared = &put->kind->declared;
+    if (!wanted && !(is_target && put->lot.samples)) return (Need){0, 0};
+    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared)};
+    return (Need){wanted, hr_aligned((int64_t)((__int128)put->fields.bytes * wanted / put->lot.samples))};
 }
 
 /* Copies the winners. Returns the share of that which there was time for. */
-static double copy(Rank *rank, Put *put, const Lottery *lottery, bool is_target) {
+static double copy(Rank *rank, Put *put, const Lottery *lottery, int64_t allowed, bool is_target) {
     LotEntry *lot = &put->lot;
     const headrace_declaration *declared = &put->kind->declared;
-    lot->wanted = MIN(lot->samples, (int64_t)(lot->keep_share * (double)lot->samples + lottery->dither));
     if (!hr_cut_axes(declared)) {
-        hr_copy_samples(&rank->writer, &put->fields, lottery, lot, put->stop_at);
-        return lot->cut_reason == CUT_DEADLINE && lot->wanted ? (double)lot->kept / (double)lot->wanted : 1;
+        hr_copy_samples(&rank->writer, &put->fields, lottery, lot, allowed, put->stop_at);
+        return lot->cut_reason == CUT_DEADLINE ? (double)lot->kept / (double)allowed : 1;
     }
     if (!lot->wanted && !(is_target && lot->samples)) return 1;
     int64_t bytes = hr_whole_bytes(&put->fields, declared);
-    if (declared->target_after && !is_target && !hr_has_room_for_two(&rank->writer, bytes)) {
-        lot->cut_reason = CUT_RING_FULL; /* it would take the room that the targets need */
+    if (!is_target && (!allowed || (declared->target_after && !hr_has_room_for_two(&rank->writer, bytes)))) {
+        lot->cut_reason = CUT_RING_FULL; /* it would take the room that other kinds or the targets need */
         return 1;
     }
     rank->budget.has_whole = true;
@@ -99,8 +107,10 @@ static headrace_receipt make_receipt(int64_t rank, const LotEntry *lot, const Lo
 static headrace_receipt carry_out(Rank *rank, Put *put) {
     Writer *writer = &rank->writer;
     LotEntry *lot = &put->lot;
+    int64_t awaited_by_others = rank->awaited_bytes - put->kind->awaited_bytes;
     bool is_target = hr_reach_step(put->kind, lot->step);
-    make_room(rank);
+    rank->awaited_bytes = awaited_by_others + put->kind->awaited_bytes;
+    make_room(rank, put);
     lot->incarnation = writer->incarnation;
     lot->wanted = lot->samples;
     lot->bytes = put->fields.bytes;
@@ -108,14 +118,20 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     double share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name), done = 1;
     lot->keep_share = MIN(1, share);
     Lottery lottery = hr_draw(rank->settings.seed, rank->settings.rank, lot, put->kind->name);
+    int64_t wanted = MIN(lot->samples, (int64_t)(lot->keep_share * (double)lot->samples + lottery.dither));
+    int64_t allowed = hr_allowed_pieces(&rank->room, put->kind, need_of(put, wanted, is_target), writer);
 
     bool has_slot = hr_catch_up(writer);
-    if (!has_slot) lot->cut_reason = CUT_RING_FULL;
-    else if (load(&writer->ring->header.stopped)) lot->cut_reason = CUT_RUN_ENDED;
-    else done = copy(rank, put, &lottery, is_target);
+    if (!has_slot || load(&writer->ring->header.stopped)) {
+        lot->cut_reason = has_slot ? CUT_RUN_ENDED : CUT_RING_FULL;
+    } else {
+        lot->wanted = wanted;
+        done = copy(rank, put, &lottery, allowed, is_target);
+    }
+    rank->awaited_bytes = awaited_by_others + put->kind->awaited_bytes;
     hr_finish_copying();
     double elapsed_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
-    hr_charge(&rank->budget, rank->kinds, put->kind, elapsed_s, done);
+    hr_charge(&rank->budget, put->kind, elapsed_s, done);
     lot->blocked_ms = rank->budget.spent_s * 1e3;
     lot->excused_ms = rank->budget.excused_s * 1e3;
 

@@ -1,6 +1,7 @@
 /* A rank's decisions, as in producer/rank.py: which samples of a put to keep, and when to stop copying. */
 #pragma once
 #include "budget.h"
+#include "room.h"
 #include "settings.h"
 #include "stopwatch.h"
 
@@ -9,9 +10,10 @@
 typedef struct {
     Settings settings;
     Writer writer;
-    Kind *kinds;
-    Budget budget;
-    int64_t step, step_bytes;
+    Kinds kinds;
+    Budget budget, next_budget;
+    Room room;
+    int64_t step, step_bytes, awaited_bytes;
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
 } Rank;
 

@@ -97,18 +97,19 @@ static bool copy_chunk(Copier *copier, const Fields *fields, const Lottery *lott
 }
 
 void hr_copy_samples(Writer *writer, const Fields *fields, const Lottery *lottery, LotEntry *lot,
-                     double stop_at) {
-    lot->cut_reason = CUT_DEADLINE;
-    while (lot->kept < lot->wanted && now_s() < stop_at) {
+                     int64_t allowed, double stop_at) {
+    lot->cut_reason = CUT_RING_FULL;
+    while (lot->kept < allowed) {
+        if (now_s() >= stop_at) {
+            lot->cut_reason = CUT_DEADLINE;
+            return;
+        }
         int64_t bytes = 0, room = MIN(CHUNK_BYTES, hr_largest_free(&writer->extents));
-        int64_t hi = fit(fields, lottery, lot->kept, lot->wanted, room, &bytes);
+        int64_t hi = fit(fields, lottery, lot->kept, allowed, room, &bytes);
         /* A chunk of several samples is short, and worth finishing. One sample may be of any size. */
         Copier copier = {.to = hr_add_chunk(writer, lot->kept, hi, bytes),
                          .stop_at = hi - lot->kept > 1 ? INFINITY : stop_at};
-        if (!copier.to) {
-            lot->cut_reason = CUT_RING_FULL;
-            return;
-        }
+        if (!copier.to) return;
         if (copy_chunk(&copier, fields, lottery, lot->kept, hi)) lot->kept = hi;
         else hr_drop_last_chunk(writer);
     }

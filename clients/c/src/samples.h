@@ -14,6 +14,6 @@ typedef struct {
 
 Lottery hr_draw(uint64_t seed, int64_t rank, const LotEntry *lot, const char *kind);
 
-/* Adds chunks for as many of the wanted samples as it can, and fills in `kept` and `cut_reason`. */
+/* Adds chunks for as many of the `allowed` best tickets as it can, and fills in `kept` and `cut_reason`. */
 void hr_copy_samples(Writer *writer, const Fields *fields, const Lottery *lottery, LotEntry *lot,
-                     double stop_at);
+                     int64_t allowed, double stop_at);

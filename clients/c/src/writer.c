@@ -149,10 +149,12 @@ void hr_reclaim(Writer *writer) {
     int64_t releases = load(&writer->ring->header.releases);
     if (releases == writer->releases) return;
     writer->releases = releases;
+    int64_t in_use = writer->extents.in_use;
     int still_live = 0;
     for (int i = 0; i < writer->live_count; i++)
         if (!reclaim_entry(writer, writer->live[i])) writer->live[still_live++] = writer->live[i];
     writer->live_count = still_live;
+    writer->reclaimed_bytes += in_use - writer->extents.in_use;
 }
 
 bool hr_catch_up(Writer *writer) {

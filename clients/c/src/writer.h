@@ -27,6 +27,7 @@ typedef struct {
     int64_t data_bytes;
     int64_t incarnation, recorded_incarnation;
     int64_t serial, releases, names_used;
+    int64_t reclaimed_bytes; /* ever */
     Unopened *unopened, *last_unopened;
     Extents extents;
     int slots_used, free_count, live_count;

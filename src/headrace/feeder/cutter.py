@@ -20,7 +20,6 @@ from headrace.producer.gather import Array, Indices, as_raw
 
 LARGE_BYTES = 1 << 20  # of one field of one sample
 LONG_AXIS = 1 << 13  # of a tile: indexing may take a call for each cell along it
-MAX_DIMENSIONS = 31  # NumPy must have one more for the samples
 
 
 class Arrays:
@@ -40,8 +39,6 @@ class Arrays:
             shape = (*self.sizes, *field.shape)
             at, *strides = islice(words, 1 + len(shape))
             last = at + sum((size - 1) * stride for size, stride in zip(shape, strides, strict=True))
-            if len(shape) > MAX_DIMENSIONS:
-                raise ValueError("an array has too many axes")
             if not field.item_bytes:
                 self.fields.append((np.empty((*self.sizes, 0), np.uint8), data))
             elif min(at, *strides) < 0 or last + field.dtype.itemsize > len(data):

@@ -18,6 +18,7 @@ from msgspec import Struct
 from headrace.core.columns import LENGTH, POSITION, Field, encode_schema, parse_schema
 
 MAX_AXES = 8
+MAX_DIMENSIONS = 31  # of an array that is cut: NumPy must have one more for the samples
 MAX_SAMPLE_BYTES = 1 << 30
 MAX_CUT_BYTES = 1 << 51  # of a lot, as it is counted: a whole ring of them must add up within 64 bits
 MAX_ATTRIBUTES_BYTES = 64 << 10
@@ -85,7 +86,9 @@ class Cut(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
 
     def check(self, cells: Mapping[str, tuple[np.dtype[Any], tuple[int, ...]]]) -> None:
         """Raises ValueError if these fields will not do. Each has the dtype and shape of one cell."""
-        for name in cells:
+        for name, (_, shape) in cells.items():
+            if self.axes + len(shape) > MAX_DIMENSIONS:
+                raise ValueError(f"Give `{name}` at most {MAX_DIMENSIONS} axes, since its kind is cut.")
             if name in (POSITION, MATCHED) or (self.target_after and name.startswith(TARGET)):
                 raise ValueError(f"Rename the field {name!r}: the cutting adds fields with such names.")
         cell_bytes = sum(dtype.itemsize * math.prod(shape) for dtype, shape in cells.values())

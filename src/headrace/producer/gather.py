@@ -6,6 +6,7 @@ that the caller can look at the clock often enough.
 
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -174,7 +175,7 @@ class Fields:
         # An empty list does not tell its dtype.
         self.schema = b""
         if self.count or not self.any_list:
-            self.schema = encode_schema((name, f.dtype, f.shape, f.ragged) for name, f in named.items())
+            self.schema = schema_of(*[(name, f.dtype, f.shape, f.ragged) for name, f in named.items()])
 
     def fit(self, indices: Indices, room: int) -> tuple[list[Indices], int]:
         """As many of the samples as fit in `room`, but at least one: their rows by field, and their size."""
@@ -209,6 +210,11 @@ class Fields:
             elif len(column):
                 field.copy(indices, lengths, column)
         return True
+
+
+@lru_cache(maxsize=256)
+def schema_of(*fields: tuple[str, np.dtype[Any], tuple[int, ...], bool]) -> bytes:
+    return encode_schema(fields)
 
 
 def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed:

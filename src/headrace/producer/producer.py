@@ -29,6 +29,7 @@ from headrace.wire.run import Run
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
+RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each beat.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
 
@@ -147,7 +148,8 @@ class Producer:
     def put(self, /, step: int, kind: str = "default", **fields: Any) -> Receipt:
         """Offer samples: along each array's first axis, or as declared. The arrays may then be reused."""
         receipt = self._rank.put(step, kind, fields)
-        self._doorbell.ring()
+        if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
+            self._doorbell.ring()
         self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))

@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from headrace.core.config import MB, Config
+from headrace.core.extents import aligned
 from headrace.core.host import new_id
 from headrace.core.records import Reason
 from headrace.core.tickets import Lot, Lottery
@@ -20,6 +21,7 @@ from headrace.producer.declaration import Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, Fields
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import Ending, Geometry, LotEntry
+from headrace.producer.room import Need, Room
 from headrace.producer.stopwatch import Stopwatch
 from headrace.producer.whole import Awaited, Whole
 from headrace.producer.writer import Chunk, Published, RingWriter
@@ -28,7 +30,9 @@ MIN_CAPACITY_BYTES = 64 * MB
 STEPS_OF_ROOM = 3
 MAX_CHUNK_SAMPLES = 1 << 17  # tiny samples cost time by the piece, not by the byte
 MAX_KIND_BYTES = 255
-RECLAIMING_PUTS = 8  # of a step. It looks at every unsettled put, so later ones do it only for lack of room.
+# Reclaiming looks at every unsettled put. So after a step's first few puts it is done only for lack of room,
+# and only as often as comes to so many looks a put.
+RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
 UNDECLARED = Declaration()
 
 
@@ -51,7 +55,8 @@ class Rank:
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = Budget(config.simulation.deadline_ms / 1e3)
         self._step: int | None = None
-        self._step_bytes = 0
+        self._step_bytes = self._looks_left = 0
+        self._room = Room(random)
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
         self._declared: dict[str, Declaration] = {}
         self._awaited = Awaited()
@@ -85,18 +90,24 @@ class Rank:
         if self._step is not None and step < self._step:
             self.incarnation = new_id(self._random)
             self._awaited = Awaited()
-        self._step_bytes = fields.nbytes + (self._step_bytes if step == self._step else 0)
+        is_first = step != self._step
+        self._step_bytes = fields.nbytes + (0 if is_first else self._step_bytes)
         self._step, self.budget = step, budget
         target_after = cutting.target_after if cutting else 0
         is_target = target_after > 0 and self._awaited.reach(kind, step)
         # Twice what waits for a target, since the gaps between large pieces are of no use.
         writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._awaited.nbytes)
-        if budget.puts < RECLAIMING_PUTS or (writer.slots_for_lots < 4 and budget.left_s > 0):
-            writer.reclaim()
+        self._looks_left = LOOKS_A_PUT + (0 if is_first else self._looks_left)
+        if budget.puts < RECLAIMING_PUTS or writer.slots_for_lots < 4:
+            self._reclaim()
+        if is_first:
+            self._room.begin_step(writer.free_bytes)
 
         lot = Lot(self.rank, self.incarnation, step, kind, fields.count)
         lottery = Lottery(self._config.run.seed, lot)
         share = min(1.0, writer.keep_rate * weight)
+        wanted = min(lot.count, lottery.kept(share))
+        allowed = self._allowance(kind, _need(fields, wanted, is_target))
         if not writer.catch_up(self.incarnation):
             writer.tally(step, lot.count)
             self._charge(kind, done=1)
@@ -107,18 +118,16 @@ class Rank:
         done = 1.0
         if writer.stopped:
             wanted, cut = lot.count, Reason.RUN_ENDED
+        elif isinstance(fields, Fields):
+            cut = self._copy(fields, lottery, allowed, stop_at, chunks)
+            if cut == Reason.DEADLINE:
+                done = (chunks[-1][1] if chunks else 0) / allowed
+        elif not (wanted or (is_target and lot.count)):
+            cut = Reason.DEADLINE  # of no tickets
+        elif not is_target and (not allowed or (target_after and not self._has_room_for_two(fields))):
+            cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
         else:
-            wanted = min(lot.count, lottery.kept(share))
-            if isinstance(fields, Fields):
-                cut = self._copy(fields, lottery, wanted, stop_at, chunks)
-                if cut == Reason.DEADLINE:
-                    done = (chunks[-1][1] if chunks else 0) / wanted
-            elif not (wanted or (is_target and lot.count)):
-                cut = Reason.DEADLINE  # of no tickets
-            elif target_after and not is_target and not self._has_room_for_two(fields.room_bytes):
-                cut = Reason.RING_FULL  # it would take the room that the targets need
-            else:
-                cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
+            cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
         kept = chunks[-1][1] if chunks else 0
         if kept and target_after:
             self._awaited.add(kind, step + target_after, chunks[0][3])
@@ -163,6 +172,19 @@ class Rank:
             )
         return known[1:]
 
+    def _reclaim(self) -> None:
+        writer, budget = self.writer, self.budget
+        if budget.puts < RECLAIMING_PUTS or (self._looks_left > 0 and budget.left_s > 0):
+            in_use = writer.extents.in_use
+            looks = writer.reclaim()
+            self._looks_left -= 0 if budget.puts < RECLAIMING_PUTS else looks
+            self._room.note_came_back(in_use - writer.extents.in_use)
+
+    def _allowance(self, kind: str, need: Need) -> int:
+        if self._room.is_tight(need.nbytes, self.writer.free_bytes):
+            self._reclaim()
+        return self._room.allowance(kind, need, self.writer.free_bytes)
+
     def _copy(
         self, fields: Fields, lottery: Lottery, wanted: int, stop_at: float, chunks: list[Chunk]
     ) -> Reason:
@@ -206,18 +228,18 @@ class Rank:
             self.writer.extents.give_back(*chunks.pop()[2:])
         return Reason.DEADLINE, done
 
-    def _has_room_for_two(self, nbytes: int) -> bool:
-        writer = self.writer
-        if writer.extents.in_use + 2 * nbytes > len(writer.data) and self.budget.left_s > 0:
-            writer.reclaim()
+    def _has_room_for_two(self, whole: Whole) -> bool:
+        writer, nbytes = self.writer, whole.room_bytes
+        if writer.extents.in_use + 2 * nbytes > len(writer.data):
+            self._reclaim()
         return writer.extents.in_use + 2 * nbytes <= len(writer.data) and writer.slots_for_lots >= 4
 
     def _take(self, nbytes: int, chunks: list[Chunk]) -> int | None:
         """Room for one more chunk, if there are also slots for it and its lot."""
         writer = self.writer
         offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
-        if offset is None and self.budget.left_s > 0:
-            writer.reclaim()
+        if offset is None:
+            self._reclaim()
             offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_lots else None
         return offset
 
@@ -226,6 +248,12 @@ class Rank:
             return True
         self._remind()
         return False
+
+
+def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
+    if isinstance(fields, Fields):
+        return Need(wanted, aligned(fields.nbytes * wanted // fields.count)) if wanted else Need(0, 0)
+    return Need(1, fields.room_bytes) if wanted or (is_target and fields.count) else Need(0, 0)
 
 
 def _check_kind(kind: Any) -> None:

@@ -11,12 +11,12 @@ from typing import Any
 
 import numpy as np
 
-from headrace.core.columns import Bytes, encode_schema
+from headrace.core.columns import Bytes
 from headrace.core.extents import aligned
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import MAX_COUNT
 from headrace.producer.declaration import Cut
-from headrace.producer.gather import Array, Late, as_array, as_raw, pieces, plain_copy
+from headrace.producer.gather import Array, Late, as_array, as_raw, pieces, plain_copy, schema_of
 
 
 class Whole:
@@ -35,7 +35,7 @@ class Whole:
         self.count = math.prod(cut.grid(sizes))
         if self.count > MAX_COUNT:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        self.schema = encode_schema(cells)
+        self.schema = schema_of(*cells)
         self.nbytes = sum(array.nbytes for array in arrays.values())
 
         self._head = [*sizes, *origin]

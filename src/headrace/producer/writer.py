@@ -63,6 +63,10 @@ class RingWriter:
         return bool(self._header[ring.REFUSED])
 
     @property
+    def free_bytes(self) -> int:
+        return self.extents.capacity - self.extents.in_use
+
+    @property
     def slots_for_lots(self) -> int:
         return self._slots_left - self._spare_slots
 
@@ -92,11 +96,11 @@ class RingWriter:
         self._names_used += len(record)
         return at
 
-    def reclaim(self) -> None:
-        """Take back what the feeder has finished with."""
+    def reclaim(self) -> int:
+        """Take back what the feeder has finished with. Returns how many entries it looked at."""
         releases = self._header[ring.RELEASES]
         if releases == self._releases:
-            return
+            return 0
         self._releases, get = releases, self._ring.get
         live = []
         for entry in self._live:
@@ -108,7 +112,8 @@ class RingWriter:
                 self._free_slots += [*entry.chunk_slots, entry.slot]
             else:
                 live.append(entry)
-        self._live = live
+        looks, self._live = len(self._live), live
+        return looks
 
     def is_staged(self, entry: Published) -> bool:
         return entry.staged or self._ring.get(entry.slot, ring.STAGED) == entry.serial

@@ -1,0 +1,92 @@
+#include "room.h"
+
+#include <stdlib.h>
+#include <xxhash.h>
+
+enum { FEW_PIECES = 8 }; /* such kinds are granted first, since finer ones can fill what they leave */
+
+typedef struct {
+    double place;
+    Claim *claim;
+} InLine;
+
+static double draw(Room *room) {
+    room->random = XXH3_64bits_withSeed(&room->random, sizeof room->random, (uint64_t)room->turn);
+    return (double)(room->random >> 11) / 0x1p53;
+}
+
+static int64_t round_by_chance(Room *room, int64_t pieces, double part) {
+    double rounded = (double)pieces * part + draw(room);
+    return (int64_t)MIN((double)pieces, rounded);
+}
+
+/* In 128 bits, since pieces times bytes may not fit in 64. */
+static int64_t scaled(int64_t number, int64_t by, int64_t over) {
+    return (int64_t)MIN(MAX_LOT_BYTES, (__int128)number * MAX(0, by) / over);
+}
+
+static int64_t free_bytes(const Writer *writer) { return writer->extents.capacity - writer->extents.in_use; }
+
+static int by_place(const void *one, const void *other) {
+    double first = ((const InLine *)one)->place, second = ((const InLine *)other)->place;
+    return (first > second) - (first < second);
+}
+
+static void ration(Room *room, Kind *kinds, size_t due, int64_t left) {
+    InLine *line = malloc(due * sizeof *line), *end = line;
+    double asked = 0;
+    for (room->granted = 0; kinds; kinds = kinds->next) {
+        Claim *claim = &kinds->claim;
+        if (claim->due_turn != room->turn) continue;
+        claim->part = line ? 0 : 1;
+        claim->granted = 0;
+        if (!line || !scaled(claim->need.pieces, left, claim->need.bytes)) continue;
+        *end++ = (InLine){(claim->need.pieces > FEW_PIECES) + draw(room), claim};
+        asked += (double)claim->need.bytes;
+    }
+    if (!line) return;
+    qsort(line, (size_t)(end - line), sizeof *line, by_place);
+    for (InLine *next = line; next < end; next++) {
+        Need need = next->claim->need;
+        int64_t pieces = round_by_chance(room, need.pieces, (double)left / MAX(1, asked));
+        pieces = MIN(pieces, scaled(need.pieces, left, need.bytes));
+        next->claim->part = (double)pieces / (double)need.pieces;
+        next->claim->granted = scaled(need.bytes, pieces, need.pieces);
+        room->granted += next->claim->granted;
+        left -= next->claim->granted;
+        asked -= (double)need.bytes;
+    }
+    free(line);
+}
+
+void hr_plan_room(Room *room, Kind *kinds, const Writer *writer) {
+    *room = (Room){.turn = room->turn + 1,
+                   .expected = room->came_in_time,
+                   .reclaimed_before = writer->reclaimed_bytes,
+                   .random = (uint64_t)writer->incarnation};
+    size_t due = 0;
+    for (Kind *kind = kinds; kind; kind = kind->next) {
+        if (kind->claim.due_turn != room->turn) continue;
+        kind->claim.part = 1;
+        kind->claim.granted = kind->claim.need.bytes;
+        room->granted = MIN(MAX_LOT_BYTES, room->granted + kind->claim.granted);
+        due++;
+    }
+    int64_t left = free_bytes(writer) + room->expected;
+    if (room->granted > left) ration(room, kinds, due, left);
+}
+
+int64_t hr_allowed_pieces(Room *room, Kind *kind, Need need, const Writer *writer) {
+    Claim planned = kind->claim;
+    bool is_due = planned.due_turn == room->turn;
+    int64_t came_back = writer->reclaimed_bytes - room->reclaimed_before;
+    if (is_due) room->granted -= planned.granted;
+    kind->claim = (Claim){.last_turn = room->turn, .need = need};
+    if (need.pieces && planned.last_turn) kind->claim.due_turn = 2 * room->turn - planned.last_turn;
+    room->came_in_time = MIN(came_back, room->came_in_time + need.bytes);
+    int64_t left = free_bytes(writer) + MAX(0, room->expected - came_back);
+    if (room->granted <= 0 || !need.pieces || need.bytes <= left - room->granted) return need.pieces;
+    double part = is_due ? planned.part : (double)left / (double)(need.bytes + room->granted);
+    int64_t own = round_by_chance(room, need.pieces, part);
+    return MAX(own, scaled(need.pieces, left - room->granted, need.bytes));
+}

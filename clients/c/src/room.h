@@ -1,0 +1,16 @@
+/* A ring's free room, shared among the kinds of one step by the rules of producer/room.py. */
+#pragma once
+#include "kinds.h"
+
+typedef struct {
+    int64_t turn;    /* counts steps, whatever their numbers */
+    int64_t granted; /* to the kinds that are still to come */
+    int64_t expected, came_in_time;
+    int64_t reclaimed_before; /* the writer's count when the step began */
+    uint64_t random;
+} Room;
+
+void hr_plan_room(Room *room, Kind *kinds, const Writer *writer);
+
+/* How many of its pieces this put may take. Call it once for every put. */
+int64_t hr_allowed_pieces(Room *room, Kind *kind, Need need, const Writer *writer);

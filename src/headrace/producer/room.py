@@ -1,0 +1,75 @@
+"""A ring's free room, shared among the kinds of one step.
+
+If the first kind could fill the ring, the last would always be the one dropped. So a step begins with a plan
+for the kinds that are due, each by its own period. If they will not all fit, each is granted the same part of
+its *pieces*: its best tickets, or the one piece that whole arrays are. Parts are rounded by chance, and
+granted in a drawn order, so that the order of the puts favours nobody. A put may take its own part, and
+whatever has not been granted to those still to come.
+
+Room also comes back between the puts of a step. As much is expected as came in time in the step before.
+"""
+
+from collections import defaultdict
+from random import Random
+from typing import NamedTuple
+
+FEW_PIECES = 8  # such kinds are granted first, since finer ones can fill what they leave
+
+
+class Need(NamedTuple):
+    pieces: int
+    nbytes: int
+
+
+class Room:
+    def __init__(self, random: Random) -> None:
+        self._random = random
+        self._turn = 0  # counts steps, whatever their numbers
+        self._last_turn: dict[str, int] = {}
+        self._due: defaultdict[int, dict[str, Need]] = defaultdict(dict)  # by turn
+        self._grants: dict[str, tuple[float, int]] = {}  # part and bytes, until the kind is put
+        self._granted = 0
+        self._expected = self._came_back = self._came_in_time = 0
+
+    def begin_step(self, free: int) -> None:
+        self._turn += 1
+        self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
+        needs = self._due.pop(self._turn, {})
+        self._grants = {kind: (1.0, need.nbytes) for kind, need in needs.items()}
+        if sum(need.nbytes for need in needs.values()) > free + self._expected:
+            self._ration(needs, free + self._expected)
+        self._granted = sum(nbytes for _, nbytes in self._grants.values())
+
+    def note_came_back(self, nbytes: int) -> None:
+        self._came_back += nbytes
+
+    def is_tight(self, nbytes: int, free: int) -> bool:
+        """Whether room that has come back could change what a put may take."""
+        return nbytes + self._granted > free
+
+    def allowance(self, kind: str, need: Need, free: int) -> int:
+        """How many of its pieces this put may take. Call it once for every put."""
+        part, granted = self._grants.pop(kind, (None, 0))
+        self._granted -= granted
+        if need.pieces and (last := self._last_turn.get(kind)):
+            self._due[2 * self._turn - last][kind] = need
+        self._last_turn[kind] = self._turn
+        self._came_in_time = min(self._came_back, self._came_in_time + need.nbytes)
+        left = free + max(0, self._expected - self._came_back)
+        if self._granted <= 0 or not need.pieces or need.nbytes <= left - self._granted:
+            return need.pieces
+        part = left / (need.nbytes + self._granted) if part is None else part
+        return max(need.pieces * (left - self._granted) // need.nbytes, self._round(need.pieces, part))
+
+    def _ration(self, needs: dict[str, Need], left: int) -> None:
+        self._grants = dict.fromkeys(needs, (0.0, 0))
+        kinds = [kind for kind, need in needs.items() if need.nbytes <= left * need.pieces]
+        asked = sum(needs[kind].nbytes for kind in kinds)
+        for kind in sorted(kinds, key=lambda kind: (needs[kind].pieces > FEW_PIECES) + self._random.random()):
+            pieces, nbytes = needs[kind]
+            granted = min(self._round(pieces, left / asked), pieces * left // nbytes)
+            self._grants[kind] = (granted / pieces, nbytes * granted // pieces)
+            left, asked = left - nbytes * granted // pieces, asked - nbytes
+
+    def _round(self, pieces: int, part: float) -> int:
+        return min(pieces, int(pieces * part + self._random.random()))

@@ -1,0 +1,52 @@
+"""Kinds share a ring that is too small for their step."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from tests.producer.rig import each_client
+
+pytestmark = each_client
+KB = 1 << 10
+STEPS = 60
+
+
+def kept_parts(make_world, samples, whole="", every=None, drains_between=False):
+    """Each kind is 5/6 of the ring. The first steps, in which its period is learnt, are left out."""
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out, kept, offered, receipts = world.producer(), Counter(), Counter(), []
+    for kind in whole:
+        out.declare(kind, bunch=1)
+    for step in range(STEPS):
+        for kind, count in samples.items():
+            if step % (every or {}).get(kind, 1) == 0:
+                receipts.append(out.put(step, kind, x=np.ones((count, 100 * KB // count), "u1")))
+                assert set(receipts[-1].dropped) <= {"ring_full"}
+                kept[kind] += receipts[-1].kept * (step >= 10)
+                offered[kind] += count * (step >= 10)
+            if drains_between or kind == list(samples)[-1]:
+                world.until(lambda: all(receipt.staged for receipt in receipts if receipt.kept))
+    return [kept[kind] / offered[kind] for kind in samples]
+
+
+def test_each_kind_keeps_the_same_part_of_its_tickets(make_world):
+    assert kept_parts(make_world, {"a": 100, "b": 400, "c": 100}) == pytest.approx([0.4] * 3, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("samples", "whole"), [({"a": 1, "b": 1}, ""), ({"a": 10, "b": 10}, "ab"), ({"a": 100, "b": 10}, "b")]
+)
+def test_kinds_that_cannot_be_cut_short_take_turns(make_world, samples, whole):
+    parts = kept_parts(make_world, samples, whole)
+    assert min(parts) > 0.15 and sum(parts) >= 1
+
+
+def test_a_rare_kind_gets_its_part_and_holds_no_room_in_the_other_steps(make_world):
+    parts = kept_parts(make_world, {"a": 100, "dump": 100}, every={"dump": 5})
+    assert parts == pytest.approx([(4 + 0.6) / 5, 0.6], abs=0.02)
+
+
+def test_nothing_is_held_back_if_the_ring_empties_between_the_kinds(make_world):
+    assert kept_parts(make_world, {"a": 100, "b": 100}, drains_between=True) == [1, 1]
