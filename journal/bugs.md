@@ -298,6 +298,17 @@ Found with small writers in Python, C++ and Fortran, each compared byte for byte
 | Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
 | With `ranks = 2147483647`, reading the ledger took 17 GB before it was stopped; `LocalRun` could not write `inf` | Each setting at its limits | At most 2<sup>22</sup> ranks; TOML's own word |
 
+## Kinds that share a step
+
+See [sharing-the-ring.md](sharing-the-ring.md).
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **A ring too small for a step starved the later kind:** 100% against 20%. In Python and C. | Two kinds of 2.5 MB in 3 MB | The step's room is planned (`producer/test_room.py`) |
+| **P1: a Python step with 4,000 kinds took 0.9 s,** and one in C 0.3 s | Many kinds | A put's work has a bound, and time is kept back for the puts to come. A stated limit remains. |
+| A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
+| Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
@@ -341,13 +352,9 @@ The numbers are in [bad-links.md](bad-links.md).
 
 ## Seen, and not fixed
 
-- Puts that a full ring could only count read as `open`, and are in no total, until their rank puts again or ends, or the run does.
-- A Python step with 4,000 kinds breaks P1 by the calls alone, at up to 0.9 s. A cut array with over 31 axes is dropped as `corrupt`, not refused.
 - **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
   keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
-- **A ring that is too small for a step starves the later kind.** With 3 MB for two kinds of 2.5 MB, the first had 100% used and the second 20%,
-  the rest dropped as `ring_full`. Kinds share the deadline, but not the ring.
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.

@@ -842,9 +842,9 @@ The README had none. Apart from the first two rows, the observer does not check 
 | Promise | Record or test |
 |---|---|
 | `LocalRun` reopens a closed run before it starts ranks, even one cut short while draining | Chaos resumes after crashing everything, but not in a drain. `cli/test_verbs` |
-| Puts that a full ring could only count are listed by `unrecorded()` and the audit, and are `open` until then | The observer holds closed ledgers to every receipt, but was not shown to reach this case. `ledger/test_fates`, `producer/test_unruly`, `producer/test_ring` |
+| Puts that a full ring could only count are listed by `unrecorded()` and the audit, also while the rank idles | The observer holds closed ledgers to every receipt, but was not shown to reach this case. `ledger/test_fates`, `producer/test_unruly`, `producer/test_ring`, `producer/test_limits` |
 | Threads may share a `Producer`; an interrupted put is whole or absent; a handler may only close | `producer/test_unruly` |
-| A put costs about 0.1 ms, so 1,000 kinds fit a step | The same tests that the cost does not grow, but not the time. [4,000 kinds break P1](bugs.md). |
+| A put costs at most about 0.1 ms, so 2,000 kinds fit a step | The same tests that the cost does not grow, but not the time. [4,000 kinds can break P1](sharing-the-ring.md#thousands-of-kinds). |
 | Trainers start from the model as the loop finds it; a second thread is refused, but may close | `system/test_in_process` |
 | Several optimizers as one; hooks get the same random numbers; no pickling; late buffers are refused; one that is not persistent is not shared; buffers keep their digits | `trainer/test_replica` |
 | A copy of a run is not launched beside it | `cli/test_supervision` |

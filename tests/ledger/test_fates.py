@@ -145,7 +145,7 @@ def test_the_audit_tells_of_a_step_that_another_incarnation_could_only_count(cap
 
 
 def test_a_tally_that_was_still_growing_is_counted_once():
-    book = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30, so_far=True))
+    book = Book().write(FEEDER, Unrecorded(0, 7, 6, 8, 30))
     assert book.read().totals()["dropped"]["ring_full"] == 30
     assert book.write(FEEDER, Unrecorded(0, 7, 6, 9, 40)).read().totals()["dropped"]["ring_full"] == 40
 

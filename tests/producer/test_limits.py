@@ -2,6 +2,7 @@
 
 import mmap
 import time
+from itertools import count
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from headrace import HeadraceError, Ragged
 from headrace.core.records import Offered, RankClosed, RankOpened, Unrecorded
 from headrace.producer import ring
+from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 
 pytestmark = each_client
@@ -146,3 +148,27 @@ def test_a_child_of_a_fork_is_refused_and_may_open_its_own(world):
     world.until(lambda: len(world.keeper.of(RankClosed)) == 2)
     assert sorted((row.lot.rank, row.lot.count) for row in world.keeper.of(Offered)) == [(1, 9), (2, 2)]
     assert {row.how for row in world.keeper.of(RankClosed)} == {"finished"}
+
+
+def test_what_a_full_table_could_only_count_is_in_the_totals_while_the_rank_idles(make_world):
+    world = make_world("[simulation]\nring_mb = 0.001")  # so that few puts have anything to send
+    world.feeder()  # which does not run until the test waits
+    out, steps = world.producer(), count()
+    for _ in range(8000):
+        out.put(next(steps), x=np.ones(10))
+    world.keeper.confirming = False
+
+    def has_all(offered):
+        rows = world.keeper.of(Offered | Unrecorded)
+        if world.keeper.counts["offered"] != offered:
+            return False
+        return Book().write(FEEDER, *rows).read().totals()["offered"] == offered
+
+    world.until(lambda: has_all(80_000))
+    out.put(next(steps), x=np.ones(10))  # there is still no slot
+    world.keeper.confirming = True
+    world.until(lambda: has_all(80_010))
+    out.put(next(steps), x=np.ones(10))
+    out.close()
+    world.until(lambda: world.keeper.of(RankClosed))
+    assert has_all(80_020)

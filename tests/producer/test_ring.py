@@ -96,7 +96,7 @@ def test_signing_off_records_what_a_running_rank_found_no_slot_for():
     rows = drain()
     offered = sum(isinstance(row, Offered) for row in rows)
     assert offered in lost
-    assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), True, offered + 2) in rows
+    assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), offered + 2) in rows
 
 
 def test_slots_and_data_are_reused_for_ever():

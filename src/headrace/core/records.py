@@ -131,8 +131,9 @@ class Unrecorded(Record):
     first_step: int
     last_step: int
     samples: int
-    so_far: bool = False  # the rank is still counting: if the run is resumed, its own row replaces this one
-    serial: int = 0  # in the ring: tells a repeated row from an equal count, of other kinds of the same step
+    serial: int = (
+        0  # in the ring. Rows with the same one tell of one count as it grew, and the largest holds.
+    )
 
 
 class Stalled(Record):

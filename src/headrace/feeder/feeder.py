@@ -118,6 +118,7 @@ class Feeder:
         self._read()
         now, news = self._host.now(), self._news
         for source in self._sources if not self._diary.signed_off else ():
+            source.note_tally(last_chance=False)
             source.note_longest_block(last_chance=source.done)
         self._blocked_ms = max([self._blocked_ms, *(source.blocked_ms for source in self._sources)])
         for source in [source for source in self._sources if source.done]:

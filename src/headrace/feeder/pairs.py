@@ -72,7 +72,7 @@ class Pairs:
     def __init__(self, backlog: Backlog, seed: int) -> None:
         self._backlog, self._seed = backlog, seed
         self._waiting: defaultdict[str, deque[_Waiting]] = defaultdict(deque)  # by kind, in order of step
-        self._incarnation = 0
+        self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
 
     def reach(self, incarnation: int, step: int) -> None:
@@ -80,7 +80,9 @@ class Pairs:
         if incarnation != self._incarnation:
             self.give_up()
             self._incarnation, self._tallied = incarnation, range(0)
-        self.give_up(before=step)
+        elif step != self._step:  # a step may have thousands of kinds
+            self.give_up(before=step)
+        self._step = step
 
     def skip(self, tally: TallyEntry) -> None:
         if tally.incarnation == self._incarnation:

@@ -127,11 +127,16 @@ class RingReader:
 
     def last_tally(self, incarnation: int) -> TallyEntry | None:
         """What the rank has counted and could not publish."""
-        tally = TallyEntry(incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1])
+        header = self._header
+        samples = header[ring.TALLY_SAMPLES]  # stored last, so the steps are at least as new
+        tally = TallyEntry(incarnation, header[ring.TALLY_FIRST], header[ring.TALLY_LAST], samples)
         return tally if _sensible(tally) else None
 
     def serial_of(self, last_tally: TallyEntry) -> int:
-        """Once all is read. A rank can die between publishing its tally and clearing it."""
+        """The one that it will be published with. Ask once all is read.
+
+        A rank can die between publishing its tally and clearing it.
+        """
         return self._read if self._ring.published(self._read) == last_tally else self._read + 1
 
     def steer(self, keep_rate: float, stopped: bool) -> None:

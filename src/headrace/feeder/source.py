@@ -67,6 +67,7 @@ class Source:
         self._predecessor = reader.take_over(diary.writer)
         self._incarnation = reader.incarnation
         self._opened = False
+        self._tallied, self._tally_page = (0, 0), 0  # the last tally written: serial and samples, and where
         self._outlived = 0  # the last segment after which the rank was seen running
         if self._predecessor not in (0, diary.writer):
             diary.write(Superseded(self._predecessor))
@@ -123,14 +124,22 @@ class Source:
         return False
 
     def sign_off(self) -> None:
-        """Write down all that there is, even what a running rank has counted and found no slot for."""
+        """Write down all that there is."""
         while self.read():
             pass
-        if not self.ended and (tally := self.reader.last_tally(self._incarnation)):
-            self._write_tally(tally, self.reader.serial_of(tally), so_far=True)
+        self.note_tally(last_chance=True)
         if not self.ended and self._opened:
             self._write_outlived(self._incarnation)
         self.note_longest_block(last_chance=True)
+
+    def note_tally(self, last_chance: bool) -> None:
+        """What a running rank has counted and found no slot for. Each row replaces the one before."""
+        if self.ended or (self._diary.durable < self._tally_page and not last_chance):
+            return
+        if tally := self.reader.last_tally(self._incarnation):
+            serial = self.reader.serial_of(tally)
+            if not self.reader.unread:  # or else it has a later serial
+                self._write_tally(tally, serial)
 
     def note_longest_block(self, last_chance: bool) -> None:
         """It may still grow after `ended`, since a rank says that it has closed before the call returns."""
@@ -165,11 +174,15 @@ class Source:
         self._write_outlived(incarnation)
         self._diary.write(RankClosed(self.reader.rank, incarnation, how))
 
-    def _write_tally(self, tally: TallyEntry, serial: int, so_far: bool = False) -> None:
+    def _write_tally(self, tally: TallyEntry, serial: int) -> None:
         self._pairs.skip(tally)
-        self._diary.write(Unrecorded(self.reader.rank, *tally, so_far, serial))
-        self._diary.counts.update({"offered": tally.samples, f"dropped/{Reason.RING_FULL}": tally.samples})
-        self._diary.note_put(self.reader.rank, tally.first_step, tally.samples, 0, 0.0)
+        if (serial, tally.samples) == self._tallied:
+            return
+        self._diary.write(Unrecorded(self.reader.rank, *tally, serial))
+        more = tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0)
+        self._tallied, self._tally_page = (serial, tally.samples), self._diary.open_page
+        self._diary.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
+        self._diary.note_put(self.reader.rank, tally.first_step, more, 0, 0.0)
 
     def _take_next(self) -> None:
         place, entry = self.reader.next()
@@ -182,7 +195,7 @@ class Source:
             self._settle(place)
         elif isinstance(entry, TallyEntry):
             self._write_tally(entry, place.serial)
-            self._settle(place)
+            self._once_durable.append((self._tally_page, partial(self.reader.mark_settled, place, False)))
         elif isinstance(entry, RelayedEntry):
             step = None if entry.step == STREAM_ENDED else entry.step
             self._diary.write(Relayed(self.reader.rank, *entry[:3], step))

@@ -109,7 +109,7 @@ class Fates:
         life = self._fold.incarnations.get((rank, incarnation))
         if life is None:
             return OPEN
-        if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded):
+        if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded.values()):
             return DROPPED[Reason.RING_FULL]
         if not life.closed and (life.last_step is None or step >= life.last_step):
             return OPEN

@@ -25,7 +25,6 @@ class CountedPuts(NamedTuple):
     first_step: int
     last_step: int
     samples: int
-    serial: int  # tells a second, equal run from a repeat of the first
 
 
 @dataclass(slots=True)
@@ -54,8 +53,7 @@ class Incarnation:
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
-    unrecorded: set[CountedPuts] = field(default_factory=set)
-    provisional: CountedPuts | None = None  # the one of those that was still growing
+    unrecorded: dict[int, CountedPuts] = field(default_factory=dict)  # by serial
 
 
 class Fold:
@@ -201,12 +199,10 @@ class Fold:
                 life.ran_past = max(life.ran_past, segment)
             case records.Relayed(rank, _, stream, number):
                 self.relayed[rank, stream][number] = row
-            case records.Unrecorded(rank, incarnation, first, last, samples, so_far, serial):
+            case records.Unrecorded(rank, incarnation, first, last, samples, serial):
                 life = self._incarnation(rank, incarnation, writer)
-                if life.provisional and life.provisional.first_step == first:
-                    life.unrecorded.discard(life.provisional)
-                life.unrecorded.add(puts := CountedPuts(first, last, samples, serial))
-                life.provisional = puts if so_far else None
+                if serial not in life.unrecorded or samples > life.unrecorded[serial].samples:
+                    life.unrecorded[serial] = CountedPuts(first, last, samples)
             case records.Superseded(process):
                 if process not in self.superseded:
                     self._follow(process)

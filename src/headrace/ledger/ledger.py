@@ -119,7 +119,7 @@ class Ledger:
         return sorted(
             UnrecordedSteps(rank, incarnation, puts.first_step, puts.last_step, puts.samples)
             for (rank, incarnation), life in self._fold.incarnations.items()
-            for puts in life.unrecorded
+            for puts in life.unrecorded.values()
         )
 
     def open_ranges(self) -> list[OpenRange]:

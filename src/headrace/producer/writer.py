@@ -162,7 +162,8 @@ class RingWriter:
         self._relayed.append(entry)
         self.begin()
         self.reclaim()
-        while self._relayed and self.slots_for_lots > 0:
+        while self._relayed and self.slots_for_lots > 1:
+            self._publish_tally()  # which the feeder expects under the next serial
             self._publish(self._relayed.popleft())
         self.end()
 

@@ -119,7 +119,7 @@ class Exporter:
         tables["unrecorded"].extend(
             (rank, incarnation, puts.first_step, puts.last_step, puts.samples)
             for (rank, incarnation), life in fold.incarnations.items()
-            for puts in sorted(life.unrecorded)
+            for puts in sorted(life.unrecorded.values())
             if rank in chosen.ranks and chosen.steps.meets(puts.first_step, puts.last_step)
         )
         for table in tables.values():

@@ -1,0 +1,40 @@
+# Sharing a step among its kinds
+
+## The ring
+
+**Problem.** Each put took all the room that it could. With 3 MB for two kinds of 2.5 MB, the first had 100% used and the second 20%.
+
+| Option | |
+|---|---|
+| At each put, leave the later kinds their proportion, as the deadline does | Not built. A kind of one large sample never fits its proportion. Rounding by chance cures that, but still favours the first put. |
+| Always take turns | Not built. Fair in the long run, but each step's mix swings between 100 : 20 and 20 : 100. |
+| Serve whichever kind has waited longest, and let the others wait for it | Not built. Pairs hold room until their target comes, so all could wait for ever. |
+| **Plan the step when it begins: one part for all, rounded by chance, in a drawn order** | Chosen: `producer/room.py`, `clients/c/src/room.c`. Three kinds that each fill 5/6 of the ring keep 38% to 42% each. |
+
+Holding room for a kind that then does not need it would drop samples that used to be kept. So a kind is planned for only once it has been
+put twice, and only at its own period. And room that came back between the puts of the last step is expected again.
+
+What is left:
+
+- A kind's first two puts, and one that breaks its period, get only a part of what the others leave. One that stops holds its room for one more step.
+- A put that is somebody's target is never held back, since two steps' samples would be lost.
+- If a feeder is slower than its rank for good, small kinds can keep the ring too full for a large whole one.
+- The table of 8,192 slots is not shared. It holds 3,968 small puts, and those after them in the step are dropped as `ring_full`.
+
+## Thousands of kinds
+
+Both libraries summed over all kinds at each put, and C also searched a list for the kind's name. They now keep running sums; turns have 256 places,
+which kinds share if there are more. Python also rings the feeder, and looks for room that has come back, only now and then late in a long step.
+Time on a core, on a machine with a load of 40 to 60:
+
+| | Before | After |
+|---|---|---|
+| C, a step of 4,000 kinds, called from Python | 249 to 335 ms | 41 to 80 ms |
+| Python, one of 3,000 plain puts with no feeder, best of five | 107 us | 70 us |
+| The same, past the deadline | 66 us | 42 us |
+| Python, a step of 4,000 plain kinds | 400 to 579 ms | 316 to 464 ms |
+| Python, a step of 4,000 whole kinds | 381 to 613 ms | 302 to 597 ms |
+
+A put past the deadline is not free, and cannot be: it must still refuse wrong arguments, and publish which samples it dropped. So a limit remains, and
+[api.md](../docs/api.md) states it. It is not enforced, since it depends on the processor, and a refusal would raise into a simulation that P1 would have held for.
+A kind is put once a step, so there is no such case as thousands of puts of one kind.
