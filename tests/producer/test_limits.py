@@ -162,7 +162,7 @@ def test_what_a_full_table_could_only_count_is_in_the_totals_while_the_rank_idle
         rows = world.keeper.of(Offered | Unrecorded)
         if world.keeper.counts["offered"] != offered:
             return False
-        return Book().write(FEEDER, *rows).read().totals()["offered"] == offered
+        return Book().write(FEEDER, *rows).read().totals()["offered"] == 10 + offered  # and its own lot
 
     world.until(lambda: has_all(80_000))
     out.put(next(steps), x=np.ones(10))  # there is still no slot
