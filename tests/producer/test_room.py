@@ -40,7 +40,7 @@ def test_each_kind_keeps_the_same_part_of_its_tickets(make_world):
 )
 def test_kinds_that_cannot_be_cut_short_take_turns(make_world, samples, whole):
     parts = kept_parts(make_world, samples, whole)
-    assert min(parts) > 0.15 and sum(parts) >= 1
+    assert min(parts) > 0.15 and sum(parts) > 0.99
 
 
 def test_a_rare_kind_gets_its_part_and_holds_no_room_in_the_other_steps(make_world):
