@@ -42,6 +42,11 @@ def is_thread_proof(optimizer: Optimizer) -> bool:
     return type(optimizer) in (SGD, Adam, AdamW) and plain and not fused
 
 
+def wake_vector_math() -> None:
+    """MKL sets itself up in its first call. If threads share that call, one may get roots of 12 bits."""
+    torch.ones(1, dtype=torch.float32, device="cpu").sqrt()
+
+
 def step_on_one_thread(optimizer: Optimizer) -> None:
     threads = torch.get_num_threads()
     if threads == 1:  # setting the count is not free: it empties PyTorch's cache of kernels

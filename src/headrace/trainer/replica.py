@@ -218,6 +218,7 @@ class TorchReplica:
 
     def _fingerprint(self) -> int:
         """Run the trial, and leave everything as it was found."""
+        optimizing.wake_vector_math()
         grads = [parameter.grad for parameter in self._parameters]
         original = self.save()
         name = type(self._optimizer).__name__
