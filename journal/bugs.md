@@ -353,8 +353,8 @@ The numbers are in [bad-links.md](bad-links.md).
 
 ## Seen, and not fixed
 
-- **etcd's memory rises by about 12 MiB over its first elections and lost links,** to about 65, and stays there. A soak allows 6.6, so one whose faults among the
-  keepers all come late can fail. It is etcd's own heap, touched for the first time: see [high-water-marks.md](high-water-marks.md#etcd-which-is-not-mended).
+- **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
+  Probably each etcd asks the other for the list of members while neither yet answers.
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).

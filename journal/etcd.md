@@ -109,3 +109,5 @@ by 7,500 times their size.
 
 No setting was changed. `--snapshot-count` is already 500, so it governs a tenth of the entries kept. `GOGC=25` was 7 MiB lower at
 50,000 swaps, but crept no less (1.5 to 4.1 MiB from 10,000 on, against about 3), and took a tenth more CPU.
+
+Soaks later failed on this, and [two settings now keep it level](high-water-marks.md#the-cure). One of them does lower the 5,000 entries, to 1,000.

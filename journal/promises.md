@@ -8,7 +8,7 @@ The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa
 
 - **[The `overload` benchmark failed three times of three,](#overload-failed)** in its first seconds: the audit found ranks blocked for over 500 ms, nearly all of it waiting
   for a core, and the trainers' bias missed its target. It is not mended. Short runs of an older commit fail too.
-- **etcd's memory is not flat: three of the last seven soaks failed on it,** seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed). It is not mended. Every other gauge was flat in all seven,
+- **etcd's memory was not flat: three of the last seven soaks failed on it,** seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed). It has since been [mended](high-water-marks.md#the-cure), which no whole soak has yet confirmed. Every other gauge was flat in all seven,
   those included on which seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) had failed. A stager with a CUDA trainer still [keeps its peak](arena.md).
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
   (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
@@ -56,7 +56,7 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed) failed** on etcd's memory, which is not. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed) failed** on etcd's memory, which was [mended after them](high-water-marks.md#the-cure). |
 | A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](#what-is-newly-promised); tests, for pinning: `system/test_memory` |
 | The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
@@ -761,7 +761,7 @@ trainer was back after 16.2 s. With a keeper destroyed too these took 9.7 s and 
 ### Seeds 8001 and 8003 failed
 
 In each, one etcd member rose in steps of 2 to 5 MiB from the seventeenth minute on, at faults among the keepers: another member was killed, the keeper
-in charge muted, or a majority cut off. That is [the known rise](high-water-marks.md#etcd-which-is-not-mended), but it needs less than was thought, since both runs had such faults in their
+in charge muted, or a majority cut off. That is [the known rise](high-water-marks.md#etcd), but it needs less than was thought, since both runs had such faults in their
 first half too. No member of the twelve ever passed 67.5 MiB. Both were still rising at the end, so these runs do not themselves show that it levels off.
 
 ### What is newly promised
@@ -814,7 +814,7 @@ No partition that left a quorum stopped versions for more than 4.3 s, and no sam
 ### Seed 9002 failed
 
 One etcd member was killed three times in the first thirteen minutes, which kept it small. It then rose from 41 to 62 MiB, through splits and pauses of the keepers.
-That is [the known rise](high-water-marks.md#etcd-which-is-not-mended). Another member touched 70.4 MiB, and ended at 63.1. The run's log and gauges were kept, but not its directory.
+That is [the known rise](high-water-marks.md#etcd). Another member touched 70.4 MiB, and ended at 63.1. The run's log and gauges were kept, but not its directory.
 
 ### Overload failed
 
