@@ -264,7 +264,7 @@ Found by starting, stopping, copying and damaging small runs from the command li
 | With a wrong secret, `status` and `stop` said to start the keepers. A feeder with no free descriptor said that its ranks had the wrong secret. | Those slips | Each names its cause, and roles lift their soft limit on descriptors |
 | With `run.keepers` edited by hand, a run waited for ever, and `status` blamed the disk. With one address changed it ran, on an etcd of four seats and three members. | Shortening, reordering and renaming the list | Each keeper notes the list, and refuses another |
 | With all of etcd's directories put back from old copies, only a log said why nothing happened | Doing so | It is the run's `error` |
-| A keeper whose directory was deleted ran on and stored nothing, while the run was called healthy | `rm -r` | It exits, and is refilled when it starts again |
+| A keeper whose directory was deleted ran on and stored nothing, while the run was called healthy | `rm -r` | It exits, and is refilled when it starts again. It leaves its head there, so that keepers who all lose theirs stop with an error. |
 | **A plain AdamW was refused as not reproducible, in 4 starts of 870 on two threads.** When threads share a process's first call of MKL's vector math, one of them can get square roots that are off by 0.03%: in 6 of 2,741 processes on two threads, and 37 of 1,514 on six. | A trainer that was restarted in a test of something else | One root is taken on one thread first: 0 of 3,153 |
 | With `--resume` on one keeper of three, another could take charge and dismiss everybody, and the first waited alone | Doing so | Pulses carry the wish. It counts only with keepers that have not seen the run open, so a late one cannot undo the next close. |
 | While etcd could not run, `headrace run` printed nothing. On a disk with no room for `run.toml` it ended in a traceback, and left an empty secret that every later try refused. | A small tmpfs | It says how long no keeper has been in charge, and what room is left. A secret that cannot be written is removed. |

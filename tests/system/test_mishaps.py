@@ -5,12 +5,11 @@ import shutil
 import subprocess
 
 import pytest
-from msgspec.structs import replace
 
 import headrace
 from headrace.core.messages import Ask
+from headrace.core.records import Head
 from headrace.ledger.keepers import ask
-from headrace.ledger.source import heads_on_disk
 from headrace.wire.run import Run
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
@@ -47,15 +46,14 @@ def test_what_is_lost_on_every_keeper_is_said_and_takes_nothing_else_with_it(rig
 
 
 def test_a_keeper_notices_what_was_done_to_its_directory_or_its_address(tmp_path):
-    def keeper_is_back():
-        return "keeper-0" in run.exit_codes() and run.status().get("live")
-
     keeper, settings = tmp_path / "keeper-0", tmp_path / "run.toml"
-    with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
-        until(lambda: run.status().get("live"))
+    with headrace.LocalRun(tmp_path, feeders=0) as run:
+        until(lambda: run.status().get("groups"))
         keeper.rename(tmp_path / "deleted")
-        until(keeper_is_back)
-        headrace.stop(tmp_path)
+        with pytest.raises(headrace.HeadraceError, match="lost etcd's data"):  # and it begins no new run
+            run.wait(PATIENCE_S)
+    shutil.rmtree(keeper)
+    (tmp_path / "deleted").rename(keeper)
 
     before = settings.read_text()
     settings.write_text(before.replace("127.0.0.1", "localhost"))
@@ -65,10 +63,7 @@ def test_a_keeper_notices_what_was_done_to_its_directory_or_its_address(tmp_path
     assert moved.returncode == 2 and "only with `headrace move`" in moved.stderr
     settings.write_text(before)
 
-    shutil.rmtree(keeper / "etcd")
-    (tmp_path / "deleted" / "etcd").rename(keeper / "etcd")
-    head = heads_on_disk(Run.open(tmp_path))[0]
-    (keeper / "head.json").write_bytes(replace(head, serial=head.serial + 1000).to_json())
+    (keeper / "head.json").write_bytes(Head(serial=1000).to_json())
     with (
         headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run,
         pytest.raises(headrace.HeadraceError, match="etcd has forgotten"),

@@ -7,7 +7,7 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile
-from headrace.core.records import Phase
+from headrace.core.records import Head, Phase
 from headrace.keeper.election import Election
 from headrace.keeper.interfaces import Contents, Disk, Store
 from headrace.keeper.peers import Peers
@@ -46,6 +46,10 @@ class Keeper(Receiver):
         self.term: Term | None = None
         self._open_at = self._peers.clock()
         self._tick()
+
+    @property
+    def head(self) -> Head:
+        return self._peers.head
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         match message:

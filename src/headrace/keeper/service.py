@@ -1,11 +1,12 @@
 """The keeper's process, with its etcd member beside it."""
 
+import contextlib
 import os
 import sys
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
-from headrace.keeper.disk import FileDisk
+from headrace.keeper.disk import HEAD_FILE, FileDisk, replace_durably
 from headrace.keeper.etcd.gateway import Gateway
 from headrace.keeper.etcd.member import Member
 from headrace.keeper.etcd.move import check_not_moved
@@ -43,7 +44,7 @@ def _serve(run: Run, index: int, resume: bool) -> None:
     keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     Tidying(world, lambda: keeper.term.scribe.head.term if keeper.term else None)
-    _exit_without(run.keeper_lock(index), world)
+    _exit_without(run.keeper_lock(index), world, keeper)
     member.start()
     try:
         world.run()
@@ -51,12 +52,16 @@ def _serve(run: Run, index: int, resume: bool) -> None:
         member.stop()
 
 
-def _exit_without(lock: Path, world: RealHost) -> None:
+def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
     """With its directory deleted, etcd would go on vouching for files that no longer exist."""
 
     def looked(there: bool) -> None:
-        if not there:
-            sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
-        world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world))
+        if there:
+            return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world, keeper))
+        # If the others' are gone too, the head keeps them all from beginning a new run.
+        with contextlib.suppress(OSError):
+            lock.parent.mkdir(mode=0o700, exist_ok=True)
+        replace_durably(lock.with_name(HEAD_FILE), memoryview(keeper.head.to_json()))
+        sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
 
     world.in_thread(lambda: os.path.exists(lock), looked)

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
+from headrace.core.messages import Ask
 from headrace.core.records import FileRef, Phase
 from headrace.launch.aftermath import see_out
 from headrace.launch.children import Children, command_of
@@ -22,6 +23,7 @@ from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger import client
+from headrace.ledger.keepers import ask
 from headrace.ledger.vigil import last_close, phase_on_disk
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
@@ -166,10 +168,12 @@ class LocalRun:
 
     def status(self) -> dict[str, Any]:
         """As `headrace.status`, but empty while there is nothing to tell."""
-        try:
+        with contextlib.suppress(HeadraceError, OSError):
             return client.status(self.directory)
-        except (HeadraceError, OSError):
-            return {}
+        with contextlib.suppress(HeadraceError):  # what spoilt the records may also have stopped the keepers
+            if error := ask(Run.open(self.directory), Ask(), client.REPLY_S).error:
+                return {"error": error}
+        return {}
 
     def _finish_earlier_close(self, run: Run) -> None:
         """A launch that was cut short while draining left a run that would close under the new simulation."""
