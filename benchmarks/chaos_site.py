@@ -194,9 +194,8 @@ class Site:
     def throttled(self, node: str) -> Iterator[None]:
         """Slow what a node sends, so that a transfer lasts long enough to be hit."""
         tc = [*self._enter(node), "tc", "qdisc"]
-        slowed = "network" not in self.lacks and works(
-            *tc, "add", "dev", "eth0", "root", "netem", "rate", "16mbit"
-        )
+        bucket = ["tbf", "rate", "16mbit", "burst", "128kb", "latency", "750ms"]  # not every kernel has netem
+        slowed = "network" not in self.lacks and works(*tc, "add", "dev", "eth0", "root", *bucket)
         try:
             yield
         finally:
