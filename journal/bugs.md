@@ -340,6 +340,7 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 | After `load_state_dict(assign=True)` nothing was trained, and the checkpoint that was committed could not be loaded | That call, after making the `Trainer` | Parameters that were replaced, moved or converted raise at the loop's start, the first step and every save |
 | After `close`, a new `Trainer` on the same optimizer was refused as another model, since its trial began from trained state | Leaving and joining in one process | It takes the first one's result |
 | `trainer.step` inside a compiled function crashed in the compiler. In inference mode it left a batch that could not be trained on. | Such loops | Headrace's calls run outside both |
+| `SparseAdam` and `Adam` wrapped as one were refused, and the hooks of wrapped optimizers saw the trial's steps | Such a wrapper | Optimizers are looked for inside it |
 
 ## Bad links
 

@@ -557,3 +557,26 @@ def test_parameters_that_were_replaced_or_converted_are_neither_trained_nor_save
     for call in (replica.start, replica.save):
         with pytest.raises(HeadraceError, match="replaced, moved or converted"):
             call()
+
+
+def test_wrapped_optimizers_may_include_a_sparse_one_and_their_hooks_see_no_trial():
+    def build():
+        return nn.Sequential(nn.Embedding(5, 4, sparse=True), mlp())
+
+    class SparseAndDense(Both):
+        def __init__(self, parameters, lr):
+            table, *rest = parameters
+            self.parts = [optim.SparseAdam([table], lr), optim.Adam(rest, lr)]
+            self.parts[1].register_step_post_hook(lambda *_: steps.append(1))
+
+    steps = []
+    model, replica = make(build, SparseAndDense)
+    assert not steps
+    plain = copy.deepcopy(model)
+    alone = SparseAndDense(plain.parameters(), 0.01)
+    for rows in torch.tensor([[1, 3], [3, 4]]):
+        replica.apply(offer(model, replica, rows) / 2, 0.0)
+        plain.zero_grad()
+        plain(rows).square().mean().backward()
+        alone.step()
+    torch.testing.assert_close(model.state_dict(), plain.state_dict())

@@ -16,7 +16,7 @@ from headrace.wire import snapshot
 class Device:
     pins = False  # whether it may pin the memory that is shared with it, whose pages must then stay
 
-    def gradients(self, parameters: list[Tensor], sparse: bool, halved: bool) -> Gradients:
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
         return Gradients(parameters, sparse, halved)
 
     def digest(self, state: Any) -> int:

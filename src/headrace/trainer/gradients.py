@@ -24,9 +24,9 @@ def as_real(tensor: Tensor) -> Tensor:
 
 class Gradients:
     def __init__(
-        self, parameters: list[Tensor], sparse: bool, halved: bool, device: torch.device = HOST
+        self, parameters: list[Tensor], sparse: set[Tensor], halved: bool, device: torch.device = HOST
     ) -> None:
-        """With `sparse`, the optimizer is handed only the rows that are not zero."""
+        """For those in `sparse`, the optimizer is handed only the rows that are not zero."""
         self.parameters, self._sparse = parameters, sparse
         reals = [as_real(parameter.detach()) for parameter in parameters]
         self._dtype = torch.float64 if any(real.dtype == torch.float64 for real in reals) else torch.float32
@@ -107,7 +107,7 @@ class Gradients:
                 grad = view if viewable else torch.empty_like(parameter)
                 if not viewable:
                     as_real(grad).copy_(view)
-                parameter.grad = grad.to_sparse(1) if self._sparse else grad
+                parameter.grad = grad.to_sparse(1) if parameter in self._sparse else grad
 
 
 def _as_bfloat16(packed: NDArray[Any]) -> Tensor:

@@ -8,7 +8,7 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.optim import SGD, Adam, AdamW, Optimizer
+from torch.optim import SGD, Adam, AdamW, Optimizer, SparseAdam
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.trainer.gradients import as_real
@@ -17,6 +17,27 @@ from headrace.wire import snapshot
 
 def parameters_of(optimizer: Optimizer) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def optimizers_in(optimizer: Optimizer) -> list[Optimizer]:
+    """Itself, and those that it wraps: as attributes, or in one that is a list, tuple or dictionary."""
+    found = [optimizer]
+    for value in getattr(optimizer, "__dict__", {}).values():
+        held = (
+            value.values()
+            if isinstance(value, dict)
+            else value
+            if isinstance(value, list | tuple)
+            else [value]
+        )
+        found += [inner for inner in held if isinstance(inner, Optimizer)]
+    return list({id(each): each for each in found}.values())
+
+
+def wanting_sparse(optimizer: Optimizer) -> set[Tensor]:
+    """The parameters whose optimizer takes only sparse gradients."""
+    sparse = [each for each in optimizers_in(optimizer) if isinstance(each, SparseAdam)]
+    return {parameter for each in sparse for parameter in parameters_of(each)}
 
 
 def shaped_like_weights(optimizer: Optimizer) -> list[Tensor]:
@@ -133,12 +154,9 @@ def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:
 def hooks_suspended(optimizer: Optimizer) -> Iterator[None]:
     """Step hooks, the optimizer's own and the global ones, see nothing of what happens in here."""
     module = import_module("torch.optim.optimizer")
-    tables = [
-        getattr(optimizer, "_optimizer_step_pre_hooks", {}),
-        getattr(optimizer, "_optimizer_step_post_hooks", {}),
-        module._global_optimizer_pre_hooks,
-        module._global_optimizer_post_hooks,
-    ]
+    tables = [module._global_optimizer_pre_hooks, module._global_optimizer_post_hooks]
+    for each in optimizers_in(optimizer):
+        tables += [getattr(each, f"_optimizer_step_{when}_hooks", {}) for when in ("pre", "post")]
     kept = [OrderedDict(table) for table in tables]
     for table in tables:
         table.clear()

@@ -16,7 +16,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.optim import Optimizer, SparseAdam
+from torch.optim import Optimizer
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
@@ -59,7 +59,7 @@ class TorchReplica:
         self._outside = [p for p in optimized if p not in inside]
         self._parameters = [*inside, *self._outside]
         self.device = device_of(self._parameters)
-        sparse, halved = isinstance(optimizer, SparseAdam), wire_dtype == "bfloat16"
+        sparse, halved = optimizing.wanting_sparse(optimizer), wire_dtype == "bfloat16"
         self._gradients = self.device.gradients(trained, sparse, halved)
         self._constants = [buffer for buffer in model.buffers() if buffer.layout is not torch.strided]
 

@@ -27,7 +27,7 @@ class Gpu(Device):
     def _side_stream(self) -> torch.cuda.Stream:
         return torch.cuda.Stream(self._device)  # type: ignore[no-untyped-call]
 
-    def gradients(self, parameters: list[Tensor], sparse: bool, halved: bool) -> Gradients:
+    def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
         return DeviceGradients(parameters, sparse, halved, self._pinning)
 
     def digest(self, state: Any) -> int:

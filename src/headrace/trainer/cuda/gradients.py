@@ -14,7 +14,7 @@ NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 
 
 class DeviceGradients(Gradients):
-    def __init__(self, parameters: list[Tensor], sparse: bool, halved: bool, pinning: Pinning) -> None:
+    def __init__(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool, pinning: Pinning) -> None:
         super().__init__(parameters, sparse, halved, pinning.device)
         self._pinning, self._views = pinning, self._views_of(self._flat)
         self._wire = torch.empty_like(self._flat, dtype=torch.bfloat16) if self.pairs else self._flat
