@@ -14,8 +14,21 @@
 Holding room for a kind that then does not need it would drop samples that used to be kept. So a kind is planned for only once it has been
 put twice, and only at its own period. And room that came back between the puts of the last step is expected again.
 
+On real runs with that 3 MB ring, Python and C alike, as shares used of the first kind and the second:
+
+| The second kind is | First | Second |
+|---|---|---|
+| As the first | 60% | 59% |
+| Whole | 46% to 56% | 47% to 64% |
+| Of a size drawn anew in each step, from 5 to 60 samples, as is the first | 68% to 71% | 57% to 58% |
+| A pair, of 1.1 MB a step | 67% to 71% | 10% to 16% |
+
+The first plan got the last two wrong. It gave 78% and 51%, as a put that had grown still took its planned part. And it gave the pair nothing, twice over:
+the first kind's bytes counted against the pair's room for two, and its target was granted gaps too small to use.
+
 What is left:
 
+- A pair needs two steps' luck, so it fares worse than other kinds. And only the later kinds' sizes are guesses, which favours the first a little.
 - A kind's first two puts, and one that breaks its period, get only a part of what the others leave. One that stops holds its room for one more step.
 - A put that is somebody's target is never held back, since two steps' samples would be lost.
 - If a feeder is slower than its rank for good, small kinds can keep the ring too full for a large whole one.

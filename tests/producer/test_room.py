@@ -1,6 +1,7 @@
 """Kinds share a ring that is too small for their step."""
 
 from collections import Counter
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -50,3 +51,15 @@ def test_a_rare_kind_gets_its_part_and_holds_no_room_in_the_other_steps(make_wor
 
 def test_nothing_is_held_back_if_the_ring_empties_between_the_kinds(make_world):
     assert kept_parts(make_world, {"a": 100, "b": 100}, drains_between=True) == [1, 1]
+
+
+def test_a_pair_that_is_put_after_a_large_kind_still_gets_turns(make_world):
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out, kept = world.producer(), []
+    out.declare("pair", tile=(1,), target_after=1)
+    for step in range(3 * STEPS):
+        first = out.put(step, "a", x=np.ones((100, KB), "u1"))
+        kept.append(out.put(step, "pair", x=np.ones((4, 8 * KB), "u1")).kept)
+        world.until(lambda first=first: first.staged)
+    assert any(map(all, pairwise(kept)))

@@ -56,7 +56,9 @@ static void make_room(Rank *rank, const Put *put) {
     /* Twice what waits for a target, since the gaps between large pieces are of no use. */
     hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->awaited_bytes);
     hr_reclaim(&rank->writer);
-    if (put->is_first) hr_plan_room(&rank->room, rank->kinds.newest, &rank->writer);
+    if (!put->is_first) return;
+    hr_plan_room(&rank->room, rank->kinds.newest, &rank->writer);
+    rank->passing_bytes = 0;
 }
 
 static Need need_of(const Put *put, int64_t wanted, bool is_target) {
@@ -76,7 +78,10 @@ static double copy(Rank *rank, Put *put, const Lottery *lottery, int64_t allowed
     }
     if (!lot->wanted && !(is_target && lot->samples)) return 1;
     int64_t bytes = hr_whole_bytes(&put->fields, declared);
-    if (!is_target && (!allowed || (declared->target_after && !hr_has_room_for_two(&rank->writer, bytes)))) {
+    /* Not this step's other kinds, or a pair that is put after them would never start. */
+    int64_t held = MAX(rank->awaited_bytes, rank->writer.extents.in_use - rank->passing_bytes);
+    bool crowds_targets = declared->target_after && !hr_has_room_for_two(&rank->writer, held, bytes);
+    if (!is_target && (!allowed || crowds_targets)) {
         lot->cut_reason = CUT_RING_FULL; /* it would take the room that other kinds or the targets need */
         return 1;
     }
@@ -128,6 +133,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         lot->wanted = wanted;
         done = copy(rank, put, &lottery, allowed, is_target);
     }
+    for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
+        rank->passing_bytes += writer->chunks[i].bytes;
     rank->awaited_bytes = awaited_by_others + put->kind->awaited_bytes;
     hr_finish_copying();
     double elapsed_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);

@@ -14,6 +14,7 @@ typedef struct {
     Budget budget, next_budget;
     Room room;
     int64_t step, step_bytes, awaited_bytes;
+    int64_t passing_bytes; /* what this step has copied that waits for no target */
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
 } Rank;
 

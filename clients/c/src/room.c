@@ -25,7 +25,13 @@ static int64_t scaled(int64_t number, int64_t by, int64_t over) {
     return (int64_t)MIN(MAX_LOT_BYTES, (__int128)number * MAX(0, by) / over);
 }
 
-static int64_t free_bytes(const Writer *writer) { return writer->extents.capacity - writer->extents.in_use; }
+/* A large piece has no use for small gaps, so it could not count on a grant of those. */
+static int64_t free_bytes(const Room *room, const Extents *extents) {
+    int64_t at_top = extents->capacity - extents->top, gaps = at_top >= room->large_piece ? at_top : 0;
+    for (int at = 0; room->large_piece && at < extents->hole_count; at++)
+        if (extents->holes[at].bytes >= room->large_piece) gaps += extents->holes[at].bytes;
+    return room->large_piece && gaps ? gaps : extents->capacity - extents->in_use;
+}
 
 static int by_place(const void *one, const void *other) {
     double first = ((const InLine *)one)->place, second = ((const InLine *)other)->place;
@@ -65,14 +71,17 @@ void hr_plan_room(Room *room, Kind *kinds, const Writer *writer) {
                    .reclaimed_before = writer->reclaimed_bytes,
                    .random = (uint64_t)writer->incarnation};
     size_t due = 0;
+    int64_t all_free = free_bytes(room, &writer->extents);
     for (Kind *kind = kinds; kind; kind = kind->next) {
         if (kind->claim.due_turn != room->turn) continue;
         kind->claim.part = 1;
         kind->claim.granted = kind->claim.need.bytes;
         room->granted = MIN(MAX_LOT_BYTES, room->granted + kind->claim.granted);
+        int64_t piece = kind->claim.need.bytes / kind->claim.need.pieces;
+        if (FEW_PIECES * piece > all_free) room->large_piece = MAX(room->large_piece, piece);
         due++;
     }
-    int64_t left = free_bytes(writer) + room->expected;
+    int64_t left = free_bytes(room, &writer->extents) + room->expected;
     if (room->granted > left) ration(room, kinds, due, left);
 }
 
@@ -84,9 +93,10 @@ int64_t hr_allowed_pieces(Room *room, Kind *kind, Need need, const Writer *write
     kind->claim = (Claim){.last_turn = room->turn, .need = need};
     if (need.pieces && planned.last_turn) kind->claim.due_turn = 2 * room->turn - planned.last_turn;
     room->came_in_time = MIN(came_back, room->came_in_time + need.bytes);
-    int64_t left = free_bytes(writer) + MAX(0, room->expected - came_back);
+    int64_t left = free_bytes(room, &writer->extents) + MAX(0, room->expected - came_back);
     if (room->granted <= 0 || !need.pieces || need.bytes <= left - room->granted) return need.pieces;
-    double part = is_due ? planned.part : (double)left / (double)(need.bytes + room->granted);
+    double part = is_due ? planned.part : 1;
+    part *= (double)left / (part * (double)need.bytes + (double)room->granted);
     int64_t own = round_by_chance(room, need.pieces, part);
     return MAX(own, scaled(need.pieces, left - room->granted, need.bytes));
 }

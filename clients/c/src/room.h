@@ -8,6 +8,7 @@ typedef struct {
     int64_t expected, came_in_time;
     int64_t reclaimed_before; /* the writer's count when the step began */
     uint64_t random;
+    int64_t large_piece; /* the bytes of the largest that is due, if it is large */
 } Room;
 
 void hr_plan_room(Room *room, Kind *kinds, const Writer *writer);

@@ -180,8 +180,8 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples) {
     else store_tally(writer, tally);
 }
 
-bool hr_has_room_for_two(const Writer *writer, int64_t bytes) {
-    return writer->extents.in_use + 2 * bytes <= writer->data_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
+bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes) {
+    return held_bytes + 2 * bytes <= writer->data_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
 }
 
 static bool find_room(Writer *writer, int64_t bytes, int64_t *offset) {

@@ -56,8 +56,8 @@ bool hr_catch_up(Writer *writer);
 /* Counts a lot for which there is no slot. */
 void hr_tally(Writer *writer, int64_t step, int64_t samples);
 
-/* Whether two lots of this size would fit, if the ring grew as far as it can. */
-bool hr_has_room_for_two(const Writer *writer, int64_t bytes);
+/* Whether two lots of this size would fit beside what is held, if the ring grew as far as it can. */
+bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes);
 
 /* Room for tickets lo..hi-1 of the coming lot, or NULL. */
 char *hr_add_chunk(Writer *writer, int64_t lo, int64_t hi, int64_t bytes);

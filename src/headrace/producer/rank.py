@@ -56,7 +56,8 @@ class Rank:
         self.budget = Budget(config.simulation.deadline_ms / 1e3)
         self._step: int | None = None
         self._step_bytes = self._looks_left = 0
-        self._room = Room(random)
+        self._passing_bytes = 0  # what this step has copied that waits for no target
+        self._room = Room(self.writer, random)
         self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
         self._declared: dict[str, Declaration] = {}
         self._awaited = Awaited()
@@ -101,7 +102,8 @@ class Rank:
         if budget.puts < RECLAIMING_PUTS or writer.slots_for_lots < 4:
             self._reclaim()
         if is_first:
-            self._room.begin_step(writer.free_bytes)
+            self._room.begin_step()
+            self._passing_bytes = 0
 
         lot = Lot(self.rank, self.incarnation, step, kind, fields.count)
         lottery = Lottery(self._config.run.seed, lot)
@@ -131,6 +133,8 @@ class Rank:
         kept = chunks[-1][1] if chunks else 0
         if kept and target_after:
             self._awaited.add(kind, step + target_after, chunks[0][3])
+        elif not target_after:
+            self._passing_bytes += sum(chunk[3] for chunk in chunks)
         self._charge(kind, done)
         entry = LotEntry(
             self.incarnation, step, lot.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
@@ -181,9 +185,9 @@ class Rank:
             self._room.note_came_back(in_use - writer.extents.in_use)
 
     def _allowance(self, kind: str, need: Need) -> int:
-        if self._room.is_tight(need.nbytes, self.writer.free_bytes):
+        if self._room.is_tight(need.nbytes):
             self._reclaim()
-        return self._room.allowance(kind, need, self.writer.free_bytes)
+        return self._room.allowance(kind, need)
 
     def _copy(
         self, fields: Fields, lottery: Lottery, wanted: int, stop_at: float, chunks: list[Chunk]
@@ -229,10 +233,12 @@ class Rank:
         return Reason.DEADLINE, done
 
     def _has_room_for_two(self, whole: Whole) -> bool:
+        """Not counting this step's other kinds, or a pair that is put after them would never start."""
         writer, nbytes = self.writer, whole.room_bytes
         if writer.extents.in_use + 2 * nbytes > len(writer.data):
             self._reclaim()
-        return writer.extents.in_use + 2 * nbytes <= len(writer.data) and writer.slots_for_lots >= 4
+        held = max(self._awaited.nbytes, writer.extents.in_use - self._passing_bytes)
+        return held + 2 * nbytes <= len(writer.data) and writer.slots_for_lots >= 4
 
     def _take(self, nbytes: int, chunks: list[Chunk]) -> int | None:
         """Room for one more chunk, if there are also slots for it and its lot."""

@@ -13,6 +13,8 @@ from collections import defaultdict
 from random import Random
 from typing import NamedTuple
 
+from headrace.producer.writer import RingWriter
+
 FEW_PIECES = 8  # such kinds are granted first, since finer ones can fill what they leave
 
 
@@ -22,8 +24,9 @@ class Need(NamedTuple):
 
 
 class Room:
-    def __init__(self, random: Random) -> None:
-        self._random = random
+    def __init__(self, writer: RingWriter, random: Random) -> None:
+        self._writer, self._random = writer, random
+        self._large_piece = 0  # the bytes of the largest that is due, if it is large
         self._turn = 0  # counts steps, whatever their numbers
         self._last_turn: dict[str, int] = {}
         self._due: defaultdict[int, dict[str, Need]] = defaultdict(dict)  # by turn
@@ -31,35 +34,45 @@ class Room:
         self._granted = 0
         self._expected = self._came_back = self._came_in_time = 0
 
-    def begin_step(self, free: int) -> None:
+    def begin_step(self) -> None:
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
         needs = self._due.pop(self._turn, {})
+        extents, piece = self._writer.extents, max([size // pieces for pieces, size in needs.values()] or [0])
+        self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {kind: (1.0, need.nbytes) for kind, need in needs.items()}
-        if sum(need.nbytes for need in needs.values()) > free + self._expected:
-            self._ration(needs, free + self._expected)
+        if sum(need.nbytes for need in needs.values()) > self._free() + self._expected:
+            self._ration(needs, self._free() + self._expected)
         self._granted = sum(nbytes for _, nbytes in self._grants.values())
 
     def note_came_back(self, nbytes: int) -> None:
         self._came_back += nbytes
 
-    def is_tight(self, nbytes: int, free: int) -> bool:
+    def is_tight(self, nbytes: int) -> bool:
         """Whether room that has come back could change what a put may take."""
-        return nbytes + self._granted > free
+        return nbytes + self._granted > self._free()
 
-    def allowance(self, kind: str, need: Need, free: int) -> int:
+    def allowance(self, kind: str, need: Need) -> int:
         """How many of its pieces this put may take. Call it once for every put."""
-        part, granted = self._grants.pop(kind, (None, 0))
+        part, granted = self._grants.pop(kind, (1.0, 0))
         self._granted -= granted
         if need.pieces and (last := self._last_turn.get(kind)):
             self._due[2 * self._turn - last][kind] = need
         self._last_turn[kind] = self._turn
         self._came_in_time = min(self._came_back, self._came_in_time + need.nbytes)
-        left = free + max(0, self._expected - self._came_back)
+        left = self._free() + max(0, self._expected - self._came_back)
         if self._granted <= 0 or not need.pieces or need.nbytes <= left - self._granted:
             return need.pieces
-        part = left / (need.nbytes + self._granted) if part is None else part
+        part *= left / (part * need.nbytes + self._granted)  # in case its size is not as planned
         return max(need.pieces * (left - self._granted) // need.nbytes, self._round(need.pieces, part))
+
+    def _free(self) -> int:
+        """A large piece has no use for small gaps, so it could not count on a grant of those."""
+        extents = self._writer.extents
+        if not self._large_piece:
+            return extents.capacity - extents.in_use
+        gaps = [len(gap) for gap in extents.free(self._large_piece) if len(gap) >= self._large_piece]
+        return sum(gaps) or extents.capacity - extents.in_use
 
     def _ration(self, needs: dict[str, Need], left: int) -> None:
         self._grants = dict.fromkeys(needs, (0.0, 0))

@@ -63,10 +63,6 @@ class RingWriter:
         return bool(self._header[ring.REFUSED])
 
     @property
-    def free_bytes(self) -> int:
-        return self.extents.capacity - self.extents.in_use
-
-    @property
     def slots_for_lots(self) -> int:
         return self._slots_left - self._spare_slots
 
