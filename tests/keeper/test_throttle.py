@@ -1,5 +1,6 @@
 """The keep rate against a model of the buffers: bursts come in, and training drains them evenly."""
 
+import numpy as np
 import pytest
 
 from headrace.keeper.throttle import Throttle
@@ -60,3 +61,19 @@ def test_a_flood_that_queues_in_the_rings_is_shed_though_the_buffers_look_roomy(
 
 def test_a_queue_that_never_moves_does_not_starve_the_trainers():
     assert rate_with(fill=0.0, queued=1.0, overload=3) > 1 / 3
+
+
+def test_the_rate_does_not_follow_the_luck_of_a_few_huge_samples():
+    """Buffers have room for 32, which come by lottery among small ones and leave with them, at random."""
+    random, throttle = np.random.default_rng(0), Throttle(1.0)
+    small, huge, used, rates = 0.0, 0, 0, []
+    for tick in range(2000):
+        small += 20 * throttle.rate * TICK_S  # in units of one huge sample's company
+        huge += random.poisson(20 * throttle.rate * TICK_S)
+        taken = min(1.0, 6 * TICK_S / small)
+        gone = random.binomial(huge, taken)
+        small, huge, used = small * (1 - taken), huge - gone, used + gone
+        throttle.update(tick * TICK_S, used * 1000, huge / 32, 32_000, 20_000, TICK_S, grain=1 / 32)
+        rates.append(throttle.rate)
+    assert np.mean(rates[200:]) == pytest.approx(0.3, rel=0.05)
+    assert np.std(rates[200:]) < 0.05

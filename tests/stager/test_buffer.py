@@ -151,3 +151,12 @@ def test_a_few_batches_mix_the_ranks_better_than_a_shuffle_though_samples_travel
     fair = offered / offered.sum()
     shuffled = np.random.default_rng(0).multinomial(len(ranks), fair, 16) / len(ranks)
     assert np.abs(np.bincount(ranks) / len(ranks) - fair).sum() < np.abs(shuffled - fair).sum(1).mean()
+
+
+def test_the_grain_is_that_of_the_blocks_with_most_of_the_bytes():
+    shop = Shop(unseen_mb=32)
+    shop.add(0, 0, 100, 1, width=8)
+    shop.add(1, 1, 8, 1, width=2 * MB)
+    assert shop.buffer.grain == pytest.approx(1 / 16, rel=0.02)
+    shop.buffer.drop_born_before(2, Reason.TOO_OLD)
+    assert shop.buffer.grain == 0

@@ -152,6 +152,7 @@ class Feeders:
                 capacity=capacity,
                 demand=demand,
                 step_s=max(statistics.median(steps_s or [0.0]), cycle_s(flows)),
+                grain=statistics.fmean(status.grain for status in fed) / len(fed),
                 queued=self._queued(capacity / (1 - held_out)),
             )
             books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand

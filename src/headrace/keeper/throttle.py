@@ -14,6 +14,10 @@ TARGET_FILL, START_FILL = 0.7, 0.9
 MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
 MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
 MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no step goes unseen
+SMOOTH_BLOCKS, MAX_SLOWING = (
+    128,
+    4.0,
+)  # buffers of fewer fill by jumps, and are followed more slowly
 MAX_QUEUED = 0.5  # of the fill, so that nodes that are cut off from the stagers cannot starve the rest
 
 
@@ -33,16 +37,17 @@ class Throttle:
         demand: float,
         step_s: float,
         queued: float = 0.0,
+        grain: float = 0.0,
     ) -> None:
         """`used_bytes` is a running total; `demand` is the bytes a second kept for each unit of rate.
 
-        `queued` is what the rings would add to `fill`.
+        `queued` is what the rings would add to `fill`, and `grain` what a usual block does.
         """
-        history = self._history
+        history, slowing = self._history, min(max(1.0, SMOOTH_BLOCKS * grain), MAX_SLOWING)
         if not history or (not history[-1][2] and used_bytes == history[0][1]):
             self._idle_at = now
         history.append((now, used_bytes, fill))
-        while len(history) > 2 and now - history[1][0] >= max(MIN_WINDOW_S, 2 * step_s):
+        while len(history) > 2 and now - history[1][0] >= max(slowing * MIN_WINDOW_S, 2 * step_s):
             history.popleft()
         peak = max(earlier for at, _, earlier in history if now - at <= 1.1 * step_s)
         elapsed_s = now - history[0][0]
@@ -51,6 +56,6 @@ class Throttle:
         if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and max(peak, fill + queued) < START_FILL):
             return
         peak = max(peak, fill + min(queued, MAX_QUEUED))
-        gain = max(capacity / max(MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
+        gain = max(capacity / max(slowing * MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
         supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
         self.rate = min(1.0, supply / demand)

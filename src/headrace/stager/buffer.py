@@ -68,6 +68,7 @@ class Shelf:
 
     def __init__(self, capacity: float, key: Callable[[Stock], float]) -> None:
         self.capacity, self.nbytes = capacity, 0
+        self.squares = 0  # of the blocks' bytes, summed
         self.stocks: list[Stock] = []
         self._key = key
         self._place: dict[float, int] = {}  # by luck, which is a block's name too
@@ -80,6 +81,7 @@ class Shelf:
         self._place[stock.luck] = len(self.stocks)
         self.stocks.append(stock)
         self.nbytes += stock.nbytes
+        self.squares += stock.nbytes**2
         heapq.heappush(self._heap, (-self._key(stock), stock.luck))
         if len(self._heap) > 2 * len(self.stocks) + 64:
             self._heap = sorted((-self._key(kept), kept.luck) for kept in self.stocks)
@@ -87,6 +89,7 @@ class Shelf:
     def remove(self, stock: Stock) -> None:
         place, last = self._place.pop(stock.luck), self.stocks.pop()
         self.nbytes -= stock.nbytes
+        self.squares -= stock.nbytes**2
         if last is not stock:
             self.stocks[place], self._place[last.luck] = last, place
 
@@ -167,6 +170,11 @@ class ReplayBuffer:
     def payload(self) -> float:
         """The share of `fill` that is not overhead."""
         return 1 - BLOCK_OVERHEAD_BYTES * len(self._unseen.stocks) / max(1, self._unseen.nbytes)
+
+    @property
+    def grain(self) -> float:
+        """The size of the block that an unseen byte is in, on average, as a share of the buffer."""
+        return self._unseen.squares / max(1, self._unseen.nbytes) / self._unseen.capacity
 
     @property
     def reservoir_fill(self) -> float:

@@ -187,6 +187,7 @@ class Stager(Receiver):
             # A stager with no trainer takes a little: that is all the room there is before trainers come.
             appetite=sum(seat.scale for seat in active) * room**2 + 0.01 * room + 1e-4,
             payload=self._dealer.buffer.payload,
+            grain=self._dealer.buffer.grain,
             batch_s=min((seat.turnaround_s / seat.scale for seat in active), default=0.0),
         )
         self._uplink.send_status(status)

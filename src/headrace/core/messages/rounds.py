@@ -106,6 +106,7 @@ class Status(Message):
     appetite: float
     payload: Amount = 1.0  # how much of that fill is the samples' own bytes
     batch_s: float = 0.0  # what its fastest trainer needs for a batch of full size, if that is known
+    grain: Amount = 0.0  # see ReplayBuffer.grain
 
 
 class Pages(Message):
