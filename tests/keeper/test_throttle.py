@@ -59,6 +59,13 @@ def test_a_flood_that_queues_in_the_rings_is_shed_though_the_buffers_look_roomy(
     assert rate_with(fill=0.2, queued=0.8, overload=10) == pytest.approx(0.1)
 
 
+def test_a_light_load_that_waited_in_the_rings_is_not_counted_twice_as_it_arrives():
+    throttle = Throttle(1.0)
+    for tick, (fill, queued) in enumerate([(0.0, 0.8)] * 6 + [(0.4, 0.8), (0.8, 0.4), (0.8, 0.0)]):
+        throttle.update(tick * TICK_S, 0, fill, 6e6, 0.5e6, 0.5, queued)
+        assert throttle.rate == 1
+
+
 def test_a_queue_that_never_moves_does_not_starve_the_trainers():
     assert rate_with(fill=0.0, queued=1.0, overload=3) > 1 / 3
 

@@ -12,6 +12,7 @@ from collections import deque
 
 TARGET_FILL, START_FILL = 0.7, 0.9
 MIN_WINDOW_S, MIN_HORIZON_S = 4.0, 3.0
+REPORT_AGE_S = 0.6
 MIN_GAIN = 0.4  # as a share of the intake, for buffers that hold only moments of it
 MIN_SUPPLY = 0.7  # of the intake: full buffers are run down slowly, so that no step goes unseen
 SMOOTH_BLOCKS, MAX_SLOWING = (
@@ -53,9 +54,11 @@ class Throttle:
         elapsed_s = now - history[0][0]
         # Time in which there was nothing to train on says nothing of what training can take.
         self.intake = intake = (used_bytes - history[0][1]) / max(min(elapsed_s, now - self._idle_at), 0.1)
-        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and max(peak, fill + queued) < START_FILL):
+        # What has arrived since the feeders reported must not count twice.
+        floor = min(earlier for at, _, earlier in history if now - at <= REPORT_AGE_S)
+        if demand <= 0 or elapsed_s < 1.0 or (self.rate >= 1 and max(peak, floor + queued) < START_FILL):
             return
-        peak = max(peak, fill + min(queued, MAX_QUEUED))
+        peak = max(peak, floor + min(queued, MAX_QUEUED))
         gain = max(capacity / max(slowing * MIN_HORIZON_S, 3 * step_s), MIN_GAIN * intake)
         supply = max(MIN_SUPPLY * intake, intake + (TARGET_FILL - peak) * gain)
         self.rate = min(1.0, supply / demand)
