@@ -294,6 +294,7 @@ Found with small writers in Python, C++ and Fortran, each compared byte for byte
 | An openPMD species with an 8-bit record ended the bridge in a step with no particles | The same | `char` attributes are read |
 | A mesh with no `tile` that grew was cut into overlapping tiles of its first size | A growing mesh | It is refused |
 | An empty block or mesh with a `tile`, a variable with 64 KB of attributes, or a `step` kept in an array of one, ended the bridge | Each of them | They are left out |
+| Ctrl-C or SIGTERM to a bridge that was joining crashed the simulation, inside ADIOS2, 3 times of 3 | Killing bridges at random | Those signals wait until the writer has answered |
 | Steps discarded just where a stream went back to an earlier step had the reason `restart` | Reading | A rewind is not a restart |
 | A complex component such as `cells%psi` arrived with other cells' bytes, or crashed the rank, if the type's size was no multiple of the component's. gfortran 12 rebuilds a descriptor wrongly on entering a procedure. | Random derived types, under ASan | The constructors are in C, and read the caller's descriptor |
 | Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
@@ -354,6 +355,9 @@ The numbers are in [bad-links.md](bad-links.md).
 
 ## Seen, and not fixed
 
+- **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
+- A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
+  about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
 - **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
   Probably each etcd asks the other for the list of members while neither yet answers.
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).

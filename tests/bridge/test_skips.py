@@ -149,3 +149,19 @@ def test_a_silent_writer_is_given_up_on(rig):
     os.kill(writer.process.pid, signal.SIGSTOP)
     assert bridge.wait(PATIENCE_S) == -signal.SIGALRM
     assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["died"]
+
+
+def test_a_bridge_that_is_told_to_end_as_it_opens_does_not_crash_its_writer(rig):
+    subprocess.run([*HEADRACE, "init", rig.directory], check=True)
+    writer = rig.writer(**NEVER_WAIT)
+    writer.write()
+    before = len(os.listdir(descriptors := f"/proc/{writer.process.pid}/fd"))
+    bridge = rig.start([*rig.bridge(KINDS["adios"]), "--run", rig.directory])
+    until(lambda: len(os.listdir(descriptors)) > before, "for the bridge to call")
+    time.sleep(0.5)  # it has asked to join, and the answer comes with the next step
+    bridge.terminate()
+    time.sleep(0.2)
+    until(lambda: writer.write() or bridge.poll())
+    assert bridge.returncode == -signal.SIGTERM
+    writer.write()
+    writer.close()

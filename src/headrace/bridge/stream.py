@@ -4,7 +4,7 @@ import re
 import signal
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, Self
 
@@ -20,6 +20,7 @@ POLL_S = 0.1
 REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
+ENDS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -84,7 +85,8 @@ class Stream:
                 claim.enter_context(claim_name(contact))
                 try:
                     if (found := stream_id(contact)) is not None:
-                        engine = self._io.Open(self._name, adios.Mode.Read)
+                        with _ends_put_off():
+                            engine = self._io.Open(self._name, adios.Mode.Read)
                         exits.push(claim.pop_all())
                         return found, engine
                 except RuntimeError:
@@ -92,6 +94,20 @@ class Stream:
                 except ValueError as error:
                     raise HeadraceError(f"Correct the bridge's `[sst]` table ({_gist(error)}).") from None
         raise HeadraceError(f"No writer answered at {contact} in {wait_s:g} s: start it, or raise `wait_s`.")
+
+
+@contextmanager
+def _ends_put_off() -> Iterator[None]:
+    """A writer answers a new reader at the end of its next step, and crashes if that reader has gone."""
+    caught: list[int] = []
+    former = {end: signal.signal(end, lambda number, _: caught.append(number)) for end in ENDS}
+    try:
+        yield
+    finally:
+        for end, handler in former.items():
+            signal.signal(end, handler)
+        for number in caught:
+            signal.raise_signal(number)
 
 
 def _gist(error: Exception) -> str:
