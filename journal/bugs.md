@@ -342,6 +342,8 @@ copies through a smaller temporary. See [high-water-marks.md](high-water-marks.m
 | After `close`, a new `Trainer` on the same optimizer was refused as another model, since its trial began from trained state | Leaving and joining in one process | It takes the first one's result |
 | `trainer.step` inside a compiled function crashed in the compiler. In inference mode it left a batch that could not be trained on. | Such loops | Headrace's calls run outside both |
 | `SparseAdam` and `Adam` wrapped as one were refused, and the hooks of wrapped optimizers saw the trial's steps | Such a wrapper | Optimizers are looked for inside it |
+| A last trainer that `multiprocessing` had forked ended without committing, since such a process skips `atexit` | Returning from its function | It is closed by `multiprocessing`'s own finalizers too |
+| `add_param_group` in mid-run ended in PyTorch's `ValueError` from the reload, and `close` hid why it could not commit | Those calls | Both say why |
 
 ## Bad links
 

@@ -36,8 +36,8 @@ def with_gradients(device, widest):
     ("widest", "halved"), [(torch.float32, False), (torch.float32, True), (torch.float64, False)]
 )
 def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm):
-    ours = DeviceGradients(with_gradients(device, widest), False, halved, Pinning(device))
-    plain = Gradients(with_gradients("cpu", widest), False, halved)
+    ours = DeviceGradients(with_gradients(device, widest), set(), halved, Pinning(device))
+    plain = Gradients(with_gradients("cpu", widest), set(), halved)
     vector, expected = np.full((2, plain.elements), np.nan, plain.dtype)
     assert ours.write(vector, 7) == pytest.approx(plain.write(expected, 7), rel=1e-4)
     assert vector.tobytes() == expected.tobytes()
@@ -52,7 +52,7 @@ def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm
 
 @pytest.mark.parametrize("bad", [math.nan, math.inf, 1e19])
 def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
-    gradients = DeviceGradients(with_gradients(device, torch.float32), False, False, Pinning(device))
+    gradients = DeviceGradients(with_gradients(device, torch.float32), set(), False, Pinning(device))
     gradients.parameters[0].grad[3, 3] = bad
     assert not math.isfinite(gradients.write(np.empty(gradients.elements, np.float32), 7))
 

@@ -1,5 +1,6 @@
-"""Training loops that call the trainer from compiled code, or in inference mode."""
+"""Training loops that call the trainer from compiled code, in inference mode, or in a forked process."""
 
+import subprocess
 import sys
 
 import pytest
@@ -41,3 +42,23 @@ def test_a_step_may_be_taken_in_a_compiled_function_or_in_inference_mode(parts):
     for (way, step), batch in zip(ways * 2, trainer.batches(4), strict=False):
         assert way(batch, step).applied
     assert trainer.version == 6
+
+
+FORKED = """
+import multiprocessing, sys, headrace, torch
+
+def train():
+    model = torch.nn.Linear(2, 1)
+    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), run=sys.argv[1], node="stager-0")
+    for _, batch in zip(range(3), trainer.batches(4)):
+        (loss := model(batch["x"]).mean()).backward()
+        trainer.step(loss)
+
+multiprocessing.get_context("fork").Process(target=train).start()
+"""
+
+
+def test_a_forked_trainer_that_just_returns_has_its_version_committed(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", SIMULATION]) as run:
+        subprocess.run([sys.executable, "-c", FORKED, tmp_path], check=True, timeout=120)
+        assert run.status()["committed"] == 3

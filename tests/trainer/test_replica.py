@@ -580,3 +580,13 @@ def test_wrapped_optimizers_may_include_a_sparse_one_and_their_hooks_see_no_tria
         plain(rows).square().mean().backward()
         alone.step()
     torch.testing.assert_close(model.state_dict(), plain.state_dict())
+
+
+def test_a_group_that_is_added_late_is_refused_also_by_the_reload_that_it_causes():
+    model = mlp()
+    optimizer = optim.Adam(model[0].parameters())
+    replica = TorchReplica(model, optimizer)
+    saved = replica.save()
+    optimizer.add_param_group({"params": model[2].parameters()})
+    with pytest.raises(HeadraceError, match="add and unfreeze"):
+        replica.load(saved)

@@ -97,11 +97,7 @@ class TorchReplica:
         return self.device.digest([self._structure, model, self._optimizing_state()]) or 1
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
-        optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)
-        if optimized != self._optimized or any(p.grad is not None for p in self._frozen):
-            raise HeadraceError(
-                "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
-            )
+        self._check_trained()
         if not self._has_offered:  # most such changes are made by the first forward pass
             self._check_entries()
             self._has_offered = True
@@ -139,6 +135,7 @@ class TorchReplica:
         return snapshot.dumps(self._state())
 
     def load(self, data: Bytes | bytes) -> None:
+        self._check_trained()
         own = self._state()
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
@@ -155,6 +152,13 @@ class TorchReplica:
         if self._scheduler is not None:
             optimizing.load_scheduler(self._scheduler, state["scheduler"])
         self._settle()
+
+    def _check_trained(self) -> None:
+        optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)
+        if optimized != self._optimized or any(p.grad is not None and p.requires_grad for p in self._frozen):
+            raise HeadraceError(
+                "The set of trained parameters changed: add and unfreeze them all before making the Trainer."
+            )
 
     def _check_entries(self) -> None:
         """No new replica could load a state with other entries, or one that its digest does not describe."""

@@ -6,6 +6,7 @@ There is no thread. Between the user's calls nothing happens here, and nobody wa
 import atexit
 import contextlib
 import logging
+import multiprocessing.util
 import os
 import random
 import threading
@@ -87,6 +88,8 @@ class Trainer:
         self._in_batch = self._has_skipped = self._closed = False
         self._pid, self._in_use = os.getpid(), threading.RLock()
         atexit.register(self.close)
+        # A process that `multiprocessing` forked runs only these as it ends.
+        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
 
     @property
     def version(self) -> int:
@@ -136,11 +139,13 @@ class Trainer:
             return
         self._closed = True
         atexit.unregister(self.close)
+        self._finalizer.cancel()
         if not self._in_use.acquire(timeout=LEAVE_TIMEOUT_S):  # another thread's call ends on seeing that
             return
         try:
-            with contextlib.suppress(HeadraceError):
-                self._leave()
+            self._leave()
+        except HeadraceError as error:
+            log.warning("Left without seeing version %d committed. %s", self.version, error)
         finally:
             self._disconnect()
             self._in_use.release()
