@@ -38,6 +38,14 @@ A checkpoint, snapshot or update had 3 s and a second for each 10 MB, and was th
 active keeper at 10 Mbit/s, nothing was committed. Doubling the allowance would also have doubled it after every pause or cut,
 so instead a link now counts what it receives, and the allowance runs from the last byte that moved.
 
+## Heads that were never given time
+
+A new group head had 0.24 s to answer, while patience was at its least, and patience grows only from answers. So when the simulated
+delay jumped to 100 ms each way, rows of three or more went from head to head, and one run of three made no version in 30 s.
+Now a trial lasts as long as the row had been waited for, up to 2 s. Counting from the row's *latest* answer was tried first:
+each stray answer reset it, and stagers were lost in 4 runs of 12. Counting from its earliest, none was. At 200 ms each way, 7
+of 12 still lose some.
+
 ## The handoff's 902 samples
 
 The suspect was a pessimistic guess in the producer's `Budget`. But that benchmark puts one kind, which gets all the time that

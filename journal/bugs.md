@@ -353,6 +353,7 @@ The numbers are in [bad-links.md](bad-links.md).
 |---|---|
 | A cut left a decided version in pieces, and everything since the last commit was undone with every trainer alive | What they hold is committed first, so one version is undone |
 | Shunned stagers came back every 4 s and stalled the rest, whether or not they could reach them | They stay out while they cannot fetch what they missed |
+| When round trips jumped to 200 ms, each group head was replaced before it could answer. Training stopped for good, or every stager was lost. | While a whole row is silent, each head has longer than the last |
 | Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
 
 ## Seen, and not fixed

@@ -130,3 +130,21 @@ def test_stagers_that_are_still_cut_off_do_not_come_back_to_stall_the_rest():
             world.run(0.4)
             assert len(site.truth.updates) > versions
         mend_and_check(site, 0)
+
+
+@pytest.mark.parametrize("seed", [0, 20, 40])
+def test_a_network_that_suddenly_slows_down_is_waited_for(seed: int):
+    scenario = two_rows_of_two(seed)
+    scenario = replace(
+        scenario, config=structs.replace(scenario.config, staging=StagingSettings(group_size=4))
+    )
+    world = World(seed, False)
+    site = Site(world, scenario)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        _await(world, 20, lambda: "" if len(site.truth.updates) > 10 else "nothing is trained")
+        stagers = [post.process for post in site.of("stager")]
+        site.network.latency_s = 0.1
+        _await(world, 20, lambda: "" if len(site.truth.updates) > 15 else "training has stopped")
+        assert all(stager.alive for stager in stagers)  # none was given up as lost
+        site.network.latency_s = scenario.latency_s
+        mend_and_check(site, seed)

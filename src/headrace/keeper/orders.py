@@ -15,6 +15,7 @@ from headrace.keeper.scribe import Scribe
 
 HEADS = 2
 INVITE_AFTER_S = 0.8
+LONGEST_TRIAL_S = 2.0
 HUNGRY_FILL = 0.5
 LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 MAX_BACKLOG_BYTES = 1 << 20
@@ -147,8 +148,15 @@ class Orders(Receiver):
             """Its statuses may still come by way of the other head."""
             return self._heard.get(self.links[member], 0) < self._roster.beat - 2
 
+        def on_trial(head: int) -> bool:
+            """A row that is all silent may only be far away, so a trial lasts as long as the wait so far."""
+            waited_s = 0.0
+            if silent.issuperset(row):
+                waited_s = tried_at(head) - min(self._roster.seen[member].answered_at for member in row)
+            return now - tried_at(head) < max(trial_s, min(waited_s, LONGEST_TRIAL_S))
+
         heads = sorted((m for m in row if m in self.links), key=lambda m: (m in silent, unheard(m)))
-        good = [head for head in heads if head not in silent or now - tried_at(head) < trial_s][:HEADS]
+        good = [head for head in heads if head not in silent or on_trial(head)][:HEADS]
         # The first to join became both heads and owners. Where some sum nothing, relieve them in turn.
         routes = self._rounds.routes
         owners = row[-routes.slices :] if routes else []
