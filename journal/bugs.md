@@ -365,6 +365,8 @@ The numbers are in [bad-links.md](bad-links.md).
   Probably each etcd asks the other for the list of members while neither yet answers.
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
+- A rank does not check `seed`. One that starts after `run.toml` was edited under a living feeder would have its samples given the wrong indices.
+  This is from reading: every other process is refused.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace. See [bad-links.md](bad-links.md#what-is-left).
