@@ -36,7 +36,8 @@ That slow stager's trainer was in no version, before or after: it cannot even re
 
 A checkpoint, snapshot or update had 3 s and a second for each 10 MB, and was then begun again with the same allowance. With the
 active keeper at 10 Mbit/s, nothing was committed. Doubling the allowance would also have doubled it after every pause or cut,
-so instead a link now counts what it receives, and the allowance runs from the last byte that moved.
+so instead a link now counts what it receives, and the allowance runs from the last byte that moved. With every keeper at
+20 Mbit/s for 40 s there had been no commit; now there was one every 13 s.
 
 ## Heads that were never given time
 
@@ -60,3 +61,5 @@ therefore ended a put at 224 ms. That is kept, since a second such stall would o
 - The sides of a cut are found one stalled attempt at a time, and each attempt shows only the links that it uses.
 - Where a gap has two equal ends, the sound one may be shunned first. With 10% loss at one stager that made a gap of 4.9 s.
 - An owner whose slices keep trickling in is not shunned, so it sets the pace.
+- With 5% loss on every link, slices stall as if cut, and one trainer ended up training alone, before these changes and after.
+  The rest were back within 3 s of the loss ending, and no check failed.

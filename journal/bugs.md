@@ -369,5 +369,5 @@ The numbers are in [bad-links.md](bad-links.md).
   This is from reading: every other process is refused.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
-  A slow link that never quite stalls sets everybody's pace. See [bad-links.md](bad-links.md#what-is-left).
+  A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
