@@ -1,7 +1,6 @@
 """The keeper's process, with its etcd member beside it."""
 
 import contextlib
-import os
 import sys
 from pathlib import Path
 
@@ -55,6 +54,11 @@ def _serve(run: Run, index: int, resume: bool) -> None:
 def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
     """With its directory deleted, etcd would go on vouching for files that no longer exist."""
 
+    def look() -> bool:
+        with contextlib.suppress(OSError):  # a disk that only fails for a while has lost nothing
+            return lock.exists()
+        return True
+
     def looked(there: bool) -> None:
         if there:
             return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world, keeper))
@@ -64,4 +68,4 @@ def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
         replace_durably(lock.with_name(HEAD_FILE), memoryview(keeper.head.to_json()))
         sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
 
-    world.in_thread(lambda: os.path.exists(lock), looked)
+    world.in_thread(look, looked)

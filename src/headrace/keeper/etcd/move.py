@@ -49,7 +49,9 @@ def check_not_moved(run: Run, index: int) -> None:
     if Run.open(run.directory).config.run.keepers != run.config.run.keepers:
         raise HeadraceError("The keepers have just moved: start this one at its new address.")
     note, listed = addresses_note(run, index), json.dumps(run.config.run.keepers)
-    known = note.read_text(errors="replace") if note.exists() else ""
+    known = ""
+    with contextlib.suppress(OSError):
+        known = note.read_text(errors="replace")
     if known == listed:
         return
     # With another list, etcd would find no quorum, or keep a seat for a member that never comes back.
