@@ -13,6 +13,8 @@
 
 Holding room for a kind that then does not need it would drop samples that used to be kept. So a kind is planned for only once it has been
 put twice, and only at its own period. And room that came back between the puts of the last step is expected again.
+That was not enough: kinds that come at random are often due and absent, and cost the one that did come 40% in an empty ring. So no more is
+held than would make the step the largest yet.
 
 On real runs with that 3 MB ring, Python and C alike, as shares used of the first kind and the second:
 
@@ -29,7 +31,7 @@ the first kind's bytes counted against the pair's room for two, and its target w
 What is left:
 
 - A pair needs two steps' luck, so it fares worse than other kinds. And only the later kinds' sizes are guesses, which favours the first a little.
-- A kind's first two puts, and one that breaks its period, get only a part of what the others leave. One that stops holds its room for one more step.
+- A kind's first two puts, and one that breaks its period, get only a part of what the others leave. One that stops holds its room for one more step, unless another takes its place.
 - A put that is somebody's target is never held back, since two steps' samples would be lost.
 - If a feeder is slower than its rank for good, small kinds can keep the ring too full for a large whole one.
 - The table of 8,192 slots is not shared. It holds 3,968 small puts, and those after them in the step are dropped as `ring_full`.

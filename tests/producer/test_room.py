@@ -2,6 +2,7 @@
 
 from collections import Counter
 from itertools import pairwise
+from random import Random
 
 import numpy as np
 import pytest
@@ -47,6 +48,28 @@ def test_kinds_that_cannot_be_cut_short_take_turns(make_world, samples, whole):
 def test_a_rare_kind_gets_its_part_and_holds_no_room_in_the_other_steps(make_world):
     parts = kept_parts(make_world, {"a": 100, "dump": 100}, every={"dump": 5})
     assert parts == pytest.approx([(4 + 0.6) / 5, 0.6], abs=0.02)
+
+
+def test_kinds_that_never_come_together_hold_no_room_from_each_other(make_world):
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out = world.producer()
+    for step, kind in enumerate(Random(0).choices("abc", k=STEPS)):
+        receipt = out.put(step, kind, x=np.ones((100, KB), "u1"))
+        assert not receipt.dropped
+        world.until(lambda receipt=receipt: receipt.staged)
+
+
+def test_a_kind_that_came_early_is_no_longer_due_at_its_old_time(make_world):
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out, kept = world.producer(), []
+    for step in range(11):
+        kinds = ("a", "dump") if step in (0, 5, 6) else ("a",)
+        receipts = [out.put(step, kind, x=np.ones((100, KB), "u1")) for kind in kinds]
+        kept.append(receipts[0].kept)
+        world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts if receipt.kept))
+    assert kept[8:] == [100] * 3
 
 
 def test_nothing_is_held_back_if_the_ring_empties_between_the_kinds(make_world):

@@ -4,6 +4,7 @@ import math
 import os
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -27,6 +28,21 @@ def test_only_what_must_have_been_within_the_call_is_excused(waits_s, excused_s)
     assert watch.lap() == (0.0002, 0)
     watch.start()
     assert watch.lap() == pytest.approx((0.9, excused_s))
+
+
+def test_reading_the_count_gives_no_other_thread_a_turn_for_which_the_put_would_wait():
+    interval_s, go, turns = sys.getswitchinterval(), threading.Event(), []
+    sys.setswitchinterval(60)
+    try:
+        rival = threading.Thread(target=lambda: turns.append(go.wait()))
+        rival.start()
+        go.set()
+        for _ in range(2000):
+            core_waits_s()
+        assert not turns
+    finally:
+        sys.setswitchinterval(interval_s)
+    rival.join()
 
 
 @each_client

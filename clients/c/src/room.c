@@ -67,6 +67,7 @@ static void ration(Room *room, Kind *kinds, size_t due, int64_t left) {
 
 void hr_plan_room(Room *room, Kind *kinds, const Writer *writer) {
     *room = (Room){.turn = room->turn + 1,
+                   .most_asked = MAX(room->asked, room->most_asked),
                    .expected = room->came_in_time,
                    .reclaimed_before = writer->reclaimed_bytes,
                    .random = (uint64_t)writer->incarnation};
@@ -90,13 +91,15 @@ int64_t hr_allowed_pieces(Room *room, Kind *kind, Need need, const Writer *write
     bool is_due = planned.due_turn == room->turn;
     int64_t came_back = writer->reclaimed_bytes - room->reclaimed_before;
     if (is_due) room->granted -= planned.granted;
+    room->asked = MIN(MAX_LOT_BYTES, room->asked + need.bytes);
     kind->claim = (Claim){.last_turn = room->turn, .need = need};
     if (need.pieces && planned.last_turn) kind->claim.due_turn = 2 * room->turn - planned.last_turn;
     room->came_in_time = MIN(came_back, room->came_in_time + need.bytes);
     int64_t left = free_bytes(room, &writer->extents) + MAX(0, room->expected - came_back);
-    if (room->granted <= 0 || !need.pieces || need.bytes <= left - room->granted) return need.pieces;
+    int64_t held = MIN(room->granted, room->most_asked - room->asked);
+    if (held <= 0 || !need.pieces || need.bytes <= left - held) return need.pieces;
     double part = is_due ? planned.part : 1;
-    part *= (double)left / (part * (double)need.bytes + (double)room->granted);
+    part *= (double)left / (part * (double)need.bytes + (double)held);
     int64_t own = round_by_chance(room, need.pieces, part);
-    return MAX(own, scaled(need.pieces, left - room->granted, need.bytes));
+    return MAX(own, scaled(need.pieces, left - held, need.bytes));
 }

@@ -8,7 +8,8 @@ typedef struct {
     int64_t expected, came_in_time;
     int64_t reclaimed_before; /* the writer's count when the step began */
     uint64_t random;
-    int64_t large_piece; /* the bytes of the largest that is due, if it is large */
+    int64_t large_piece;       /* the bytes of the largest that is due, if it is large */
+    int64_t asked, most_asked; /* by this step so far, and by any before it */
 } Room;
 
 void hr_plan_room(Room *room, Kind *kinds, const Writer *writer);

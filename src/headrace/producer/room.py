@@ -4,7 +4,8 @@ If the first kind could fill the ring, the last would always be the one dropped.
 for the kinds that are due, each by its own period. If they will not all fit, each is granted the same part of
 its *pieces*: its best tickets, or the one piece that whole arrays are. Parts are rounded by chance, and
 granted in a drawn order, so that the order of the puts favours nobody. A put may take its own part, and
-whatever has not been granted to those still to come.
+whatever has not been granted to those still to come. Periods are guesses, so no more is held for those than
+would make this step the largest yet.
 
 Room also comes back between the puts of a step. As much is expected as came in time in the step before.
 """
@@ -28,16 +29,19 @@ class Room:
         self._writer, self._random = writer, random
         self._large_piece = 0  # the bytes of the largest that is due, if it is large
         self._turn = 0  # counts steps, whatever their numbers
-        self._last_turn: dict[str, int] = {}
+        self._turns: dict[str, tuple[int, int]] = {}  # when each kind was last put, and when it is due
         self._due: defaultdict[int, dict[str, Need]] = defaultdict(dict)  # by turn
         self._grants: dict[str, tuple[float, int]] = {}  # part and bytes, until the kind is put
         self._granted = 0
+        self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
 
     def begin_step(self) -> None:
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
+        self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
         needs = self._due.pop(self._turn, {})
+        needs = {kind: need for kind, need in needs.items() if self._turns[kind][1] == self._turn}
         extents, piece = self._writer.extents, max([size // pieces for pieces, size in needs.values()] or [0])
         self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {kind: (1.0, need.nbytes) for kind, need in needs.items()}
@@ -56,15 +60,18 @@ class Room:
         """How many of its pieces this put may take. Call it once for every put."""
         part, granted = self._grants.pop(kind, (1.0, 0))
         self._granted -= granted
-        if need.pieces and (last := self._last_turn.get(kind)):
-            self._due[2 * self._turn - last][kind] = need
-        self._last_turn[kind] = self._turn
+        self._asked += need.nbytes
+        due = 2 * self._turn - self._turns[kind][0] if need.pieces and kind in self._turns else 0
+        self._turns[kind] = (self._turn, due)
+        if due:
+            self._due[due][kind] = need
         self._came_in_time = min(self._came_back, self._came_in_time + need.nbytes)
         left = self._free() + max(0, self._expected - self._came_back)
-        if self._granted <= 0 or not need.pieces or need.nbytes <= left - self._granted:
+        held = min(self._granted, self._most_asked - self._asked)
+        if held <= 0 or not need.pieces or need.nbytes <= left - held:
             return need.pieces
-        part *= left / (part * need.nbytes + self._granted)  # in case its size is not as planned
-        return max(need.pieces * (left - self._granted) // need.nbytes, self._round(need.pieces, part))
+        part *= left / (part * need.nbytes + held)  # in case its size is not as planned
+        return max(need.pieces * (left - held) // need.nbytes, self._round(need.pieces, part))
 
     def _free(self) -> int:
         """A large piece has no use for small gaps, so it could not count on a grant of those."""

@@ -4,6 +4,7 @@ The kernel's count of those waits costs some 10 us to read, so it is read about 
 Whatever is in doubt is not excused: a brief call, the time since the last reading, a kernel with no count.
 """
 
+import ctypes
 import math
 import os
 import threading
@@ -11,17 +12,18 @@ from collections.abc import Callable
 
 BRIEF_S = 1e-3
 
+# Its calls keep the interpreter lock. After each of `os`'s, a busy thread could hold up the put for 5 ms.
+_libc = ctypes.PyDLL(None)
+
 
 def core_waits_s() -> float:
     """Of this thread, since it began. NaN if the kernel does not say."""
-    try:
-        fd = os.open("/proc/thread-self/schedstat", os.O_RDONLY)
-        try:
-            return int(os.read(fd, 128).split()[1]) / 1e9
-        finally:
-            os.close(fd)
-    except (OSError, ValueError, IndexError):
-        return math.nan
+    text = ctypes.create_string_buffer(128)
+    if (fd := _libc.open(b"/proc/thread-self/schedstat", os.O_RDONLY | os.O_CLOEXEC)) >= 0:
+        _libc.read(fd, text, ctypes.c_size_t(len(text)))
+        _libc.close(fd)
+    words = text.value.split()
+    return int(words[1]) / 1e9 if len(words) > 1 else math.nan
 
 
 class Stopwatch:
