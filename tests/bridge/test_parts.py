@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from headrace.bridge.blocks import Block, fill
 from headrace.bridge.contact import claim_name
-from headrace.bridge.room import Room
+from headrace.bridge.reservation import Reservation
 from headrace.bridge.share import Share
 from headrace.feeder.reader import RingReader
 from headrace.producer.ring import Geometry, RelayedEntry
@@ -59,7 +59,7 @@ def test_steps_relayed_while_the_ring_has_no_slot_are_recorded_later():
 
 
 def test_room_is_reserved_for_steps_that_wait_and_for_kinds_that_come_late():
-    room, paired = Room(), {"mesh": (800, 30)}
+    room, paired = Reservation(), {"mesh": (800, 30)}
     assert [room.to_reserve(step, paired) for step in range(0, 60, 10)] == [1800, 2700, 3600, 4500, 0, 0]
     assert room.to_reserve(60, paired | {"dust": (2000, None)}) == 9000
     assert room.to_reserve(70, paired | {"dust": (2100, None)}) == 0

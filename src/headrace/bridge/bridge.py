@@ -10,7 +10,7 @@ import logging
 from headrace.bridge import openpmd, plain
 from headrace.bridge.arrays import Frame
 from headrace.bridge.intake import Intake, Load
-from headrace.bridge.room import Room
+from headrace.bridge.reservation import Reservation
 from headrace.bridge.settings import Settings
 from headrace.bridge.share import Share
 from headrace.bridge.step import Step
@@ -25,7 +25,7 @@ class Bridge:
     def __init__(self, out: Producer, settings: Settings, share: Share) -> None:
         self._out, self._settings = out, settings
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
-        self._room = Room()
+        self._reservation = Reservation()
         self._last_step: int | None = None
 
     def relay(self, stream: Stream) -> None:
@@ -60,7 +60,7 @@ class Bridge:
 
     def _put(self, step: int, loads: dict[str, Load]) -> None:
         puts = {kind: (load.nbytes, load.options["target_after"]) for kind, load in loads.items()}
-        if nbytes := self._room.to_reserve(step, puts):
+        if nbytes := self._reservation.to_reserve(step, puts):
             self._out.reserve(nbytes)
         for kind, load in loads.items():
             self._out.declare(kind, **load.options)

@@ -123,18 +123,18 @@ class Rank:
         elif isinstance(fields, Fields):
             cut = self._copy(fields, lottery, allowed, stop_at, chunks)
             if cut == Reason.DEADLINE:
-                done = (chunks[-1][1] if chunks else 0) / allowed
+                done = (chunks[-1].hi if chunks else 0) / allowed
         elif not (wanted or (is_target and lot.count)):
             cut = Reason.DEADLINE  # of no tickets
         elif not is_target and (not allowed or (target_after and not self._has_room_for_two(fields))):
             cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
         else:
             cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
-        kept = chunks[-1][1] if chunks else 0
+        kept = chunks[-1].hi if chunks else 0
         if kept and target_after:
-            self._awaited.add(kind, step + target_after, chunks[0][3])
+            self._awaited.add(kind, step + target_after, chunks[0].nbytes)
         elif not target_after:
-            self._passing_bytes += sum(chunk[3] for chunk in chunks)
+            self._passing_bytes += sum(chunk.nbytes for chunk in chunks)
         self._charge(kind, done)
         entry = LotEntry(
             self.incarnation, step, lot.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
@@ -206,10 +206,11 @@ class Rank:
             if offset is None:
                 return Reason.RING_FULL
             count = len(rows[0])
-            chunks.append((lo, lo + count, offset, nbytes))
+            chunks.append(Chunk(lo, lo + count, offset, nbytes))
             out = data[offset : offset + nbytes]
             if not fields.copy(indices[:count], rows, out, lambda: self._now() >= stop_at):
-                extents.give_back(*chunks.pop()[2:])
+                chunks.pop()
+                extents.give_back(offset, nbytes)
                 return Reason.DEADLINE
             lo += count
             before, now = now, self._now()
@@ -226,10 +227,11 @@ class Rank:
         offset = self._take(nbytes, chunks)
         if offset is None:
             return Reason.RING_FULL, 1.0
-        chunks.append((0, wanted, offset, nbytes))
+        chunks.append(Chunk(0, wanted, offset, nbytes))
         done = whole.copy(self.writer.data[offset : offset + nbytes], lambda: self._now() >= stop_at)
         if done < 1:
-            self.writer.extents.give_back(*chunks.pop()[2:])
+            chunks.pop()
+            self.writer.extents.give_back(offset, nbytes)
         return Reason.DEADLINE, done
 
     def _has_room_for_two(self, whole: Whole) -> bool:

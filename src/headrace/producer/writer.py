@@ -6,15 +6,23 @@ has the put's rows. Both come back in any order, so a block stuck on a frozen st
 
 from collections import deque
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NamedTuple
 
 from headrace.core.columns import checksum
 from headrace.core.extents import Extents
 from headrace.producer import ring
 from headrace.producer.ring import ChunkEntry, Ending, Entry, Geometry, LotEntry, OpenEntry, Ring, TallyEntry
 
-Chunk = tuple[int, int, int, int]  # tickets lo and hi, then offset and size in the data
 MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
+
+
+class Chunk(NamedTuple):
+    """A range of tickets, and where their bytes lie in the ring's data."""
+
+    lo: int
+    hi: int
+    offset: int
+    nbytes: int
 
 
 @dataclass(slots=True)
@@ -147,7 +155,7 @@ class RingWriter:
             self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
             for mark in (ring.SENT, ring.SENDER, ring.FREED):
                 self._ring.set(slot, mark, 0)
-        extents = {slot: chunk[2:] for slot, chunk in zip(slots, chunks, strict=True)}
+        extents = {slot: (offset, nbytes) for slot, (_, _, offset, nbytes) in zip(slots, chunks, strict=True)}
         return self._publish(lot._replace(first_chunk=links[0]), extents)
 
     def note_reserved(self, nbytes: int) -> None:

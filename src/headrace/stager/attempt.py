@@ -27,6 +27,8 @@ Send = Callable[[int, Slice, Vector], None]
 
 _MARK = struct.Struct("<QQ")
 
+BUNDLES, GROUPS_SUMS, ROOTS_MEAN, OWNERS_MEAN = range(4)  # what a stager may wait for, stage by stage
+
 
 class Attempt:
     """Slices may arrive before the plan does; they are kept until `follow` says what to do with them."""
@@ -165,13 +167,14 @@ class _Part:
             if lo in attempt.checks:
                 continue
             if lo in self._unsummed:
-                owed[0] += [
+                owed[BUNDLES] += [
                     peer for peer, bundle in self._plan.bundles if (bundle, lo, hi) not in self._inputs
                 ]
             elif lo not in self._owned:
-                owed[3].append(routes.owner(self._group, piece))
+                owed[OWNERS_MEAN].append(routes.owner(self._group, piece))
             elif routes.root(piece) == self._me:
-                owed[1] += [routes.owner(g, piece) for g in self._plan.groups if (lo, g) not in attempt.sums]
+                lacking = [g for g in self._plan.groups if (lo, g) not in attempt.sums]
+                owed[GROUPS_SUMS] += [routes.owner(g, piece) for g in lacking]
             else:
-                owed[2].append(routes.root(piece))
+                owed[ROOTS_MEAN].append(routes.root(piece))
         return next(((stage, sorted(set(peers))) for stage, peers in enumerate(owed) if peers), (0, []))

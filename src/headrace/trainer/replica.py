@@ -44,12 +44,8 @@ class TorchReplica:
         wire_dtype: str = "float32",
     ) -> None:
         _check_arguments(model, optimizer, scheduler, clip_norm)
-        self._model, self._optimizer, self._scheduler, self._clip_norm = (
-            model,
-            optimizer,
-            scheduler,
-            clip_norm,
-        )
+        self._model, self._optimizer, self._scheduler = model, optimizer, scheduler
+        self._clip_norm = clip_norm
         optimized = optimizing.parameters_of(optimizer)
         self._optimized = len(optimized)
         self._frozen = [p for p in optimized if not p.requires_grad]

@@ -10,7 +10,7 @@ STEPS = 2  # one on its way out, and one coming in
 HEADROOM = 1.125  # so that slow growth does not reserve in every step
 
 
-class Room:
+class Reservation:
     def __init__(self) -> None:
         self._awaited = Awaited()
         self._step = self._reserved = 0
