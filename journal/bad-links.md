@@ -39,6 +39,10 @@ active keeper at 10 Mbit/s, nothing was committed. Doubling the allowance would 
 so instead a link now counts what it receives, and the allowance runs from the last byte that moved. With every keeper at
 20 Mbit/s for 40 s there had been no commit; now there was one every 13 s.
 
+That went too far in two places, each shown by a test. One donor that trickled held up every commit, so once in a commit a donor
+that is overdue is changed for another. Where all are slow, that wastes one allowance. And uploads to a slow third keeper never
+ended, each holding its checkpoint in memory, so a copy that is no longer needed has the old allowance.
+
 ## Heads that were never given time
 
 A new group head had 0.24 s to answer, while patience was at its least, and patience grows only from answers. So when the simulated

@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from headrace.core.config import StagingSettings, TrainingSettings
-from headrace.core.messages import Message, Slice
+from headrace.core.messages import Message, Slice, Snapshot, WantSnapshot
 from headrace.core.records import Decision
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
@@ -148,3 +148,28 @@ def test_a_network_that_suddenly_slows_down_is_waited_for(seed: int):
         assert all(stager.alive for stager in stagers)  # none was given up as lost
         site.network.latency_s = scenario.latency_s
         mend_and_check(site, seed)
+
+
+def test_a_donor_that_only_trickles_does_not_hold_up_the_commits():
+    world, scenario = World(0, False), two_rows_of_two(0)
+    site = Site(world, scenario)
+    slow: list[End] = []
+
+    def slow_the_first_donor(end: End, message: Message) -> None:
+        if isinstance(message, WantSnapshot) and end.peer.process.name.startswith("keeper"):
+            slow.append(end.peer)
+            end.peer.hold(True)
+            end.peer.receiver.place(end.peer, Snapshot(0, 0, 0), 1000)  # its first bytes have come
+            site.network.show = None
+
+    def trickle() -> str:
+        for end in slow:
+            end.received += 1
+        return "" if site.truth.seen_commit > 0 else "nothing is committed"
+
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        _await(world, 20, lambda: "" if len(site.truth.updates) > 10 else "nothing is trained")
+        site.network.show = slow_the_first_donor
+        _await(world, 20, trickle)
+        assert slow
+        mend_and_check(site, 0)

@@ -1,5 +1,7 @@
 """A file gets through a link that is slower than any deadline allows for, but a dead link is given up."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
@@ -8,7 +10,7 @@ from headrace.core.columns import checksum
 from headrace.core.host import Receiver
 from headrace.core.messages import FileChunk, Stored
 from headrace.core.records import FileRef
-from headrace.keeper.vault import Upload
+from headrace.keeper.vault import Upload, Vault
 from tests.wire.rig import ANY_PORT, until
 
 CHUNKS, GAP_S = 16, 0.1
@@ -34,9 +36,13 @@ class SlowGiver(Receiver):
 
 class SlowTaker(Receiver):
     def __init__(self, host):
-        self._host = host
+        self._host, self.taken, self.hung_up = host, 0, False
+
+    def on_down(self, link):
+        self.hung_up = True
 
     def on_message(self, link, message, payload):
+        self.taken += len(payload)
         if message.offset + len(payload) == FILE.nbytes:
             return link.send(Stored(FILE))
         link.hold(True)
@@ -57,3 +63,14 @@ def test_an_upload_does_too(host):
     Upload(host, host.listen(ANY_PORT, SlowTaker(host), limit=4), FILE, DATA, stored.append)
     until(host, lambda: stored)
     assert stored == [True]
+
+
+def test_a_copy_that_is_no_longer_needed_is_given_up_though_it_moves(host):
+    """Or each checkpoint would stay in memory, queued behind the last, for as long as one keeper is slow."""
+    slow, stored = SlowTaker(host), []
+    keepers = {1: host.listen(ANY_PORT, slow, limit=4)}
+    disk = SimpleNamespace(write=lambda file, data, done: host.after(0, lambda: done(True)))
+    vault = Vault(host, disk, SimpleNamespace(index=0, copies=1, fresh=lambda: keepers))
+    vault.put(FILE, DATA, lambda: stored.append(True), lambda: False)
+    until(host, lambda: slow.hung_up)
+    assert stored == [True] and slow.taken < FILE.nbytes

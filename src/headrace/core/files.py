@@ -29,7 +29,7 @@ def transfer_time_s(nbytes: int) -> float:
 
 
 class Standstill:
-    """When to give a transfer up. Never while it moves: on a slow link, another try would do no better."""
+    """When a transfer has failed. Never while it moves: on a slow link, another try would do no better."""
 
     def __init__(self, link: Link, clock: Callable[[], float], limit_s: float) -> None:
         self._link, self._clock, self.limit_s = link, clock, limit_s

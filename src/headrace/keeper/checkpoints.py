@@ -54,16 +54,16 @@ class Checkpoints(Receiver):
         self._donor: Status | None = None
         self._timeout_s = FIRST_TIMEOUT_S
         self._standstill: Standstill
-        self._asked_at = self._retry_at = 0.0
+        self._asked_at = self._retry_at = self._slow_at = 0.0
+        self._slow = 0  # a donor that was given up as it trickled: one a commit, as all may be that slow
         self._storing = self._restoring = False
         self._entered = scribe.head.commit  # it may not be in the head yet
         # The time of day only carries the interval across a change of keeper, and only ever shortens it.
         age_s = max(0.0, host.wall() - self._entered.time) if self._entered else 0.0
         self._due_at = host.now() + config.training.checkpoint_every_s - age_s
         self._replica_seen_at = clock()
-        self._salvaged_at = (
-            -1
-        )  # a version: one try each, or a trainer that never answers would hold up the run
+        # A version: one try each, or a trainer that never answers would hold up the run.
+        self._salvaged_at = -1
 
     @property
     def saved(self) -> bool:
@@ -92,13 +92,8 @@ class Checkpoints(Receiver):
         awaited = final and patient and any(status.trainers > status.active for status in statuses)
         if donors or awaited or not (final or any(status.active for status in statuses)):
             self._replica_seen_at = now
-        if (
-            self._link
-            and self._donor
-            and (self._standstill.too_long() or self._donor.stager in self._roster.silent())
-        ):
-            self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
-            self._hang_up()
+        if self._link and self._donor:
+            self._watch(self._donor.stager, donors)
 
         committed = head.commit.file.number if head.commit else -1
         due = (
@@ -108,7 +103,8 @@ class Checkpoints(Receiver):
             or any(s.leaving > committed for s in statuses)
         )
         if donors and ((due and not self.saved) or (head.decision is None and not self._rounds.frozen)):
-            self._ask(self._host.random.choice(donors), self._rounds.version)
+            others = [donor for donor in donors if donor.stager != self._slow]
+            self._ask(self._host.random.choice(others or donors), self._rounds.version)
         if self._link or any(status.blank for status in statuses):
             self._rounds.record_state()
 
@@ -123,6 +119,14 @@ class Checkpoints(Receiver):
         self.error, self.ruin = self._splits.error, self.ruin if ruined and not donors else ""
         if orphaned and not self.saved and not (gone and self._salvaging(statuses)):
             self._restore()
+
+    def _watch(self, asked: int, donors: list[Status]) -> None:
+        if self._standstill.too_long() or asked in self._roster.silent():
+            self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
+            self._hang_up()
+        elif self._clock() > self._slow_at and not self._slow and any(d.stager != asked for d in donors):
+            self._slow = asked
+            self._hang_up()
 
     def _salvaging(self, statuses: list[Status]) -> bool:
         """Asks for the latest version that is left. True while a commit may come of that."""
@@ -159,11 +163,12 @@ class Checkpoints(Receiver):
         self._link.send(WantSnapshot(version))
         limit_s = self._timeout_s + 3 * donor.compute_s + 4 * self._roster.patience_s
         self._standstill = Standstill(self._link, self._clock, limit_s)
-        self._asked_at = self._host.now()
+        self._asked_at, self._slow_at = self._host.now(), float("inf")
         return True
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
         self._standstill.limit_s = transfer_time_s(nbytes)
+        self._slow_at = self._clock() + self._standstill.limit_s
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -171,6 +176,7 @@ class Checkpoints(Receiver):
         self._hang_up()
         if isinstance(message, Snapshot) and len(payload) and self._is_new(message):
             self._storing, self._timeout_s = True, max(FIRST_TIMEOUT_S, self._timeout_s / 2)
+            self._slow = 0
             file = FileRef("checkpoint", max(message.version, 0), message.check, len(payload))
             self._vault.put(
                 file, payload, partial(self._commit, message, file, model), lambda: self._scribe.stopped

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from headrace.core.columns import Bytes
-from headrace.core.files import Assembly, Download, Transfer, send_file
+from headrace.core.files import Assembly, Download, Transfer, send_file, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, Stored, Unavailable, WantFile
 from headrace.core.records import FileRef
@@ -72,23 +72,27 @@ class Put:
     done: Callable[[], None]
     abandoned: Callable[[], bool]
     holders: set[int] = field(default_factory=set)
-    trying: set[int] = field(default_factory=set)
+    trying: dict[int, "Upload | None"] = field(default_factory=dict)
 
     def attempt(self) -> None:
         if len(self.holders) >= self.peers.copies or self.abandoned():
+            # A slow keeper fetches the file later. Uploads to it would pile up here, each with its bytes.
+            for upload in filter(None, self.trying.values()):
+                self.host.after(transfer_time_s(self.file.nbytes), upload.give_up)
             return
         self.host.after(RETRY_S, self.attempt)
         for keeper, address in [(self.peers.index, ""), *self.peers.fresh().items()]:
             if keeper in self.holders or keeper in self.trying:
                 continue
-            self.trying.add(keeper)
+            finished = partial(self._finished, keeper)
             if address:
-                Upload(self.host, address, self.file, self.data, partial(self._finished, keeper))
+                self.trying[keeper] = Upload(self.host, address, self.file, self.data, finished)
             else:
-                self.disk.write(self.file, self.data, partial(self._finished, keeper))
+                self.trying[keeper] = None
+                self.disk.write(self.file, self.data, finished)
 
     def _finished(self, keeper: int, ok: bool) -> None:
-        self.trying.remove(keeper)
+        del self.trying[keeper]
         if ok:
             self.holders.add(keeper)
             if len(self.holders) == self.peers.copies and not self.abandoned():
@@ -138,6 +142,9 @@ class Upload(Transfer):
         self._end(isinstance(message, Stored))
 
     def on_down(self, link: Link) -> None:
+        self._end(False)
+
+    def give_up(self) -> None:
         self._end(False)
 
     def _end(self, ok: bool) -> None:
