@@ -310,6 +310,7 @@ See [sharing-the-ring.md](sharing-the-ring.md).
 | **P1: a Python step with 4,000 kinds took 0.9 s,** and one in C 0.3 s | Many kinds | A put's work has a bound, and time is kept back for the puts to come. A stated limit remains. |
 | Room was held for kinds that came at random, so an empty ring dropped samples as `ring_full`. Python also kept a kind due at a time that it had since given up; C did not. | Reading the plan | No more is held than would make the step the largest yet |
 | Reading the kernel's count of waits let go of Python's interpreter lock three times. Beside a busy thread a small put took 11 to 16 ms at the median, and up to 53. | A second thread | The lock is kept: 6 ms, and up to 16, on a busy machine |
+| A feeder's heir counted the header's tally again in the status: 850 offered for 500. The ledger was right. | Reading the feeder | The ring says how much of it is recorded |
 | A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
 | Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
 

@@ -99,6 +99,22 @@ def test_signing_off_records_what_a_running_rank_found_no_slot_for():
     assert Unrecorded(0, rank.incarnation, offered, 39, 10 * (40 - offered), offered + 2) in rows
 
 
+def test_a_feeders_heir_counts_only_what_the_tally_has_gained():
+    rank, buffer = make_rank(MB, slots=16)
+    offered = 0
+    for steps in (range(40), range(40, 50), ()):
+        for step in steps:
+            rank.put(step, "a", {"x": np.ones(10)})
+        diary = Diary(9)
+        source = Source(RingReader(buffer), diary, Backlog(), DropSettings())
+        source.read()
+        source.note_tally(last_chance=False)
+        offered += sum(page.counts.get("offered", 0) for page in diary.pages_to_send(0))
+        diary.confirm(diary.open_page, 0)
+        source.confirm()
+    assert offered == 500
+
+
 def test_slots_and_data_are_reused_for_ever():
     rank, buffer = make_rank(MB, slots=16)
     drain = Drain(buffer)

@@ -149,6 +149,14 @@ class RingReader:
     def mark_recorded(self, place: Place) -> None:
         self._ring.set(place.slot, ring.RECORDED, place.serial)
 
+    def counted_tally(self) -> tuple[int, int]:
+        """The serial and samples of the last tally whose row is durable."""
+        return self._header[ring.COUNTED_SERIAL], max(0, self._header[ring.COUNTED_SAMPLES])
+
+    def mark_counted(self, serial: int, samples: int) -> None:
+        self._header[ring.COUNTED_SAMPLES] = 0  # so that dying here pairs no serial with another's samples
+        self._header[ring.COUNTED_SERIAL], self._header[ring.COUNTED_SAMPLES] = serial, samples
+
     def mark_settled(self, place: Place, staged: bool) -> None:
         if staged:
             self._ring.set(place.slot, ring.STAGED, place.serial)

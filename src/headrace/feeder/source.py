@@ -67,7 +67,7 @@ class Source:
         self._predecessor = reader.take_over(diary.writer)
         self._incarnation = reader.incarnation
         self._opened = False
-        self._tallied, self._tally_page = (0, 0), 0  # the last tally written: serial and samples, and where
+        self._tallied, self._tally_page = reader.counted_tally(), 0  # the last tally written, and where
         self._outlived = 0  # the last segment after which the rank was seen running
         if self._predecessor not in (0, diary.writer):
             diary.write(Superseded(self._predecessor))
@@ -179,10 +179,11 @@ class Source:
         if (serial, tally.samples) == self._tallied:
             return
         self._diary.write(Unrecorded(self.reader.rank, *tally, serial))
-        more = tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0)
+        more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
         self._tallied, self._tally_page = (serial, tally.samples), self._diary.open_page
         self._diary.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
         self._diary.note_put(self.reader.rank, tally.first_step, more, 0, 0.0)
+        self._once_durable.append((self._tally_page, partial(self.reader.mark_counted, *self._tallied)))
 
     def _take_next(self) -> None:
         place, entry = self.reader.next()
