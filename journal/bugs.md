@@ -311,6 +311,7 @@ See [sharing-the-ring.md](sharing-the-ring.md).
 | Room was held for kinds that came at random, so an empty ring dropped samples as `ring_full`. Python also kept a kind due at a time that it had since given up; C did not. | Reading the plan | No more is held than would make the step the largest yet |
 | Reading the kernel's count of waits let go of Python's interpreter lock three times. Beside a busy thread a small put took 11 to 16 ms at the median, and up to 53. | A second thread | The lock is kept: 6 ms, and up to 16, on a busy machine |
 | A feeder's heir counted the header's tally again in the status: 850 offered for 500. The ledger was right. | Reading the feeder | The ring says how much of it is recorded |
+| A part that was scaled up to the room left, and rounded by chance, took what a whole kind had been granted, so that neither was kept | `test_room.py` failed once | A part is only scaled down |
 | A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
 | Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
 

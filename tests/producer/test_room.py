@@ -86,3 +86,14 @@ def test_a_pair_that_is_put_after_a_large_kind_still_gets_turns(make_world):
         kept.append(out.put(step, "pair", x=np.ones((4, 8 * KB), "u1")).kept)
         world.until(lambda first=first: first.staged)
     assert any(map(all, pairwise(kept)))
+
+
+def test_rounding_by_chance_never_takes_the_room_that_a_whole_kind_was_granted(make_world):
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out = world.producer()
+    out.declare("b", bunch=1)
+    for step in range(STEPS):
+        receipts = [out.put(step, kind, x=np.ones((10, 10 * KB), "u1")) for kind in "ab"]
+        assert 10 in [receipt.kept for receipt in receipts]
+        world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts if receipt.kept))

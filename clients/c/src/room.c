@@ -99,7 +99,7 @@ int64_t hr_allowed_pieces(Room *room, Kind *kind, Need need, const Writer *write
     int64_t held = MIN(room->granted, room->most_asked - room->asked);
     if (held <= 0 || !need.pieces || need.bytes <= left - held) return need.pieces;
     double part = is_due ? planned.part : 1;
-    part *= (double)left / (part * (double)need.bytes + (double)held);
+    part *= MIN(1, (double)left / (part * (double)need.bytes + (double)held));
     int64_t own = round_by_chance(room, need.pieces, part);
     return MAX(own, scaled(need.pieces, left - held, need.bytes));
 }

@@ -70,7 +70,7 @@ class Room:
         held = min(self._granted, self._most_asked - self._asked)
         if held <= 0 or not need.pieces or need.nbytes <= left - held:
             return need.pieces
-        part *= left / (part * need.nbytes + held)  # in case its size is not as planned
+        part *= min(1, left / (part * need.nbytes + held))  # in case it is larger than planned
         return max(need.pieces * (left - held) // need.nbytes, self._round(need.pieces, part))
 
     def _free(self) -> int:
