@@ -30,6 +30,7 @@ stager already probes the cut, by fetching the updates that it misses. Now it st
 | One real stager at 20 Mbit/s: share of the usual versions | 0.23 | 0.90 |
 | The same: longest gap, s | 5.2 | 1.7 |
 
+The simulated figures are from before the rule on keeping pace. With it, 24 other cuts had a median share of 0.77 (least 0.28).
 That slow stager's trainer was in no version, before or after: it cannot even receive the updates as fast as they come.
 
 ## Transfers that never ended
