@@ -312,6 +312,9 @@ See [sharing-the-ring.md](sharing-the-ring.md).
 | Reading the kernel's count of waits let go of Python's interpreter lock three times. Beside a busy thread a small put took 11 to 16 ms at the median, and up to 53. | A second thread | The lock is kept: 6 ms, and up to 16, on a busy machine |
 | A feeder's heir counted the header's tally again in the status: 850 offered for 500. The ledger was right. | Reading the feeder | The ring says how much of it is recorded |
 | A part that was scaled up to the room left, and rounded by chance, took what a whole kind had been granted, so that neither was kept | `test_room.py` failed once | A part is only scaled down |
+| Kinds that came in alternate steps, each needing over half the deadline, lost samples as `deadline` for good: each step kept time for the other. So did the step after a large dump. **And of two large kinds that came together at every third step, the second never got any time.** In Python and C. | A new kind in every step; then reading | Each kind is expected by its own period |
+| **P1:** the clock was read only after 256 samples that had to be converted, however long each took | Lists of long plain lists | After 8 |
+| A view such as `x[["b", "a"]]` was refused with NumPy's words, which named neither the field nor the fix | Odd dtypes | Both are named |
 | A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
 | Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
 

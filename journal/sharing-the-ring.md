@@ -23,7 +23,7 @@ On real runs with that 3 MB ring, Python and C alike, as shares used of the firs
 | As the first | 60% | 59% |
 | Whole | 46% to 56% | 47% to 64% |
 | Of a size drawn anew in each step, from 5 to 60 samples, as is the first | 68% to 71% | 57% to 58% |
-| A pair, of 1.1 MB a step | 67% to 71% | 10% to 16% |
+| A pair, of 1.1 MB a step | 64% to 71% | 10% to 17% |
 
 The first plan got the last two wrong. It gave 78% and 51%, as a put that had grown still took its planned part. And it gave the pair nothing, twice over:
 the first kind's bytes counted against the pair's room for two, and its target was granted gaps too small to use.
@@ -35,6 +35,11 @@ What is left:
 - A put that is somebody's target is never held back, since two steps' samples would be lost.
 - If a feeder is slower than its rank for good, small kinds can keep the ring too full for a large whole one.
 - The table of 8,192 slots is not shared. It holds 3,968 small puts, and those after them in the step are dropped as `ring_full`.
+
+## The deadline
+
+Time was kept for whatever the last step had. That cut kinds that alternate, and kept nothing for two that come together at every third step. So it too
+goes by each kind's period now. Unlike room, time is still kept for a kind that comes at random and is absent, if the kinds due need more than the deadline.
 
 ## Thousands of kinds
 

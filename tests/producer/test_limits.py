@@ -172,3 +172,13 @@ def test_what_a_full_table_could_only_count_is_in_the_totals_while_the_rank_idle
     out.close()
     world.until(lambda: world.keeper.of(RankClosed))
     assert has_all(80_020)
+
+
+def test_kinds_that_come_together_only_now_and_then_share_the_deadline_too(make_world):
+    out = make_world("[simulation]\ndeadline_ms = 100").producer()
+    kept = []
+    for step in range(15):
+        out.put(step, "probe", x=np.ones(1))
+        if step % 3 == 0:
+            kept.append([out.put(step, kind, x=SLOW).kept for kind in "ab"][-1])
+    assert any(kept[2:])  # once their period is known

@@ -208,3 +208,12 @@ def test_a_strided_array_is_copied_without_a_large_temporary_that_malloc_would_k
     finally:
         tracemalloc.stop()
     assert receipt.kept == len(tiles) and peak < MB
+
+
+def test_a_kind_that_comes_only_now_and_then_holds_no_time_in_the_steps_between():
+    rank, buffer = make_rank(64 * MB, tick_s=0.028)
+    drain, x = Drain(buffer), np.zeros((8, 4 * MB), "u1")  # most of the deadline
+    for step in range(6):
+        receipt = rank.put(step, "ab"[step % 2], {"x": x})
+        assert not receipt.dropped or step == 1  # when nothing is known but the first step
+        drain()

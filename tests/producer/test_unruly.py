@@ -162,7 +162,13 @@ def test_a_rank_with_no_cells_puts_an_empty_mesh(world):
     assert [out.put(n, "mesh", x=np.ones(shape)).offered for n, shape in enumerate(shapes)] == [0, 0, 0, 0, 2]
 
 
-def test_converting_a_list_of_slow_samples_heeds_the_deadline():
+def test_a_dtype_whose_members_are_out_of_order_is_refused_with_advice():
+    with pytest.raises(ValueError, match=r"`x`.*repack_fields"):
+        make_rank(MB)[0].put(0, "a", {"x": np.zeros(3, "i4,f8")[["f1", "f0"]]})
+
+
+@pytest.mark.parametrize("each_s", [1e-4, 5e-3])
+def test_converting_a_list_of_slow_samples_heeds_the_deadline(each_s):
     geometry, converted = ring.Geometry(), []
 
     class Slow:
@@ -171,7 +177,7 @@ def test_converting_a_list_of_slow_samples_heeds_the_deadline():
             return np.ones(1)
 
     buffer = bytearray(geometry.data_at + MB)
-    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: len(converted) * 1e-4), Random(0))
+    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: len(converted) * each_s), Random(0))
     assert rank.put(0, "a", {"x": [Slow()] * 20_000}).dropped == {"deadline": 20_000}
     assert rank.budget.spent_s <= 0.5
 

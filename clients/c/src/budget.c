@@ -10,23 +10,35 @@ static int place_of(const Budget *budget, const Kind *kind) {
     return (int)(XXH3_64bits_withSeed(kind->name, strlen(kind->name), budget->turns) % PLACES);
 }
 
-/* What the kind needed in the step before, until it is put in this one. */
+static bool is_forgotten(const Budget *budget, const Kind *kind) {
+    return budget->forgets && kind->charged_in == budget->number - 1;
+}
+
+/* What the kind needed last time, if it is due in this step and still to come. */
 static double owed_s(const Budget *budget, const Kind *kind) {
-    return !budget->forgets && kind->charged_in == budget->number - 1 ? kind->need_s : 0;
+    return kind->due_in == budget->number && !is_forgotten(budget, kind) ? kind->need_s : 0;
 }
 
 void hr_next_budget(Budget *next, const Budget *budget, const Kind *kinds, uint64_t random) {
     *next = (Budget){.deadline_s = budget->deadline_s,
                      .number = budget->number + 1,
                      .forgets = budget->starved && budget->spent_s < budget->deadline_s / 2};
+    bool has_whole = false;
     for (const Kind *kind = kinds; kind; kind = kind->next) {
+        has_whole |= kind->is_whole && owed_s(next, kind);
         next->owed_kinds += owed_s(next, kind) > 0;
         next->all_owed_s += owed_s(next, kind);
         next->most_owed_s = MAX(next->most_owed_s, owed_s(next, kind));
     }
-    if (!budget->has_whole || MARGIN * next->all_owed_s <= budget->deadline_s) return;
+    if (!has_whole || MARGIN * next->all_owed_s <= budget->deadline_s) return;
     next->turns = random;
     for (; kinds; kinds = kinds->next) next->owed_by_place_s[place_of(next, kinds)] += owed_s(next, kinds);
+}
+
+void hr_adopt_budget(Budget *budget, const Budget *next, Kind *kinds) {
+    *budget = *next;
+    for (; budget->forgets && kinds; kinds = kinds->next)
+        if (is_forgotten(budget, kinds)) kinds->due_in = 0;
 }
 
 bool hr_has_put(const Budget *budget, const Kind *kind) {
@@ -53,6 +65,7 @@ void hr_charge(Budget *budget, Kind *kind, double spent_s, double done) {
     budget->spent_s += spent_s;
     budget->starved |= !done;
     double untried_s = budget->turns && own_s ? own_s : MAX(budget->deadline_s, budget->most_s);
+    kind->due_in = kind->need_s ? 2 * budget->number - kind->charged_in : !budget->number;
     kind->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
     kind->charged_in = budget->number;
     budget->most_s = MAX(budget->most_s, kind->need_s);

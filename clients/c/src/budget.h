@@ -1,6 +1,7 @@
 /* One step's time, shared among its kinds by the rules of producer/budget.py.
  *
  * A kind's `need_s` is what it would have taken in full in the step whose budget has the number `charged_in`.
+ * It is expected again in the one numbered `due_in`.
  */
 #pragma once
 #include "kinds.h"
@@ -11,16 +12,16 @@ typedef struct {
     int64_t number;
     double deadline_s, spent_s, most_s;
     double excused_s; /* a part of `spent_s`: see stopwatch.h */
-    bool has_whole;
     bool starved;   /* some kind got no time */
     bool forgets;   /* the last step's needs */
     uint64_t turns; /* if not 0, the kinds take turns, in an order that this seeds */
-    int owed_kinds; /* those of the last step that are still to come */
+    int owed_kinds; /* those that are due, and still to come */
     double all_owed_s, most_owed_s, owed_by_place_s[PLACES];
 } Budget;
 
 /* Changes only `next`, so that a put may still be refused. */
 void hr_next_budget(Budget *next, const Budget *budget, const Kind *kinds, uint64_t random);
+void hr_adopt_budget(Budget *budget, const Budget *next, Kind *kinds);
 
 bool hr_has_put(const Budget *budget, const Kind *kind);
 double hr_allowance_s(const Budget *budget, const Kind *kind);

@@ -26,7 +26,8 @@ typedef struct Kind {
     char *schema;                  /* NULL until the first put */
     int64_t name_at;
     double need_s; /* see budget.h */
-    int64_t charged_in;
+    int64_t charged_in, due_in;
+    bool is_whole;
     Claim claim;
     Awaited *awaited; /* a circle of SLOTS, if it is paired */
     int64_t awaited_from, awaited_to, awaited_bytes;

@@ -48,7 +48,7 @@ static headrace_status move_to_step(Rank *rank, Put *put) {
     }
     rank->step_bytes = MIN(MAX_LOT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
     rank->step = put->lot.step;
-    if (put->budget != &rank->budget) rank->budget = *put->budget;
+    if (put->budget != &rank->budget) hr_adopt_budget(&rank->budget, put->budget, rank->kinds.newest);
     return HEADRACE_OK;
 }
 
@@ -85,7 +85,7 @@ static double copy(Rank *rank, Put *put, const Lottery *lottery, int64_t allowed
         lot->cut_reason = CUT_RING_FULL; /* it would take the room that other kinds or the targets need */
         return 1;
     }
-    rank->budget.has_whole = true;
+    put->kind->is_whole = true;
     double done = hr_copy_whole(&rank->writer, &put->fields, declared, lot, put->stop_at);
     if (lot->kept && declared->target_after && lot->step <= INT64_MAX - declared->target_after)
         hr_await(put->kind, (Awaited){lot->step + declared->target_after, bytes});

@@ -1,7 +1,8 @@
 """One step's time, shared among its kinds.
 
 If the first kind could use the whole deadline, the last would always be the one dropped. So each kind
-leaves the later ones what they needed in the previous step, and if that is too much, all are cut alike.
+leaves the later ones what they needed last time, and if that is too much, all are cut alike.
+Each kind is expected by its own period, and those of the first step in the second.
 
 Whole arrays cannot be cut short, so a fair part of their time would be none. Where a step has such a kind
 and is too much, the kinds take turns instead: each step draws the order in which their needs are met.
@@ -10,6 +11,8 @@ A kind that got no time has only a guess for its need. If most of the step's tim
 guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
 """
 
+from collections import defaultdict
+from dataclasses import dataclass, field
 from random import Random
 
 MARGIN = 1.25  # on a need that must be met in full
@@ -17,15 +20,24 @@ PUT_S = 50e-6  # about what a put takes that copies nothing. That cannot be cut.
 PLACES = 256  # in the order of turns. More kinds than this share places, so that a put's work has a bound.
 
 
+@dataclass
+class Past:
+    """What a rank's budgets share. They are numbered from 0."""
+
+    last_put_in: dict[str, int] = field(default_factory=dict)
+    due_in: dict[str, int] = field(default_factory=dict)  # once its period is known
+    due_s: defaultdict[int, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
+    whole: set[str] = field(default_factory=set)
+
+
 class Budget:
-    def __init__(self, deadline_s: float) -> None:
-        self._deadline_s = deadline_s
+    def __init__(self, deadline_s: float, number: int = 0, past: Past | None = None) -> None:
+        self._deadline_s, self._number, self._past = deadline_s, number, past or Past()
         self.spent_s = self.excused_s = 0.0  # the second is a part of the first: see stopwatch.py
         self._needs_s: dict[str, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
-        self.has_whole = False
         self._starved = 0  # kinds that got no time
-        # What each kind needed in the step before, until it is put in this one. A step may have thousands.
+        # What each kind needed last time, until it is put in this one. A step may have thousands.
         self._owed_s: dict[str, float] = {}
         self._all_owed_s = self._most_owed_s = 0.0
         self._places: dict[str, int] = {}  # first to last, if the kinds take turns
@@ -42,17 +54,26 @@ class Budget:
     def has_put(self, kind: str) -> bool:
         return kind in self._needs_s
 
+    def note_whole(self, kind: str) -> None:
+        self._past.whole.add(kind)
+
     def next_step(self, random: Random) -> "Budget":
-        following, needs_s = Budget(self._deadline_s), self._needs_s
-        if self._starved and self.spent_s - 2 * PUT_S * self._starved < self._deadline_s / 2:
-            return following
-        following._owed_s = dict(needs_s)
+        """It may be called again, if the put that would have begun that step is refused."""
+        past, number = self._past, self._number + 1
+        following = Budget(self._deadline_s, number, past)
+        past.due_s.pop(self._number, None)
+        if not self._starved or self.spent_s - 2 * PUT_S * self._starved >= self._deadline_s / 2:
+            for kind, need_s in self._needs_s.items():
+                if kind in past.due_in:
+                    past.due_s[past.due_in[kind]][kind] = need_s
+        due_s = past.due_s[number].items()  # some have since come early
+        following._owed_s = needs_s = {kind: need_s for kind, need_s in due_s if past.due_in[kind] == number}
         following._all_owed_s = sum(needs_s.values())
         following._most_owed_s = max(needs_s.values(), default=0.0)
-        if self.has_whole and MARGIN * following._all_owed_s > self._deadline_s:
+        if MARGIN * following._all_owed_s > self._deadline_s and not past.whole.isdisjoint(needs_s):
             following._owed_by_place_s = [0.0] * PLACES
-            for number, kind in enumerate(random.sample(list(needs_s), len(needs_s))):
-                following._places[kind] = place = number * PLACES // max(PLACES, len(needs_s))
+            for drawn, kind in enumerate(random.sample(list(needs_s), len(needs_s))):
+                following._places[kind] = place = drawn * PLACES // max(PLACES, len(needs_s))
                 following._owed_by_place_s[place] += needs_s[kind]
         return following
 
@@ -83,3 +104,6 @@ class Budget:
             self._owed_by_place_s[place] -= owed_s
         self._needs_s[kind] = need_s = spent_s / done if done else max(spent_s, untried_s)
         self._most_s = max(self._most_s, need_s)
+        if (last := self._past.last_put_in.get(kind, None if self._number else -1)) is not None:
+            self._past.due_in[kind] = 2 * self._number - last
+        self._past.last_put_in[kind] = self._number

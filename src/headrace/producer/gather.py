@@ -23,7 +23,7 @@ LARGE_ITEM_BYTES = 16 << 10  # from here on, a copy for each item beats a tempor
 TEMPORARY_BYTES = 256 << 10  # malloc would keep the room of a larger array, in the simulation's heap
 NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more than streaming saves
 LIST_BATCH = 1 << 14
-CHECKED_AT_ONCE = 256  # samples of a list: one that is not yet an array is slow to convert
+CHECKED_AT_ONCE, CONVERTED_AT_ONCE = 256, 8  # samples of a list: one that is not yet an array is slow
 
 Array = NDArray[Any]
 Indices = NDArray[np.int64]
@@ -130,9 +130,9 @@ class Listed:
         self.dtype, self.shape = first.dtype, first.shape[1:]
         self.item_bytes = first.itemsize * math.prod(self.shape)
         self.arrays: list[Array] = []
-        rows = 0
-        for at in range(0, self.count, CHECKED_AT_ONCE):
-            batch = [as_array(name, sample) for sample in value[at : at + CHECKED_AT_ONCE]]
+        rows, at_once = 0, CHECKED_AT_ONCE if value and first is value[0] else CONVERTED_AT_ONCE
+        for at in range(0, self.count, at_once):
+            batch = [as_array(name, sample) for sample in value[at : at + at_once]]
             if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
                 raise ValueError(
                     f"Give every array of `{name}` one dtype, and one shape after its first axis."
@@ -214,6 +214,14 @@ class Fields:
 
 @lru_cache(maxsize=256)
 def schema_of(*fields: tuple[str, np.dtype[Any], tuple[int, ...], bool]) -> bytes:
+    for name, dtype, _, _ in fields:
+        try:
+            _ = dtype.descr
+        except ValueError:
+            raise ValueError(
+                f"Give `{name}` a dtype whose members are in order and do not overlap, "
+                "as `numpy.lib.recfunctions.repack_fields` makes."
+            ) from None
     return encode_schema(fields)
 
 

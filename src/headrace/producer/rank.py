@@ -129,6 +129,7 @@ class Rank:
         elif not is_target and (not allowed or (target_after and not self._has_room_for_two(fields))):
             cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
         else:
+            budget.note_whole(kind)
             cut, done = self._copy_whole(fields, wanted, stop_at, chunks)
         kept = chunks[-1].hi if chunks else 0
         if kept and target_after:
@@ -222,7 +223,6 @@ class Rank:
         self, whole: Whole, wanted: int, stop_at: float, chunks: list[Chunk]
     ) -> tuple[Reason, float]:
         """Append one chunk, or none. Returns why not, and the share of the copy that there was time for."""
-        self.budget.has_whole = True
         nbytes = whole.room_bytes
         offset = self._take(nbytes, chunks)
         if offset is None:
