@@ -363,6 +363,13 @@ The numbers are in [bad-links.md](bad-links.md).
 | When round trips jumped to 200 ms, each group head was replaced before it could answer. Training stopped for good, or every stager was lost. | While a whole row is silent, each head has longer than the last |
 | Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
 
+## Two left over from the producer's review
+
+| What went wrong | The fix |
+|---|---|
+| A rank that started after `seed` was edited, under a living feeder, would have had its samples given the wrong indices | The ring's key includes the seed |
+| A put of 3,000 fields of no bytes took 1.5 s or more, in one chunk | A chunk has at most as many values as it may have bytes |
+
 ## Seen, and not fixed
 
 - **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
@@ -372,8 +379,8 @@ The numbers are in [bad-links.md](bad-links.md).
   Probably each etcd asks the other for the list of members while neither yet answers.
 - **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
 - **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
-- A rank does not check `seed`. One that starts after `run.toml` was edited under a living feeder would have its samples given the wrong indices.
-  This is from reading: every other process is refused.
+- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
+- A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).

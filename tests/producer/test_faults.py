@@ -217,6 +217,19 @@ def test_a_ring_without_the_secret_is_refused(world):
     assert [row.rank for row in world.keeper.of(RankOpened)] == [2]
 
 
+def test_a_rank_with_another_seed_is_refused(world):
+    world.feeder()
+    settings = world.directory / "run.toml"
+    unedited = settings.read_text()
+    settings.write_text(unedited.replace("[run]", "[run]\nseed = 7"))
+    stray = world.producer(rank=1).put(0, x=np.ones(8))
+    settings.write_text(unedited)
+    receipt = world.producer(rank=2).put(0, x=np.ones(8))
+    world.until(lambda: receipt.staged)
+    assert not stray.staged
+    assert [row.rank for row in world.keeper.of(RankOpened)] == [2]
+
+
 def test_a_node_has_one_feeder(world):
     world.feeder()
     with pytest.raises(HeadraceError, match="has a feeder already"):

@@ -44,6 +44,14 @@ def test_a_step_far_too_large_ends_within_the_bound_with_no_feeder(world, how, x
     assert receipt.dropped == {"deadline": receipt.offered - receipt.kept}
 
 
+def test_many_fields_of_no_bytes_end_within_the_bound(world):
+    fields = {f"f{number}": np.empty((1 << 17, 0), "u1") for number in range(3000)}
+    out = world.producer()
+    receipt, spent_s = blocked_s(lambda: out.put(0, **fields))
+    assert spent_s <= BOUND_S
+    assert receipt.kept > 0
+
+
 def test_kinds_share_a_deadline_and_the_ledger_has_each_cut(make_world):
     world = make_world("[simulation]\ndeadline_ms = 200")
     world.publish([])

@@ -139,7 +139,9 @@ static headrace_status derive_keys(Settings *settings, const char *secret, const
     if (length < MIN_SECRET_BYTES)
         return hr_fail(HEADRACE_BAD_RUN, "The run's secret is too short: use at least %d random characters.",
                        MIN_SECRET_BYTES);
-    TRY(hr_sign(&settings->ring_key, secret, length, "ring", strlen("ring")));
+    char ring[32];
+    snprintf(ring, sizeof ring, "ring/%llu", (unsigned long long)settings->seed);
+    TRY(hr_sign(&settings->ring_key, secret, length, ring, strlen(ring)));
     char host[HOST_NAME_MAX + 1] = "", *purpose;
     gethostname(host, HOST_NAME_MAX);
     node = or_variable(node, "HEADRACE_NODE");

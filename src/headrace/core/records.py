@@ -131,9 +131,8 @@ class Unrecorded(Record):
     first_step: int
     last_step: int
     samples: int
-    serial: int = (
-        0  # in the ring. Rows with the same one tell of one count as it grew, and the largest holds.
-    )
+    # In the ring. Rows with the same one tell of one count as it grew, and the largest holds.
+    serial: int = 0
 
 
 class Stalled(Record):

@@ -179,6 +179,7 @@ class Fields:
 
     def fit(self, indices: Indices, room: int) -> tuple[list[Indices], int]:
         """As many of the samples as fit in `room`, but at least one: their rows by field, and their size."""
+        indices = indices[: max(1, CHUNK_BYTES // len(self._fields))]  # a field of no bytes takes time too
         if not self._lengths_bytes:  # every sample is as large as the next
             size = self.nbytes // self.count
             indices = indices[: max(1, room // size) if size else None]

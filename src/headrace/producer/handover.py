@@ -107,7 +107,7 @@ def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
         if not fds and flags & socket.MSG_CTRUNC:
             raise ValueError("no descriptor is free (see ulimit -n)")
         if len(fds) != 1 or not hmac.compare_digest(token, _token(run, fds[0])):
-            raise ValueError("it did not prove that it knows the secret")
+            raise ValueError("it did not prove that it knows the secret and the seed")
         return _map(fds[0])
     finally:
         for fd in fds:
@@ -133,7 +133,7 @@ def find_rings(run: Run, node: str | None) -> Iterator[tuple[socket.socket, int,
                 raise ValueError("it is no rank of ours")
             with open(path, "r+b", buffering=0) as file:
                 if not hmac.compare_digest(proof, _public(_token(run, file.fileno()))):
-                    raise ValueError("it did not prove that it knows the secret")
+                    raise ValueError("it did not prove that it knows the secret and the seed")
                 inode, memory = _map(file.fileno())
         except (OSError, ValueError):
             peer.close()
@@ -167,5 +167,6 @@ def _public(token: bytes) -> str:
 
 
 def _token(run: Run, ring_fd: int) -> bytes:
-    """Good for this one file only."""
-    return hmac.digest(run.key("ring"), struct.pack("<Q", os.fstat(ring_fd).st_ino), "sha256")
+    """Good for this one file only. With another seed, a rank's samples would be given the wrong indices."""
+    key = run.key(f"ring/{run.config.run.seed}")
+    return hmac.digest(key, struct.pack("<Q", os.fstat(ring_fd).st_ino), "sha256")
