@@ -318,6 +318,17 @@ See [sharing-the-ring.md](sharing-the-ring.md).
 | A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
 | Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
 
+## A run's first seconds
+
+Found by the `overload` benchmark on 8 cores, and the last by odd workloads. [first-seconds.md](first-seconds.md) has the numbers.
+
+| Bug | Fix |
+|---|---|
+| The audit called P1 broken when a rank had only waited for a core | Ranks record those waits; it prints both figures and judges as the promise does |
+| The keep rate stayed at 1 while the rings overflowed, if the stagers read too slowly to fill their buffers | What is overdue in the rings counts as fill |
+| A trainer's mix over a slow window was rougher than a shuffle's | Blocks are picked evenly by kind, rank and age |
+| The keep rate wandered if a few huge samples filled the buffers | Such buffers are followed more slowly |
+
 ## Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
@@ -377,8 +388,7 @@ The numbers are in [bad-links.md](bad-links.md).
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
 - **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
   Probably each etcd asks the other for the list of members while neither yet answers.
-- **`overload` fails in its first seconds on 8 cores:** see [promises.md](promises.md#overload-failed).
-- **The keep rate wanders if a few huge samples fill the buffers.** With room for 32 of them in all, tenths of a run had 18% to 47% used.
+- **A start that is starved of cores can still be biased:** 0.053 in a window of 256 samples. And `overload`'s bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
 - **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).

@@ -28,7 +28,7 @@ fit the buffers lowers the rate for everything, as a step that does not fit alwa
 Measuring every kind by its own period was tried first: for one that comes in a third of the steps, by chance, it doubled the noise.
 
 The rate stays at 1 until the buffers first pass 0.9. Otherwise a light load would lose samples while its trainers are
-still importing PyTorch.
+still importing PyTorch. What is overdue in the rings counts towards that: see [first-seconds.md](first-seconds.md).
 
 ## The buffer
 

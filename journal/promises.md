@@ -7,7 +7,7 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
 
 - **[The `overload` benchmark failed three times of three,](#overload-failed)** in its first seconds: the audit found ranks blocked for over 500 ms, nearly all of it waiting
-  for a core, and the trainers' bias missed its target. It is not mended. Short runs of an older commit fail too.
+  for a core, and the trainers' bias missed its target. It has since been [mended](first-seconds.md): three runs kept the promises and that target, though one missed on selection bias.
 - **etcd's memory was not flat: three of the last seven soaks failed on it,** seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed). It has since been [mended](high-water-marks.md#the-cure), which no whole soak has yet confirmed. Every other gauge was flat in all seven,
   those included on which seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) had failed. A stager with a CUDA trainer still [keeps its peak](arena.md).
 - **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated

@@ -1,6 +1,6 @@
 """Times a rank's calls, and says how much of that the thread only waited for a core, which P1 excuses.
 
-The kernel's count of those waits costs some 10 us to read, so it is read about once a millisecond at most.
+The kernel's count of those waits takes three system calls, so it is read about once a millisecond.
 Whatever is in doubt is not excused: a brief call, the time since the last reading, a kernel with no count.
 """
 
