@@ -1,6 +1,6 @@
 # The first seconds of an overloaded run
 
-`overload --together` [failed three times of three](promises.md#overload-failed) on 8 cores: trainers' bias of 0.08 to 0.18 against a limit of 0.05, and
+`overload --together` [failed three times of three](outside-checks.md#overload-failed) on 8 cores: trainers' bias of 0.08 to 0.18 against a limit of 0.05, and
 an audit that found P1 broken. It had three causes. All runs below are on 8 cores of a busy 32-core machine, whose load swung from 8 to 90.
 
 To see them in a minute, the three runs were cut to 20 s and made to begin together. For a *starved* start, twelve busy loops shared the cores for the first 6 s.

@@ -64,7 +64,7 @@ some 10 MiB of that have never been touched. Those are probably [the peers' queu
   reaching into the memory of the store that every promise rests on. It was not built that way.
 
 **So a soak could still fail on it,** if its keepers are spared in the first half and struck in the second. None of the eight whose readings we looked at did,
-but seed 3000 came within 0.2 MiB. Then [two of the next four did](promises.md#seeds-8001-and-8003-failed), though their keepers had not been spared.
+but seed 3000 came within 0.2 MiB. Then [two of the next four did](outside-checks.md#seeds-8001-and-8003-failed), though their keepers had not been spared.
 
 ### Where the rise was
 

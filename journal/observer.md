@@ -33,7 +33,7 @@ other even when they are wrong. `observer/` was written from the promises and th
 | No straggler tail | The longest gap between versions is reported for each fault. A trainer half as fast must contribute. |
 | It recovers | After each fault new versions must come, and in the end every trainer must contribute. |
 
-[promises.md](promises.md) has the later checks, and the full list. Not checked here: how sockets and bytes grow with scale (eleven nodes can only show a leak), how well the model learns, each trainer's
+[promises.md](promises.md) has the full list, and [outside-checks.md](outside-checks.md) the later runs. Not checked here: how sockets and bytes grow with scale (eleven nodes can only show a leak), how well the model learns, each trainer's
 mix over short windows, wrong arguments, and the refusal of an optimizer that is not reproducible.
 
 ## Decisions

@@ -3,7 +3,7 @@
 ## The problem
 
 P1 allows records that never left their node, if they are reported as an open range. Ours were keyed by incarnation, so they
-covered only incarnations that the ledger knew. In [chaos seed 305](promises.md#seed-305-failed) two ranks restarted, put 426
+covered only incarnations that the ledger knew. In [chaos seed 305](outside-checks.md#seed-305-failed) two ranks restarted, put 426
 samples and were killed within a second, with their feeder. Nothing named those incarnations, and the ranges of the ones before began
 eight steps later, since the ranks had gone back to a restart file.
 

@@ -1,24 +1,41 @@
 # Every promise, and the evidence for it
 
 The list was made from the README, `docs/` and `headrace.h`, by somebody who read neither `src/` nor the clients' code.
-[observer.md](observer.md) says how the observer works, and has the earlier runs.
+[observer.md](observer.md) says how the observer works, and has its earliest runs. [outside-checks.md](outside-checks.md) has every run since, with its figures.
 
-**The present state** is that of [the tenth round](#the-tenth-round-at-commit-3501414), at 3501414. The five promises held in every run of the observer.
-The aimed kills were last made in [the seventh](#the-seventh-round-at-commit-5fa1fac), where the two cases that were mended held. These are still open:
+## The present state
 
-- **[The `overload` benchmark failed three times of three,](#overload-failed)** in its first seconds: the audit found ranks blocked for over 500 ms, nearly all of it waiting
-  for a core, and the trainers' bias missed its target. It has since been [mended](first-seconds.md): three runs kept the promises and that target, though one missed on selection bias.
-- **etcd's memory was not flat: three of the last seven soaks failed on it,** seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed). It has since been [mended](high-water-marks.md#the-cure), which no whole soak has yet confirmed. Every other gauge was flat in all seven,
-  those included on which seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) had failed. A stager with a CUDA trainer still [keeps its peak](arena.md).
-- **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range,** against P1 as first stated
-  (7 trials of 12). It is not fixed. [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it: the promise was narrowed.
-- So does a rank on a node from which no feeder ever reaches a keeper (6 of 6), which is excepted too. No staged sample is affected in either case.
-- After a feeder's death, a rank that ran undisturbed elsewhere [often gets a needless range](#needless-ranges): in 326 aimed trials of 600.
-- In the seventh round two chaos seeds of 30 missed a target, one for recovery and one for healed goodput. Nothing was changed for them. Of the 82 since, one missed healed goodput, on a crowded machine.
+At 3501414, in [the tenth round](outside-checks.md#the-tenth-round-at-commit-3501414), **the five promises held in every run of the observer.**
+Kills aimed at a rank's start were last made in [the seventh](outside-checks.md#the-aimed-kills-a-third-time), where the two cases that were mended held. These were left open:
 
-The last column of each table names the runs [below](#the-runs) in which the check was made and held: **chaos**, **soak** and
-**machines**, or [**by hand**](#by-hand). *Tests* means that the observer does not check it. The only evidence is then tests or benchmarks by the
-feature's author, under `tests/`, which were not read or run again for this list.
+| What | Seen |
+|---|---|
+| **The `overload` benchmark failed in its first seconds** | [Three times of three](outside-checks.md#overload-failed). The audit found ranks blocked for over 500 ms, nearly all of it waiting for a core, and the trainers' bias missed its target. Short runs of an older commit fail too. It has since been [mended](first-seconds.md): three runs kept the promises and that target, though one missed on selection bias. |
+| **etcd's memory was not flat** | Three of the last seven soaks failed on it: seeds [8001, 8003](outside-checks.md#seeds-8001-and-8003-failed) and [9002](outside-checks.md#seed-9002-failed). Every other gauge was flat in all seven, those on which earlier soaks had failed included. It has since been [mended](high-water-marks.md#the-cure), which no whole soak has yet confirmed. |
+| A stager with a CUDA trainer keeps its peak of memory | [By design](arena.md) |
+| **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range** | 7 trials of 12, against P1 as first stated. It is not fixed: the promise was narrowed, and [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it. No staged sample is affected. |
+| So does a rank on a node from which no feeder ever reaches a keeper | 6 trials of 6. It is excepted too, and affects no staged sample. |
+| After a feeder's death, a rank that ran undisturbed elsewhere often gets a needless range | [326 aimed trials of 600](outside-checks.md#needless-ranges) |
+| Chaos now and then misses a target | In the seventh round two seeds of 30 did, one for recovery and one for healed goodput. Nothing was changed for them. Of the 82 since, one missed healed goodput, on a crowded machine. |
+
+[bugs.md](bugs.md#seen-and-not-fixed) has the faults that were found in other ways and are not fixed.
+
+## How to read the list
+
+The last column of each table names the runs in which the check was made and held.
+
+| Evidence | |
+|---|---|
+| chaos | `python -m benchmarks chaos --seed N`: about 28 faults on real processes, at 3x overload, under the observer |
+| soak | `python -m benchmarks soak --seed N`: 30 minutes and 45 faults, with gauges that must stay flat |
+| machines | The observer on [fourteen separate machines](outside-checks.md#fourteen-machines), through partitions and losses of power |
+| by hand | [Runs with small clients of their own](outside-checks.md#by-hand), which are not in the repository |
+| Tests | The observer does not check it. The only evidence is tests under `tests/`, or benchmarks, by the feature's author. They were not read or run again for this list. |
+
+**The checks can fail.** `tests/observer/test_planted.py` and `test_planted_inside.py` plant bugs against the five promises.
+`test_ways_in.py` plants stale cells, a shifted origin, lost attributes and a C put
+that ignores strides in a real run. It plants twelve more defects in a real run's records, ledger and tables.
+`test_levels.py` leaks memory, descriptors and checkpoints.
 
 ## The five promises
 
@@ -31,10 +48,10 @@ feature's author, under `tests/`, which were not read or run again for this list
 | P1 A wrong argument raises at once, and nothing is half put | Not checked | Tests: `producer/test_conformance`, `clients/test_programs` |
 | P1 Offered = used + held out + dropped, with true reasons, also after a crash | Receipts against the ledger, index by index. A reason that arose beyond the rank is held only to being possible. | chaos, soak, machines |
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
-| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](#seed-305-failed) found puts in none, and passes since the fix. |
-| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](#the-aimed-kills-a-third-time). It holds since two fixes, but **fails for two processes with one rank,** for which it is no longer promised. |
+| P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](outside-checks.md#seed-305-failed) found puts in none, and passes since the fix. |
+| P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](outside-checks.md#the-aimed-kills-a-third-time). It holds since two fixes, but **fails for two processes with one rank,** for which it is no longer promised. |
 | P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. | `observer/test_planted` |
-| P1 A rank that ran on through a feeder's loss has no such range | A bystander in each aimed kill | [**Not always**](#needless-ranges); tests: `ledger/test_unheard` |
+| P1 A rank that ran on through a feeder's loss has no such range | A bystander in each aimed kill | [**Not always**](outside-checks.md#needless-ranges); tests: `ledger/test_unheard` |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
 | P2 Used means in a surviving gradient | The used set is solved from witness coordinates, and must equal the ledger's | chaos, soak, machines |
 | P2 One state a sample; a loss names its process; none unaccounted for | Fates cover each lot once, and nothing is fresh twice | chaos, soak, machines; but for the puts in no open range, above |
@@ -56,9 +73,10 @@ feature's author, under `tests/`, which were not read or run again for this list
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | The first soak, [two after the fix](#two-more-soaks), and [two more](#the-fifth-round-at-commit-daea59a). The [second](#the-second-soak-failed) failed on three gauges, and [a short one](#a-wider-search-at-commit-b2463b2) on one that [was wrong](#why-that-soak-failed). **Seeds [1001](#seed-1001-failed), [3001](#seed-3001-failed) and [6000](#seed-6000-failed) failed,** on the checkpoints' peak, a stager's memory and a rank's. Each has since been mended, the last in the observer. **Seeds [8001, 8003](#seeds-8001-and-8003-failed) and [9002](#seed-9002-failed) failed** on etcd's memory, which was [mended after them](high-water-marks.md#the-cure). |
-| A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](#what-is-newly-promised); tests, for pinning: `system/test_memory` |
-| The same with no trainers; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak, but **not for etcd's memory**: see [above](#the-present-state). [Each round](#the-rounds) names its failed soaks. |
+| A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](outside-checks.md#what-is-newly-promised); tests, for pinning and for the wait: `system/test_memory`, `stager/test_ebb` |
+| A paused trainer holds up to `update_log_mb` more | The same. The floor of 16 updates was not checked. | The same two bursts |
+| Memory stays flat with no trainers too; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
 | Killed processes leave nothing | No process, and nothing in `/dev/shm` | chaos, soak |
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
 | A trainer half as fast contributes | It must have a gradient applied | chaos |
@@ -94,750 +112,18 @@ feature's author, under `tests/`, which were not read or run again for this list
 | `unfinished_ranks()` names those that have not ended | Not checked | Tests: `ledger/test_unheard` |
 | The worst block includes opening and closing, and is the same in status, the ledger and the audit | Not checked: the observer uses its own stopwatch | Tests: `watch/test_figures` |
 | A finished run's rates are averages over its updates, without the time for which it was closed | Not checked | Tests: `watch/test_figures` |
+| Buffers are averaged by samples, huge elements too | P3's hashes show that replicas agree, not that the mean is right | Tests: `trainer/test_replica` |
+| What is too large to sum is `non_finite`; a load on a GPU holds the optimizer's state twice | Not checked. Chaos sends only NaN. | |
+| The ring's first bytes name its layout | Both libraries were used in the runs | Tests, for a wrong one: `producer/test_limits` |
 | The promises hold on GPUs; an overflow is `missed`; another kind of processor is refused | Not checked | Tests: `gpu/`, most of which need a GPU |
 | Status names the keeper in charge, the groups and the commit | Faults are aimed by it, but its answers are not judged | Tests: `watch/` |
 | Status answers through faults, is marked when stale, and is exact in the end | Its version against the trainers'; its commits never go back, and survive | by hand |
 | Verdicts, metrics and TensorBoard agree with the ledger; the dashboard needs its token | Not checked | Tests: `watch/` |
 | The demo, the examples, `headrace plan` and the figures in the documents | Not checked | Tests: `examples/`, `cli/`; [performance.md](../docs/performance.md) |
 
-**Each new check can fail.** `tests/observer/test_ways_in.py` plants stale cells, a shifted origin, lost attributes and a C put
-that ignores strides in a real run. It plants twelve more defects in a real run's records, ledger and tables.
-`test_levels.py` leaks memory, descriptors and checkpoints.
+## Odd use
 
-## The runs
-
-The machine was shared, and mostly busy. Each commit is that of `src/`.
-
-### Chaos
-
-`python -m benchmarks chaos --seed N`, one run a seed, two at a time: seeds 100 to 103 at commit 30ff8e6, 114 at 4cfc866,
-and the rest at 0ba08d0.
-
-| Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
-|---|---|---|---|---|---|---|---|---|---|
-| 100 | model, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 5.7 | 3.13 | 1.189 | 89, 89 |
-| 101 | model, float32 | meshes, c, held-out | 29 | 0 | 0 | 45.4 | 3.55 | 1.004 | 89, 89 |
-| 102 | both, float32 | meshes, c | 28 | 0 | 0 | 150.7 | 3.59 | 1.069 | 76, 59 |
-| 103 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 53.7 | 2.62 | 1.463 | 92, 47 |
-| 104 | small, float32 | c | 29 | 0 | 0 | 4.5 | 3.25 | 1.095 | 96, 95 |
-| 105 | small, bfloat16 | c, held-out | 28 | 0 | 0 | 4.4 | 2.53 | 1.042 | 97, 98 |
-| 106 | steps, float32 | meshes | 28 | 0 | 0 | 66.6 | 2.87 | 0.898 | 95, 92 |
-| 107 | steps, float32 | c, held-out | 29 | 0 | 0 | 90.9 | 2.57 | 1.358 | 94, 66 |
-| 108 | model, float32 | c | 28 | 0 | 0 | 38.7 | 2.29 | **0.591** | 86, 92 |
-| 110 | both, bfloat16 | meshes, held-out | 29 | 0 | 0 | 79.4 | 3.58 | 2.615 | 97, 61 |
-| 112 | small, float32 | meshes, c, held-out | 28 | 0 | 0 | 10.1 | 2.89 | 1.322 | 86, 48 |
-| 113 | small, float32 | meshes, held-out | 28 | 0 | 0 | 3.9 | 3.2 | 1.063 | 94, 85 |
-| 114 | steps, float32 | meshes, held-out | 28 | 0 | 0 | 45.5 | 4.08 | 1.112 | 28, 31 |
-
-Seed 108 missed the target of 0.8 for healed goodput. On so busy a machine that figure shows little either way.
-
-### Soak
-
-`python -m benchmarks soak --seed 100` at commit 30ff8e6: 30 minutes, 4 trainers, 45 faults, 1.7 cores. No check failed. Of 3,814,375
-samples 807,231 were used and none was unaccounted for, over 23,938 versions and 895 commits. The longest block was 91 ms
-(2.0 s raw, in a paused rank), and the longest recovery 0.65 s.
-
-From the middle third to the last, a gauge may rise by 5% and a slack: 4 MiB of memory, 3 descriptors or threads, 1 MiB of disk.
-
-| The one that rose most | Keeper | etcd | Stager | Feeder | Trainer | Rank |
-|---|---|---|---|---|---|---|
-| Memory, MiB | **85.6 to 92.7** | 75.0 to 79.4 | 91.1 to 92.9 | 59.1 to 61.4 | 354.0 to 355.9 | 47.3 to 47.3 |
-| Descriptors | 28 to 28 | 31 to 31 | 26 to 26 | 21 to 21 | 7 to 7 | 7 to 7 |
-
-etcd's directory stayed at 122 MiB, and the checkpoints' at 4.1 MiB or less. The ledger grew by 2.0 MiB a minute, as it may.
-**The keeper in charge gained 0.3 to 0.4 MiB a minute.** That is within the limit, but 30 minutes cannot tell it from a slow leak.
-
-**The soak's rule was changed twice,** after two trials of 3 minutes (seed 101) had failed on the checkpoint directory's peak.
-
-1. It "grew" from one file to two. The second lies there for 4% of the time, and a reading every 2 s had seen it by luck. The
-   directory is now read every 20 ms.
-2. It then "grew" from two files to three. A third appears for a moment, on every keeper, in 1 to 5% of the readings. So the
-   median is now judged, by which one lasting file more fails; and no peak may pass twice the median, plus slack. Keepers'
-   descriptors are now compared busiest first, since the one in charge has 7 more and they take turns.
-
-The full run passed under the first rule, and its readings pass under the last. The second trial's healed goodput was **0.74**.
-A third trial, under the last rule at 4cfc866, passed.
-
-### Fourteen machines
-
-At commit af3d255, on virtual machines of 2 cores with no shared file system: 3 keepers, 3 with two ranks each, and 8 with a
-trainer each. Their network is tunnelled, and their speeds vary. Every way in was on; the export was made at 0ba08d0. No check
-failed. Of 1,098,272 samples 150,948 were used and none was unaccounted for, over 2,680 versions and 116 commits. The longest
-block was 8.9 ms raw, the most sockets 29, and no sample was on any remaining disk.
-
-| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
-|---|---|---|---|
-| Five stagers cannot send to the other three, 12 s | 3.6 | 0.02 | 1.8 |
-| Two keepers and two stagers against the rest, 12 s | 3.9 | 0.58 | 2.4 |
-| Three sides, a keeper in each, 8 s | no progress | 1.2 | 2.3 |
-| A simulation machine cannot hear, 9 s; is paused, 7 s; loses power | 0.13; 0.09; 0.08 | 0.06 at most | 0.07 at most |
-| A trainer's machine paused, 2 s | 0.13 | 0.01 | 0.32 |
-| Trainers lose, repeat and reorder packets, 10 s | 0.73 | 0.04 | 0.06 |
-| Keepers' disks held to 60 operations a second, 10 s | 0.93 | 0.02 | 0.05 |
-| Power lost on two keepers; on every trainer's machine | | 1.9; 6.1 | 2.0; 11.6 |
-| Power lost everywhere; and again, with a keeper destroyed | | 7.1; 6.6 | 9.3; 11.2 |
-
-The last two were meant to strike just after a commit, but the script that aims them failed, so they struck at any moment. A
-second, short run had only those two, aimed rightly. No check failed there either, over 633 versions and 244,864 samples.
-
-## The second round, at commit f10d250
-
-Made by a second person who read neither `src/` nor the clients' code, with new seeds. The five promises held in every run.
-**The soak failed, and five chaos seeds missed a target.** Changes to `src/` after f10d250 are not covered.
-
-### Chaos again
-
-Three seeds at a time, beside the soak and other work: 425 faults, 20,022 versions and 9,189,826 samples.
-
-| Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
-|---|---|---|---|---|---|---|---|---|---|
-| 200 | small, bfloat16 | held-out | 29 | 0 | 0 | 41.9 | 3.75 | 1.265 | 78, 80 |
-| 201 | small, float32 | c, held-out | 28 | 0 | 0 | 7.6 | 2.44 | 1.04 | 68, 78 |
-| 202 | steps, float32 | meshes, c, held-out | 28 | 0 | 0 | 74.8 | 3.72 | 1.031 | 67, 66 |
-| 203 | steps, float32 | meshes, c, held-out | 29 | 0 | 0 | 80.5 | 3.62 | 0.833 | 58, 79 |
-| 204 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 16.7 | 3.41 | **0.559** | 88, 98 |
-| 205 | model, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 6.4 | 2.38 | **0.74** | 86, 98 |
-| 206 | both, float32 | meshes | 29 | 0 | 0 | 45.8 | 2.51 | **0.693** | 82, 92 |
-| 207 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 54.1 | 3.98 | **0.487** | 86, 100 |
-| 208 | small, float32 | meshes, held-out | 28 | 0 | 0 | 29.6 | 2.33 | 1.063 | 86, 80 |
-| 209 | small, float32 | c, held-out | 29 | 0 | 0 | 37.1 | 2.38 | **0.529** | 86, 100 |
-| 210 | steps, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 73.8 | 2.4 | 0.808 | 91, 100 |
-| 211 | steps, float32 | meshes, c | 28 | 0 | 0 | 36.2 | 4.42 | 1.119 | 87, 93 |
-| 212 | model, float32 | c, held-out | 29 | 0 | 0 | 8.2 | 3.46 | 0.828 | 91, 89 |
-| 213 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 6.3 | 2.43 | 0.905 | 91, 84 |
-| 214 | both, float32 | meshes, held-out | 28 | 0 | 0 | 96.7 | 3.22 | 1.647 | 90, 63 |
-
-The longest raw block was 9.0 s, in a run that pauses ranks. In all five misses the machine was busier afterwards. In 204, 205 and
-207 every trainer was back with full batches, and versions came more slowly. That fits a want of cores, but does not prove it.
-
-### The second soak failed
-
-Seed 200: 30 minutes, 45 faults, 25,166 versions, 897 commits and 3,829,054 samples, none unaccounted for. The longest block was
-6.8 ms (21 raw), the longest recovery 1.6 s, and healed goodput 1.02. Descriptors, etcd's directory (122 MiB), the checkpoints
-(4.1 MiB at most) and every other role's memory were flat. Three gauges were not:
-
-| Gauge | Middle to last third | Limit | Minute by minute |
-|---|---|---|---|
-| Keeper 0's memory, MiB | 74.8 to 83.6 | 82.5 | Killed in minute 13, it first took charge in minute 18. That cost 9 MiB, as it had cost keeper 2. It ended at 85. |
-| Its etcd's threads | 18 to 28 | 21.9 | 14 after that restart, and 28 for the last seven minutes. The other members ended at 27. |
-| Keeper 1's etcd's memory, MiB | 73.1 to 81.7 | 80.8 | 70 to 74 for fifteen minutes; about 82 from minute 21, after a run of faults among the keepers. The first soak had the same step, and then stayed flat for fifteen minutes. |
-
-These look like steps to a ceiling. But a keeper's second term added 3 to 4 MiB more (84 to 88, and 86 to 90), and keeper 2 gained
-3 MiB in twelve minutes in charge. Neither is explained. The limits were not eased, and the soak was not run again. It would take
-hours, with many changes of keeper, to show a ceiling.
-
-### Fourteen machines again
-
-The same machines and thirteen faults, in a new order and with new victims. No check failed. Of 1,218,770 samples 164,904 were used
-and none was unaccounted for, over 2,773 versions and 127 commits. The longest block was 13.5 ms raw, the most sockets 31, and no
-sample was on any remaining disk.
-
-| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
-|---|---|---|---|
-| Five stagers cannot send to the other three, 12 s | 2.2 | 0.01 | 4.2 |
-| Two keepers and two stagers against the rest, 12 s | 2.9 | 0.56 | 2.4 |
-| Three sides, a keeper in each, 8 s | no progress | 0.83 | 0.85 |
-| A simulation machine cannot hear, 9 s; is paused, 7 s; loses power | 0.09; 0.10; 0.09 | 0.05 at most | 0.06 at most |
-| A trainer's machine paused, 2 s | 0.16 | 0.07 | 0.34 |
-| Trainers lose, repeat and reorder packets, 10 s | 0.33 | 0.26 | 0.27 |
-| Keepers' disks held to 60 operations a second, 10 s | 0.72 | 0.00 | 0.02 |
-| Power lost on two keepers; on every trainer's machine | | 2.4; 6.7 | 2.6; 10.4 |
-| Power lost everywhere just after a commit; and again, with a keeper destroyed | | 6.6; 6.2 | 8.8; 10.7 |
-
-For the last two, each keeper is frozen as it sees a commit. The first time, one of the three missed it and stayed awake.
-
-### By hand
-
-Eleven runs with small clients of their own, which are not in the repository: three keepers, two ranks, two or three trainers, and
-five times the load that they could take or more. There were 124 faults: kills, pauses of 2 or 6.5 s, and wrong steps. Each run had
-its bytes, hashes, gradient weights, used set, commits and last checkpoint held against the clients' records, as the observer does.
-No check failed. Planting a wrong hash, a wrong weight and a missing sample in the records made them fail.
-
-| What | Runs | Seen |
-|---|---|---|
-| Two bridges, killed and paused, on a writer that discards | 2 | Of 8,698 steps due, 968 were reported skipped, and the rest were whole |
-| Fortran ranks | 2 | Every cell and row was right; the longest block was 40 ms raw |
-| Weights of 1 : 2 : 3 : 6 by kind and rank, from Python | 2 | Used 1 : 2.0 : 2.9 : 5.8 and 1 : 1.9 : 2.8 : 5.6. The Fortran runs had them too, and were alike. |
-| A crash of everything, then `headrace move` | 2 | Four moves lost no commit |
-| A wrong optimizer step, some with a keeper or feeder killed at once | 3 | With two replicas, each of 16 went back to a commit. With three, each of 8 was outvoted with no restore. No gradient from spoilt weights was summed. |
-| Particles paired by id | All but the bridges' | 5.0 million rows were right, 1.2 million of them rightly unmatched |
-| Status, twice a second | All | 1,724 answers, none an error, the slowest in 3.1 s. Whether its verdicts were apt was not judged. |
-
-These runs had no partitions, no openPMD and no MPI.
-
-### Changed tests, read by somebody else
-
-| Change | As strict? |
-|---|---|
-| The soak's rule for checkpoints | **No.** The median is stricter, but a late peak of five files would have passed. The last third's peak may now not exceed the earlier peak, or three files. Both soaks' readings pass that. |
-| The soak's rule for keepers' descriptors | Yes. Sorting keeps every reading, so any keeper's growth lifts some place. |
-| The observer leaves held-out steps out of its test of bias, and counts them in its totals | Yes. Their share is checked apart, and none may be in a gradient. |
-| The observer's short fault run; the keeper's disk | Stricter: two restores; both kinds of file, read from the directory itself |
-| Slurm's time limit: slower trainers, and a wait for full buffers | Yes. No assertion went, and the overload no longer depends on the machine. |
-| The same test: small buffers for the job that resumes | For the time limit, yes: that job has the default ones. But the last drain of a resumed job is no longer tried with them, as it was not when the test was first written. |
-| The simulator accepts `no_target` and `target_dropped`, and `held_out` as an end | Yes. The reasons are held to the puts, and the end needs a share above 0. It cannot tell whether a target that was not copied could have been. |
-| The simulator accepts `run_ended` for a pair with no target | **No.** That excused a pair whose rank had skipped the target long before the stop. It no longer does, and seeds 2,000,000 to 2,000,499 pass. |
-| `match=` in `tests/meshes`, and the observer's C binding | Yes. Old cases name the rule that they had, with the same seeds and assertions. |
-| A bridge's test waits until its processes have stopped | Yes. It asserts the same, and the fault now lands where it was meant to. |
-
-## The third round, at commit 5819b60
-
-After the fix to the keepers' memory, by a third person who read neither `src/` nor the clients' code. No rule was changed.
-Both soaks passed, one narrowly. **One chaos seed of 26 failed.** Changes to `src/` after 5819b60 are not covered.
-
-### Two more soaks
-
-The seed that had failed, and a new one, side by side on the shared machine: 30 minutes and 45 faults each. No check failed, and no
-sample was unaccounted for. Gauges are given from the middle third to the last, for the process that rose most.
-
-| | Seed 200 | Seed 300 |
-|---|---|---|
-| Samples; versions; commits | 3,831,108; 27,282; 894 | 3,840,816; 27,221; 892 |
-| Longest block, ms | 7.7 (16 raw) | 30 (2,003 raw, in a run that pauses ranks) |
-| Longest recovery, s | 1.7 | 0.7 |
-| Healed goodput, with the machine 73% busy before and 14% after | 1.10 | 1.14 |
-| Keeper's memory, MiB | 72.8 to 78.3, limit 80.4 | 71.4 to 74.2, limit 79.0 |
-| etcd's memory, MiB | **55.3 to 61.4, limit 62.1** | 55.8 to 61.1, limit 62.6 |
-| etcd's threads | 11 to 11 | 11 to 11 |
-| Any other role's memory | 2.2 MiB more at most | 2.6 MiB more at most |
-| etcd's directory; the checkpoints' median and peak, MiB | 122; 2.8 and 4.1 | The same |
-
-**etcd's memory is lower, but not shown to be level.** Each member that was never killed went from 42 to 46 MiB in the first three
-minutes to 61 or 62 in the last. In seed 300 it stayed there for the last nine minutes; in seed 200 it was still rising by about 1 MiB in
-three minutes. A keeper still rises in steps, of up to 5.5 MiB, and none ended above 78.3. Only a run of hours would show a ceiling.
-Driven faster than life, etcd has one near 70 MiB: see [etcd.md](etcd.md#where-a-members-memory-levels-off).
-
-### Chaos on quiet machines
-
-One seed at a time on each of 13 virtual machines of 8 cores, whose speeds vary: 735 faults, 48,381 versions and 18,005,178 samples.
-
-| Seed | Large, wire | Ways in | Faults | Violations | Unaccounted | Longest block, ms | Longest recovery, s | Healed goodput | Machine busy before and after, % |
-|---|---|---|---|---|---|---|---|---|---|
-| 204 | model, float32 | meshes, c, held-out | 28 | 0 | 0 | 25.8 | 2.44 | 0.906 | 46, 48 |
-| 205 | model, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 5.4 | 2.56 | 1.022 | 42, 43 |
-| 206 | both, float32 | meshes | 29 | 0 | 0 | 171.9 | 4.94 | 0.92 | 51, 49 |
-| 207 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 73.3 | 1.69 | 1.013 | 50, 52 |
-| 209 | small, float32 | c, held-out | 29 | 0 | 0 | 53.4 | 4.3 | 0.918 | 32, 34 |
-| 300 | model, bfloat16 | held-out | 28 | 0 | 0 | 6.5 | 5.41 | 1.002 | 46, 45 |
-| 301 | model, float32 | meshes, held-out | 28 | 0 | 0 | 35.9 | 4.5 | 1.002 | 48, 51 |
-| 302 | both, float32 | meshes, c, held-out | 29 | 0 | 0 | 68.7 | 1.67 | 1.108 | 46, 46 |
-| 303 | both, float32 | meshes, c | 28 | 0 | 0 | 87.0 | 2.47 | 0.979 | 46, 47 |
-| 304 | small, float32 | c, held-out | 28 | 0 | 0 | 5.3 | 2.64 | 1.057 | 26, 21 |
-| 305 | small, bfloat16 | meshes, c, held-out | 29 | **20** | **426** | 11.6 | 4.07 | 1.003 | 35, 38 |
-| 306 | steps, float32 | meshes, c, held-out | 27 | 0 | 0 | 93.6 | 2.24 | 0.976 | 36, 33 |
-| 307 | steps, float32 | c | 28 | 0 | 0 | 142.8 | 2.37 | 1.02 | 33, 35 |
-| 308 | model, float32 | c | 29 | 0 | 0 | 40.2 | 2.27 | 0.953 | 46, 45 |
-| 309 | model, float32 | c, held-out | 28 | 0 | 0 | 21.0 | 2.4 | 0.999 | 37, 39 |
-| 310 | both, bfloat16 | meshes, c, held-out | 28 | 0 | 0 | 114.5 | 4.34 | 0.992 | 52, 51 |
-| 311 | both, float32 | meshes, c, held-out | 29 | 0 | 0 | 110.0 | 2.31 | 1.009 | 53, 52 |
-| 312 | small, float32 | meshes, c, held-out | 28 | 0 | 0 | 21.2 | 2.38 | 0.946 | 35, 37 |
-| 313 | small, float32 | meshes | 28 | 0 | 0 | 10.1 | 4.04 | 0.94 | 43, 38 |
-| 314 | steps, float32 | held-out | 29 | 0 | 0 | 91.4 | 2.38 | 1.018 | 38, 36 |
-| 315 | steps, bfloat16 | none | 28 | 0 | 0 | 89.3 | 2.5 | 0.853 | 27, 31 |
-| 316 | model, float32 | meshes, c, held-out | 27 | 0 | 0 | 6.0 | 2.58 | 1.024 | 48, 48 |
-| 317 | model, float32 | c | 29 | 0 | 0 | 11.5 | 4.1 | 0.93 | 37, 45 |
-| 318 | both, float32 | meshes, c, held-out | 28 | 0 | 0 | 92.2 | 4.25 | 1.018 | 50, 50 |
-| 319 | both, float32 | meshes, c | 28 | 0 | 0 | 110.2 | 2.42 | 0.968 | 48, 50 |
-| 320 | small, bfloat16 | held-out | 29 | 0 | 0 | 6.7 | 1.67 | 1.029 | 30, 25 |
-
-No target was missed. The five seeds that had healed to 0.49 to 0.74 on a saturated machine healed to 0.91 to 1.02, so those misses
-were most likely the machine's. The commit differs too, and each was run once. The longest raw block was 9.0 s, in a run that pauses
-ranks. One double fault did not land in each of 306 and 316.
-
-The first start of 13 seeds was stopped before any fault, as the keepers never met. These machines set `arp_ignore=1`, which the
-benchmark's router inherits in its namespace. For the runs above, one line added to `chaos_site.py` set it to 0 there.
-
-### Seed 305 failed
-
-A simulation node was killed, and within about a second everything was. In between, ranks 2 and 3 had started again and put steps 144 and
-145: 426 samples in 20 lots, none marked staged. No record of those two incarnations reached the ledger.
-
-Asked about such a sample, `Ledger.fate` says `open`, which is true. But `open_ranges()` has nothing for those incarnations, and
-the ranks' earlier ranges start at steps 153 and 152. So a reader of the closed ledger is not told that these puts may exist, as P1
-promises. The observer counts them as unaccounted for, under P2; the ledger's own count is 0. No staged sample was affected, and
-every other check held. The simulator cannot find this, since it asks for a range only for incarnations that the ledger has heard of.
-The check was not eased, and the seed was not run again. [The fix](open-ranges.md) came afterwards.
-
-### Fourteen machines, a third time
-
-The same thirteen faults, in a new order and with new victims. No check failed. Of 1,063,371 samples 131,030 were used and none was
-unaccounted for, over 2,282 versions and 108 commits. The longest block was 19.9 ms raw, the most sockets 30, and no sample was on
-any remaining disk.
-
-| Fault | Longest gap between versions during it, s | Next version after it, s | Every trainer back, s |
-|---|---|---|---|
-| Five stagers cannot send to the other three, 12 s | 2.2 | 0.06 | 2.0 |
-| Two keepers and two stagers against the rest, 12 s | 3.2 | 0.64 | 3.1 |
-| Three sides, a keeper in each, 8 s | no progress | 2.2 | 4.4 |
-| A simulation machine cannot hear, 9 s; is paused, 7 s; loses power | 0.09; 0.11; 0.10 | 0.05 at most | 0.06 at most |
-| A trainer's machine paused, 2 s | 0.16 | 0.06 | 0.27 |
-| Trainers lose, repeat and reorder packets, 10 s | 0.31 | 0.06 | 0.07 |
-| Keepers' disks held to 60 operations a second, 10 s | 1.3 | 0.21 | 0.22 |
-| Power lost on two keepers; on every trainer's machine | | 2.9; 8.0 | 2.9; 12.1 |
-| Power lost everywhere just after a commit; and again, with a keeper destroyed | | 9.1; **11.4** | 12.9; 14.3 |
-
-The last row is slower than in both earlier rounds (6.2 to 7.1 s). It counts from the order to start the processes, whereas
-chaos's target of 10 s counts from when a quorum and a trainer are up. Of the 11.4 s, 8.1 passed before a keeper took charge.
-
-The logs account for it afterwards. The earlier rounds' figures are from their three runs with a keeper destroyed.
-
-| Part of the 11.4 s | s | Earlier | Why |
-|---|---|---|---|
-| Starting Python, until a stager listens | 1.7 | | On 2 cores, beside a trainer's imports |
-| Until the first etcd member starts | 2.2 | About the same | The roll call waits 2 s for the absent keeper |
-| Until the second does | 1.9 | 0.9 to 2.1 | It hears that one is running, so it first looks for a quorum to join. Each look waits out both peers. |
-| etcd's election, and its first entry | 0.1 | Under 0.3 | |
-| Until a keeper takes charge | **2.1** | Next to none | This time the destroyed keeper was the one in charge. The others never heard it, so they watch the head for 2 s. |
-| Until the commit is restored | **3.2** | 1.2 to 1.6 | A bug: one dead stager stayed a member, so the keeper gave its trainer 3 s, not 1 s. See [bugs.md](bugs.md). |
-
-The bug is fixed. The other waits are as they were: those of the roll call guard against an old disk. On loopback, with three keepers
-and a load of up to 35, taking charge took 1.3 to 2.4 s with all there and 5.8 to 7.0 s with the one in charge gone (six runs each).
-Under Go's own settings it took 1.7 to 1.8 s and 6.0 to 7.5 s (three each), so `GOMAXPROCS=4` and `GOGC=50` are not the cause.
-
-The 9.1 s cannot be split like this, since the log of the keeper in charge went with its machine. Slow starts would explain it:
-stagers listened after 2.7 s, not 1.1, and even with the keepers untouched trainers took 8.0 s, not 6.1.
-
-### Three more changed tests, read by somebody else
-
-| Change | As strict? |
-|---|---|
-| The soak's limit on the checkpoints' late peak | Stricter: it only adds a check. Against the first rule it excuses just a third file, so long as the median is two files. |
-| The simulator's `run_ended` for pairs | Stricter: whatever it excuses was excused before. It still accepted `run_ended` for the last pairs of a rank that died long before the stop; see below. |
-| `_send` became `_swap` in a planted bug of the simulator | Yes. The bug, the seeds and the wanted violation are the same, and it is still caught. |
-
-That leniency hid a false reason. A running feeder sees the death at once, and writes `no_target`. But one that was paused across
-both the death and the stop read the keeper's link first, and wrote `run_ended`, as a test with real processes showed for both
-libraries. Once the run has stopped, a feeder now looks at the rank's socket before it gives up any pair. The simulator no longer accepts
-`run_ended` for a waiting pair whose rank went or rewound while the run was running, and a planted bug shows that it notices.
-Seeds 2,000,000 to 2,000,399 pass. They did not find the false reason, so the test with real processes is what guards against it.
-
-## A wider search, at commit b2463b2
-
-By a fourth person who read neither `src/` nor the clients' code. No rule was changed, and no seed was run twice. Chaos now clears
-`arp_ignore` in its own namespace. **A short soak failed, and five chaos seeds missed a target.** Later changes to `src/` are not covered.
-
-**Chaos, seeds 400 to 495,** one at a time on each of 24 virtual machines of 8 cores, whose speeds vary. No check failed, and no sample
-was unaccounted for, over 2,708 faults, 181,755 versions, 345 restores and 68,778,086 samples. Twelve double faults did not land,
-and none was skipped. The longest block was 147 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 5.5 s, and the most
-sockets 44. Seed 305's case did not come back, though it was not yet mended: passing seeds are no evidence for its fix.
-
-Healed goodput had a median of 1.00, and ranged from 0.61 to 1.79. These five were below the target of 0.8:
-
-| Seed | 400 | 406 | 458 | 468 | 478 |
-|---|---|---|---|---|---|
-| Healed goodput | 0.79 | 0.73 | 0.74 | 0.65 | 0.61 |
-| Machine busy before and after, % | 27, 36 | 47, 62 | 32, 50 | 49, 70 | 43, 69 |
-| Time taken by the machine's host, against its own work, over all its runs, % | 1 | 9 | 10 | 7 | 9 |
-
-Four were on the six machines that lost 5% or more to their hosts, which suggests a cause and does not prove it. In seed 400 about half
-is the observer's: a restarted trainer draws its batch size anew, and a step's fresh samples fell from 8.5 to 7.5.
-
-**A soak of 8 minutes, seed 400, failed on one gauge.** A feeder's memory went from 57.5 to 65.6 MiB, against a limit of 64.4. It rose
-in one step, when a rank put a step larger than every buffer, and stayed level for the 75 s that were left. In seed 300 the same fault
-took a feeder to 64.5 MiB, and it came back. This looks like freed memory that is kept, and not a leak; the run was too short to tell.
-The five promises held.
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,074,895 samples 114,745 were used and none was
-unaccounted for, over 2,174 versions and 110 commits. The longest block was 15 ms raw, the most sockets 31, and no sample was on any
-remaining disk. After power was lost everywhere, the next version took **10.5 s** from the order to start, and 8.8 s with a keeper destroyed too.
-
-### Why that soak failed
-
-It was not freed memory. Rank 3 reserves 8 MiB of ring at its start (4 asked for, and one chunk), and its own resident memory shows
-that from the first reading: 49 MiB against its neighbour's 42, and 0.1 more after the fault. The feeder maps the same ring, but the kernel counts a
-page for it only once it has read that page. The large step was the first to reach the far end, so the feeder's figure rose by 8.1 MiB
-while the node's memory did not. In a run of five such steps, feeders' private memory stayed within 31.2 and 32.1 MiB, and only the shared part moved.
-
-So the gauge was wrong, and is replaced: a feeder's memory is now its private memory and all that its rings have been given, read or not. That
-counts every page that it counted before. The rule and its slack are the same.
-
-## The tests changed for open ranges, read by somebody else
-
-| Change | Was the old one wrong? | As strict? |
-|---|---|---|
-| The simulator's open ranges | Yes: it excused every incarnation that the ledger did not know | Stricter. With no rank ever in doubt 6 of 100 seeds fail, and with no trace 2. But doubting every rank after any loss passed all 100; it is now caught. |
-| The simulator's `run_ended`, and `check_seeds` | Too lenient | Stricter, with a planted bug. The shared loop keeps the seeds and the counts. |
-| The observer's `(rank, 0, 0)` | Yes: that range covered nothing | It was looser: any fault at all allowed such a range. Now none may go to a known rank if the first feeders lasted. A forgotten incarnation is caught if any of it was staged or used. |
-| The benchmarks' accounts | No | Yes. The new ranges excuse nothing for a rank that has lots. |
-| The rig, two hostile tests, and the Fortran ranks' accident | Only in wanting no range where the ledger cannot rule one out | For samples, yes: every put must be on record. They accept `(rank, 0, 0)` only where a feeder vanished. |
-| The ledger's fates and export | Yes: they lacked the new range | Yes, the lists are exact. |
-| No shared file | No, but feeders now leave a trace | Yes: it allows one named file of 20 bytes. |
-| Killing everything | Yes: it raced with a trainer's exit | Yes. It only waits, and asserts the same. |
-| Supervision's short wait for feeders, and Slurm's paths | No | Yes, no assertion changed. |
-
-The reading found one wrong answer. If a relay delivered a dead feeder's last page after its successor's first, the blind spell ended
-before it began, and that page cleared its ranks. A spell now ends after its last page. Entries are still only a rough clock: a page
-that is held up across another node's whole spell clears a rank that may have moved there. With 32,768 ranks and 4,096 lost feeders,
-the ranges took 0.65 s on a busy machine.
-
-## The fifth round, at commit daea59a
-
-By a fifth person who read neither `src/` nor the clients' code, on virtual machines whose speeds vary, with the C library built
-from that commit. No rule was changed. **Aimed kills broke P1 in two cases.** The rest found nothing.
-
-**Chaos, seeds 500 to 547,** one at a time on each of 12 machines of 8 cores. No check failed, no target was missed and no sample
-was unaccounted for, over 1,358 faults, 97,693 versions, 166 restores and 30,255,387 samples. Two double faults of seed 502 did not land.
-The longest block was 112 ms (9.0 s raw, in a run that pauses ranks), the longest recovery 5.2 s, and the most sockets 34. Healed goodput
-ranged from 0.88 to 1.14.
-
-**Two soaks,** of 30 minutes and 45 faults, each on a machine of its own. No check failed, and no sample was unaccounted for. Gauges are in MiB,
-from the middle third to the last, for the process that rose most. The feeders were also read by the old gauge, from outside, and held to the same rule.
-
-| | Seed 500 | Seed 501 |
-|---|---|---|
-| Samples; versions; commits | 3,829,891; 29,080; 891 | 3,842,411; 29,180; 892 |
-| Longest block, ms | 5.6 (8.2 raw) | 22 (25 raw) |
-| Longest recovery, s; healed goodput | 0.66; 1.02 | 1.43; 0.94 |
-| Keeper's memory | 71.7 to 74.4 | 73.4 to 76.3 |
-| etcd's memory | 58.4 to 62.4, limit 65.3 | 54.7 to 57.3, limit 61.4 |
-| Stager's memory | 91.4 to 93.2 | 90.7 to 93.2 |
-| Feeder's memory | 66.5 to 67.1 | 66.0 to 67.1 |
-| The same by the old gauge | 57.5 to 61.6, limit 64.4 | 59.8 to 62.6, limit 66.8 |
-
-**Seed 305, repeated once after the fix,** passed, with 16 open ranges. A seed does not fix the timing, so that shows little.
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,073,246 samples 156,227 were used and none was
-unaccounted for, over 2,786 versions and 113 commits. The longest block was 6.1 ms raw, the most sockets 32, and no sample was on any
-remaining disk. After power was lost everywhere, the next version took 6.9 s from the order to start. With a keeper destroyed too it took
-8.5 s, and every trainer was back after 11.7 s. No partition that left a quorum stopped versions for more than 3.6 s.
-
-### Kills aimed at a rank's start
-
-Random faults seldom meet seed 305's case, so a small client, which is not in the repository, aimed at it. Each trial is a run of its own,
-so that no other trial can supply the range. A rank, in Python or C, is killed, finishes or rewinds. It starts again at an earlier step, on its
-node or another, and is killed with that node's feeder 0 to 40 ms after its first put. Keepers are paused in about half of the trials. Then the run is
-closed, and every receipt must be in the ledger or in an [open range](../docs/ledger.md#open-ranges).
-
-| The feeder that dies | Trials | Incarnations never heard of | Trials with puts in no range |
-|---|---|---|---|
-| Is running | 101 | 4 | 0 |
-| Is running, and the keepers are paused | 78 | 3 | 0 |
-| Was frozen just before the rank started | 57 | 57 | 0 |
-| Never reached a keeper, but another of its node did | 60 | 60 | 0 |
-| Never reached a keeper, nor did any of its node | 4 | 4 | 4, as [guarantees.md](../docs/guarantees.md#what-is-not-promised) allows |
-| Was frozen; the rank had finished its only incarnation, and starts on another node where other ranks run | 12 | 12 | **4** |
-| Was frozen; the rank's first process is still running | 12 | 12 | **11** |
-
-The first five rows are 300 trials drawn at random. The last two were forced, to try the assumptions in [open-ranges.md](open-ranges.md).
-In the first of them, the eight that passed are those in which the rank started yet again. In the second, the process that lives on clears its rank.
-Each failure left 2 to 8 puts with no range. `fate` called them `open`, and the audit found nothing. But guarantees.md said that a rank which starts
-and dies with its feeder has a range, and excepted neither case. No failed trial was run again.
-
-In most of the fourth row a feeder was killed to make way for the one that never reached a keeper, which may itself have given the range.
-In 20 of the 300, a rank that ran undisturbed elsewhere was put in doubt too.
-
-### The last changes to the checks, read by somebody else
-
-They were read, and their tests were not run again.
-
-| Change | As strict? |
-|---|---|
-| The gauge of a feeder's memory | Nearly. No reading is lower than before, and a ring that is held but never read now counts. But in the soaks' middle minutes it read 6.4 to 9.1 MiB higher, and the rule allows 5% of that: so a private leak may be **0.3 to 0.5 MiB larger** than before, on an allowance of about 7. |
-| The observer's `FeedersSurvived` | Stricter: it only adds a check. That is made only if no feeder was ever restarted, so it says little in chaos. |
-| The simulator's check on needless ranges | Stricter: the old condition is kept whole, beside a new one with a planted bug. |
-| The run at 3x overload with nothing planted, folded into another test | Yes. That test begins with the same run and the same assertion. |
-| The page's test kills a stager only once its buffers are full | For what is promised, yes: no assertion went. The live view of a kill at full speed is no longer tried, and can miss every lost sample. |
-
-## The sixth round, at commit 478dde9
-
-After the fix for a finished rank that moves, by a sixth person who read neither `src/` nor the clients' code. The machines were like the fifth
-round's, the seeds new, and no rule was changed. **That fix holds, but aimed kills broke P1 in a third case, and a soak failed.**
-
-**Chaos, seeds 1000 to 1029.** No check failed, no target was missed and no sample was unaccounted for, over 849 faults, 59,612 versions,
-105 restores and 19,397,321 samples. One double fault of seed 1003 did not land. The longest block was 149 ms (9.0 s raw, in a run that pauses
-ranks), the longest recovery 4.3 s, and the most sockets 43. Healed goodput ranged from 0.825 to 1.23.
-
-**Two soaks,** given as in the fifth round. The five promises held in both, and no sample was unaccounted for. [Seed 1001 failed](#seed-1001-failed) on one kind of gauge.
-
-| | Seed 1000 | Seed 1001 |
-|---|---|---|
-| Samples; versions; commits | 3,832,859; 28,586; 883 | 3,855,748; 27,180; 884 |
-| Longest block, ms | 25 (25 raw) | 34 (52 raw) |
-| Longest recovery, s; healed goodput | 1.22; 0.89 | 1.23; 0.95 |
-| Keeper's memory | 73.3 to 74.6 | 71.4 to 73.3 |
-| etcd's memory | 62.3 to 63.5, limit 69.4 | 54.4 to 59.6, limit 61.1 |
-| Stager's memory | 91.8 to 93.5 | 90.5 to 91.6 |
-| Feeder's memory; by the old gauge | 67.2 to 67.4; 60.1 to 60.5 | 66.1 to 67.0; 57.3 to 58.8 |
-| The checkpoints' peak | 4.1 to 4.1 | **4.1 to 5.5, limit 5.3** |
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,203,014 samples 189,130 were used and none was
-unaccounted for, over 3,108 versions and 127 commits. The longest block was 7.4 ms raw, the most sockets 30, and no sample was on any
-remaining disk. After power was lost everywhere, the next version took 7.0 s from the order to start. With a keeper destroyed too it took
-8.8 s, and every trainer was back after 11.2 s. No partition that left a quorum stopped versions for more than 3.1 s.
-
-### Seed 1001 failed
-
-The checkpoint directories of two keepers reached 5.5 MiB, which is four files, in one reading of 806. Two seconds later they were back at their usual 2.8.
-Every node had just been muted for 9 s, during a checkpoint. The keeper then committed two versions within 0.14 s, which probably left no time to remove
-the older files. That is a spike and not growth, but the rule allows no new peak beyond three files. The rule stands, and the seed was not run again.
-The keeper was changed for it in aee8ad7, after the seventh round.
-
-### The aimed kills again
-
-| Case | Trials | Incarnations never heard of | Trials with puts in no range |
-|---|---|---|---|
-| Drawn at random, as before | 188 | 72 | 0 |
-| The same, where no feeder of the node ever reached a keeper | 2 | 2 | 2, as guarantees.md allows |
-| The rank had finished, starts on another node where other ranks run, dies with its frozen feeder, and never comes back | 48 | 48 | 0 |
-| The rank had finished and never comes back; the rest is drawn at random | 48 | 24 | 0 |
-| The rank is killed or finishes **while its feeder is paused**, starts on another node, and dies with that one's frozen feeder | 18 | 18 | **18** |
-
-The last row tries what an earlier reading had guessed: that a page which is held up clears a rank that has moved. The first feeder was woken
-0.5 s or 8 s after the kill, or after the second's successor had started. Only then could it report the first incarnation's end, so the ledger
-seems to take that incarnation to have lasted. The rank had one process at a time. Each trial left 1 to 7 puts with no range; `fate` called
-them `open`, and the audit found nothing. No failed trial was run again.
-
-The fifth round's failed runs were read again with this commit. All 4 with a finished rank now have their range. Of the 11 with
-**two processes for one rank, 10 still have none**. That case was not fixed, but written into guarantees.md as an exception. The same edit
-widened another exception, from a start before its node's first feeder to one at any time when the node has no feeder.
-
-The fix has a price. A rank that ran undisturbed elsewhere was put in doubt in 77 of the 190 random trials, against 20 of 300 before. With no
-successor to the dead feeder, that was 28 of 29 trials in which the rank finished within about a second of the kill, and 2 of 20 in which it ran 6 s more.
-The random trials were stopped at 190 of the 288 planned, once the third case had been found.
-
-### Two more changed tests, read by somebody else
-
-| Change | As strict? |
-|---|---|
-| `ledger/test_unheard`: a finished rank is in doubt too | Yes. Three old cases wanted the very answer that broke P1. Every list is still exact, the old story is kept with the right answer, and a rank that ran on must still have no range. Two of the new cases fail at daea59a. None has a living feeder's page arrive late, so the failure above passes them. |
-| `cli/test_supervision`: the wait for feeders is cut to 0.1 s | Yes. Its feeders are `sleep` and never listen, and no assertion changed. The wait itself is tried in `system/test_late_feeder`; its limit of 20 s is not. |
-
-## The seventh round, at commit 5fa1fac
-
-After the fix for a paused feeder's late page, by a seventh person who read neither `src/` nor the clients' code. The machines were like the fifth
-round's, the seeds new, and no rule was changed. No seed was run twice. **That fix holds, and puts were in no range only in the stated
-exceptions. But one of the two soaks failed.**
-
-**Chaos, seeds 3000 to 3029.** No check failed and no sample was unaccounted for, over 848 faults, 59,852 versions, 100 restores and
-19,534,726 samples. Two double faults of seed 3007 did not land. The longest block was 144 ms (2.0 s raw, in a run that pauses ranks), and the most
-sockets 37. Healed goodput had a median of 1.01, and a seed's longest recovery one of 2.5 s. **Two seeds missed a target:**
-
-- Seed 3001 had no version for **10.7 s**, against 10. By the logs, a keeper that had just been given an old disk was still joining etcd again when a split
-  of 9 s cut off another. So no side had a quorum until the split ended, which the benchmark does not allow for.
-- Seed 3026's healed goodput was **0.787**, against 0.8. Its machine was 31% busy before and 49% after. The cause was not found.
-
-**Two soaks,** given as before. The five promises held in both, and no sample was unaccounted for. [Seed 3001 failed](#seed-3001-failed) on one gauge.
-The feeders were not read by the old gauge this time.
-
-| | Seed 3000 | Seed 3001 |
-|---|---|---|
-| Samples; versions; commits | 3,847,811; 28,451; 886 | 3,848,094; 28,438; 890 |
-| Longest block, ms | 28 (28 raw) | 30 (4,005 raw, in a run that pauses ranks) |
-| Longest recovery, s; healed goodput | 1.43; 0.99 | 1.60; 0.97 |
-| Keeper's memory | 71.7 to 75.1 | 70.9 to 74.6 |
-| etcd's memory | 55.8 to 62.3, **close to its limit of 62.6** | 58.4 to 63.8, limit 65.3 |
-| Stager's memory | 93.6 to 93.7 | **93.6 to 115.4, limit 102.3** |
-| Trainer's memory | 357.9 to 357.9 | 357.9 to 372.3, limit 379.8 |
-| Feeder's memory | 67.0 to 68.2 | 66.3 to 67.2 |
-| The checkpoints' peak | 4.1 to 4.1 | 4.1 to 4.1 |
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,102,134 samples 146,847 were used and none was
-unaccounted for, over 2,599 versions and 116 commits. The longest block was 20 ms raw, the most sockets 31, and no sample was on any
-remaining disk. After power was lost everywhere, the next version took 7.9 s from the order to start. With a keeper destroyed too it took
-8.8 s, and every trainer was back after 12.2 s. No partition that left a quorum stopped versions for more than 4.1 s.
-
-### Seed 3001 failed
-
-In the soak's seventeenth minute a trainer was paused for 9 s. Its stager grew by 21.8 MiB in one step, and stayed there for the 13 minutes that were left.
-The trainer grew by 14 MiB on waking, and kept that too. The other stagers were flat. The step is close to this run's `update_log_mb` of 24, so it may be
-updates that waited for the trainer, whose memory was not given back. That is a guess. It looks like a high-water mark and not a slope, but the run had no second
-such pause to show whether it grows again. Neither the rule nor the system was changed for it, and the seed was not run again. It was later [traced and mended](arena.md).
-
-### The aimed kills a third time
-
-Six trials ran at once on each machine of 8 cores, which kept it about 90% busy. In the forced cases, below the first two rows, the rank starts on another node,
-dies with that node's feeder, and never comes back.
-
-| Case | Trials | Incarnations never heard of | Trials with puts in no range |
-|---|---|---|---|
-| Drawn at random, as before | 594 | 242 | 0 |
-| The same, where no feeder of the node ever reached a keeper | 6 | 6 | 6, as guarantees.md allows |
-| The rank had finished: the fifth round's case | 18 | 18 | 0 |
-| It is killed or finishes while its feeder is paused, for 0.5 s or 8 s more: the sixth round's case | 48 | 48 | 0 |
-| It is killed, but a child that it forked lives on | 24 | 24 | 0 |
-| The keepers had given up the other node's feeder, frozen or dead, and a successor comes later | 48 | 48 | 0 |
-| The rank's first process is still running | 12 | 12 | **7**, as guarantees.md now allows |
-
-The exception for a node with no feeder was reworded again, and now takes in a feeder that is alive but has been given up. Half of the sixth row says little,
-since that node had no ranks and every rank was put in doubt.
-
-### Needless ranges
-
-A rank that ran undisturbed elsewhere was put in doubt in **326 of the 600** random trials, against 77 of 190 in the sixth round and 20 of 300 in the fifth.
-So each fix has made the range say less about which ranks were hit.
-
-| The feeder that dies | The bystander closes within about a second | It runs 6 s more |
-|---|---|---|
-| Is on record, and has had ranks | 153 of 280 | 0 of 127 |
-| Is on record, and has had none | 54 of 55 | 21 of 23 |
-| Never reached a keeper, and has a successor | 54 of 54 | 24 of 24 |
-| Never reached a keeper, and has none | 20 of 22 | 0 of 15 |
-
-The last page of a feeder with no ranks is probably older than every rank, so the second row may follow [the rule](../docs/ledger.md#open-ranges). But the second and third
-contradict the sentence that followed it at this commit, that a rank which ran on through the loss has no range. The error is on the safe side.
-
-### The tests changed with that fix, read by somebody else
-
-They were read, and not run.
-
-| Change | As strict? |
-|---|---|
-| `ledger/book`: a segment for each entry, and a page may say to which it is complete | Yes. It asserts nothing, and the default adds doubt. `read` no longer tries several entries in one segment; `head` still does. |
-| `ledger/test_unheard` | Yes. No expected list changed, and two cases are new: a late report of an end, and a late last page. The old stories were given the new `Outlived` rows, and in one the rank that outlives its feeder now closes. So none shows any more that a rank which never closes is cleared. |
-| `producer/test_faults`: a feeder that wakes does not vouch for a dead rank | It only adds a test, with real processes and an exact list. It gives the feeder a fixed second to hear a bulletin, so a slow machine could fail it wrongly. |
-
-## The eighth round, at commit aee8ad7
-
-After the change that makes a timed checkpoint wait a moment after a slow one, by an eighth person who read neither `src/` nor the clients' code. The machines were
-like the fifth round's, the seeds new, and no rule was changed. No seed was run twice, and the aimed kills were not repeated. **One of the two soaks failed.**
-
-**Chaos, seeds 6000 to 6023.** No check failed, no target was missed and no sample was unaccounted for, over 678 faults, 45,091 versions, 84 restores and
-17,058,585 samples. Two double faults of seed 6007 did not land. The longest block was 155 ms (4.0 s raw), and the most sockets 34. Healed goodput ranged
-from 0.88 to 1.13. A seed's longest recovery had a median of 2.4 s, and the worst was **9.8 s, close to the target of 10.** That was seed 6003,
-in a split of 9 s just after a keeper was given an empty disk, much as in chaos seed 3001.
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,080,059 samples 121,213 were used and none was
-unaccounted for, over 2,173 versions and 111 commits. The longest block was 16 ms raw, the most sockets 31, and no sample was on any
-remaining disk. After power was lost everywhere, the next version took 7.8 s from the order to start, and every trainer was back after 14.0 s. With a keeper destroyed too
-these took 9.8 s and 13.0 s. No partition that left a quorum stopped versions for more than 2.0 s.
-
-**Two soaks,** given as before. The five promises held in both, and no sample was unaccounted for. [Seed 6000 failed](#seed-6000-failed) on one gauge.
-
-| | Seed 6000 | Seed 6001 |
-|---|---|---|
-| Samples; versions; commits | 3,910,215; 26,555; 897 | 3,871,879; 26,033; 895 |
-| Longest block, ms | 48 (48 raw) | 41 (41 raw) |
-| Longest recovery, s; healed goodput | 0.43; 1.05 | 0.71; 1.02 |
-| Keeper's memory | 70.8 to 74.4 | 73.3 to 74.2 |
-| etcd's memory | 54.4 to 59.4, limit 61.1 | 53.6 to 55.3, limit 60.3 |
-| Stager's memory | 91.8 to 93.7 | 91.7 to 93.5 |
-| Trainer's memory | 357.0 to 357.9 | 356.7 to 357.1 |
-| Feeder's memory | 66.4 to 67.3 | 67.4 to 68.2 |
-| Rank's memory | **45.7 to 68.7, limit 52.0** | 48.0 to 48.8 |
-| The checkpoints' peak | 4.1 to 4.1 | 4.1 to 4.1 |
-
-Neither soak muted every node for 9 s, as seed 1001 did, so they show little about its fix. In seed 6001 a trainer was paused for 9 s and no stager kept
-a step of memory, though nothing was changed for seed 3001.
-
-### Seed 6000 failed
-
-Rank 0 twice put a step larger than every buffer. The first left it 2 MiB larger. The second, in the nineteenth minute, took it from 46.8 to 74.7 MiB. Nine seconds
-later it was at 68.7, where it stayed for the 11 minutes that were left. Four such steps in the other ranks left about 4 MiB or less each. It looks like a high-water mark
-and not a slope. Whether the producer keeps that memory, or the allocator keeps the observer's own large arrays, was not found. Neither the rule nor the system was
-changed for it, and the seed was not run again. It was later [traced to the observer](high-water-marks.md).
-
-## The ninth round, at commit 90dc661
-
-By a ninth person who read neither `src/` nor the clients' code. The machines were like the fifth round's, the seeds new, and no rule was changed. No seed was run
-twice. **The five promises held and no sample was unaccounted for, but two of the four soaks failed.**
-
-| Chaos | Seeds 8000 to 8023 | Seeds 8024 to 8033, at the later 575286b |
-|---|---|---|
-| Faults; double faults that did not land | 677; 3 | 283; 1 |
-| Samples; versions; restores | 16,386,206; 45,398; 83 | 6,952,996; 18,459; 34 |
-| Failed checks | 0 | 0 |
-| Longest block, ms | 124 (9,005 raw, in a run that pauses ranks) | 187 (4,004 raw) |
-| Longest recovery, s | 4.4 | 4.2 |
-| Least healed goodput | 0.88 | **0.683, against 0.8** |
-
-That miss was seed 8026's. Its machine was 40% busy before and 63% after, and its host took 24% of its time. That is the likely cause, and was not proved.
-
-**Fourteen machines,** with the thirteen faults in a new order. No check failed. Of 1,051,083 samples 124,618 were used, over 2,255 versions and 108 commits.
-The longest block was 17 ms raw, the most sockets 31, and no sample was on any remaining disk. After power was lost everywhere, the next version took 8.2 s, and every
-trainer was back after 16.2 s. With a keeper destroyed too these took 9.7 s and 13.9 s. No partition that left a quorum stopped versions for more than 3.9 s.
-
-**Four soaks** of 45 faults each. Memory is in MiB, for the process of each role that came nearest to its limit.
-
-| | Seed 8000 | Seed 8001 | Seed 8002 | Seed 8003 |
-|---|---|---|---|---|
-| Samples; versions | 3,864,825; 26,275 | 3,835,897; 25,651 | 3,859,938; 29,239 | 3,831,490; 26,453 |
-| Longest block, ms | 46 | 45 | 30 | 12 |
-| Longest recovery, s; healed goodput | 1.27; 0.91 | 1.60; 1.02 | 0.35; 0.94 | 1.27; 0.88 |
-| etcd's memory, and its limit | 54.0 to 59.1; 60.7 | **52.0 to 59.5; 58.6** | 58.5 to 63.1; 65.4 | **53.2 to 60.6; 59.8** |
-| Left below the limit: keeper; rank | 4.6; 6.2 | 4.8; 5.4 | 5.9; 6.2 | 6.6; 5.1 |
-| Feeder; stager; trainer | 7.3; 7.6; 21.5 | 7.3; 8.0; 21.3 | 6.5; 6.4; 20.2 | 5.2; 8.6; 21.4 |
-| The checkpoints' peak | 4.1 | 4.1 | 4.1 | 4.1 |
-
-### Seeds 8001 and 8003 failed
-
-In each, one etcd member rose in steps of 2 to 5 MiB from the seventeenth minute on, at faults among the keepers: another member was killed, the keeper
-in charge muted, or a majority cut off. That is [the known rise](high-water-marks.md#etcd), but it needs less than was thought, since both runs had such faults in their
-first half too. No member of the twelve ever passed 67.5 MiB. Both were still rising at the end, so these runs do not themselves show that it levels off.
-
-### What is newly promised
-
-These are the changes to `docs/` since a518bca. The README had none.
-
-| Promise | Record |
-|---|---|
-| A stager's shared memory goes back after a burst | Seeds 8000 and 8001 each paused a trainer for 9 s. Its stager rose by 23 MiB, and was back 22 and 23 s later, as was the trainer by the end. The shared file's blocks fell too, so the memory was freed and not just unmapped. Those runs went on for 20 and 15 minutes with every sample's bytes and every replica's hashes right. |
-| A paused trainer holds up to `update_log_mb` more | The same two bursts: 23 MiB of 24. The floor of 16 updates was not checked. |
-| It does not go back where a GPU pins it, nor before its time | Tests: `system/test_memory`, `stager/test_ebb` |
-| etcd's memory stops near 65 MiB | The soaks, as above |
-| Buffers are averaged by samples, huge elements too | P3's hashes show that replicas agree on batch normalisation's, not that the mean is right. Tests: `trainer/test_replica` |
-| The ring's first bytes name its layout | Both libraries were used in the runs. Tests, for a wrong one: `producer/test_limits` |
-| What is too large to sum is `non_finite`; a load on a GPU holds the optimizer's state twice | Not checked. Chaos sends only NaN. |
-
-### Two changed tests, tried by somebody else
-
-**The observer's giant arrays (eefde38): the old test was wrong, and the new is as strict.** With no producer at all, the old rank rose by 23.3 MiB and failed; the new rose by none.
-Old and new gave the same bytes, dtypes, shapes and strides in 7,072 arrays, of up to 12,000 tiles. In real runs with three giant steps the old rank went from 40 to 64 MiB and
-the new stayed at 40. A planted leak of 3 MiB a giant was caught, and so was a reversed axis in giants alone. In a rank by itself, so were a producer that holds on to the
-caller's arrays and one that leaves 8 MiB temporaries to malloc. Growth under the rule's 6 MiB passes. The old test failed those cases, but only as it failed a rank with no fault.
-One thing does differ: a giant is made sooner, so the rank's next step follows it more closely.
-
-**The feeder that wakes (e2143bb): the old test was wrong, and the new is as strict.** With the bulletin 1.5 s late, the old failed a sound feeder and the new passed it. A script then made
-27 mutants of the feeder's lines that came with the test, and ran both with the Python library. The old caught 8. The new caught those and one more, by timing out. Three of them vouch for the dead rank, which is the bug
-that it is there for. The other 18 pass both, and were not tried against other tests.
-
-## The tenth round, at commit 3501414
-
-After the last fix, by a tenth person who read neither `src/` nor the clients' code. The machines were like the fifth round's, the seeds new, and no rule was changed. No seed
-of the observer's was run twice. **The five promises held in its 28 runs, and no sample was unaccounted for. But one soak failed, and so did the `overload` benchmark.**
-
-| | Chaos, 9000 to 9023 | Fourteen machines | Soak 9000 | Soak 9001 | Soak 9002 |
-|---|---|---|---|---|---|
-| Faults | 678 | 13 | 45 | 45 | 45 |
-| Samples | 17,530,052 | 1,121,157 | 3,853,538 | 3,841,666 | 3,841,581 |
-| Versions | 45,768 | 2,062 | 26,546 | 27,428 | 26,273 |
-| Failed checks; missed targets | 0; 0 | 0; none set | 0; 0 | 0; 0 | **1**; 0 |
-| Longest block, ms | 220 (2,016 raw) | 11 (16 raw) | 25 | 17 | 7 (11 raw) |
-| Longest recovery, s | 4.5 | 9.8 | 1.2 | 1.2 | 2.5 |
-| Least healed goodput | 0.85 | | 1.05 | 0.96 | 0.96 |
-| etcd's memory, MiB, and its limit | | | 43.2 to 49.4; **passed by 0.01** | 54.8 to 57.1; 61.6 | **50.5 to 61.6; 57.0** |
-| Left below the limit: keeper; rank | | | 6.6; 5.6 | 6.5; 5.5 | 4.6; 6.2 |
-| Feeder; stager; trainer | | | 6.9; 7.5; 20.4 | 6.9; 7.5; 19.5 | 6.5; 7.7; 20.2 |
-
-Two double faults of chaos did not land. On the fourteen machines, after power was lost everywhere, the next version took 9.3 s and every trainer was back after 15.6 s.
-No partition that left a quorum stopped versions for more than 4.3 s, and no sample was on any remaining disk.
-
-### Seed 9002 failed
-
-One etcd member was killed three times in the first thirteen minutes, which kept it small. It then rose from 41 to 62 MiB, through splits and pauses of the keepers.
-That is [the known rise](high-water-marks.md#etcd). Another member touched 70.4 MiB, and ended at 63.1. The run's log and gauges were kept, but not its directory.
-
-### Overload failed
-
-Three runs of `overload --together`, each on a machine of 8 cores to itself. All three are in `benchmarks/results`.
-
-| Taken by the host | Steps over 500 ms; the longest | Trainer bias; after the warm-up | Selection bias | Memory growth |
-|---|---|---|---|---|
-| 4.2% | **54; 1,070 ms** | **0.176**; 0.040 | **0.099** | 0.036 |
-| 0.2% | **25; 856 ms** | **0.126**; 0.034 | 0.026 | 0.017 |
-| 0.6% | **9; 665 ms** | **0.082**; 0.036 | 0.033 | 0.026 |
-
-The steps are counted by the harness's stopwatch, and all were among a rank's first nine. Less waits for a core, no rank was blocked for over 266 ms in those, so the harness's own check of P1
-passed; the audit sees raw time, and failed. From step 20 on the longest was 181 ms raw. The keep rate starts at 1, and for some seconds 96 ranks copy all they can on 8 cores.
-
-All three had kept the promises at 5fa1fac, so short runs of the two commits took turns on six machines. A first comparison looked like a regression, until the commits swapped places.
-In all, **7 of 18 runs at 5fa1fac had a step over 500 ms, and 11 of 17 at 3501414.** The bias was higher at 3501414 in 9 pairs of 17, and rose with the blocking. So the
-state of the machine matters more than the commit. These runs show no regression, and are too few to exclude a small one. Single runs of four commits in between told nothing.
-
-`learning` passed three times, at 1.056, 1.054 and 1.072 against a limit of 1.15; at 5fa1fac it gave 1.04 to 1.05. Its worst single seed had 1.135, on a machine whose host took a tenth of its time.
-
-### New promises since 90dc661
-
-The README had none. Apart from the first two rows, the observer does not check these.
+Apart from the first two rows, the observer does not check these.
 
 | Promise | Record or test |
 |---|---|
@@ -852,15 +138,19 @@ The README had none. Apart from the first two rows, the observer does not check 
 | One that idles is then killed; the launcher and the keeper's log name a full disk | No test was found then. Now `cli/test_verbs`, with 1 s for the 20, and `cli/test_full_disk` |
 | A masked array loses its mask; one keeper's `--resume` is enough | Likewise: `producer/test_conformance`, `system/test_missed_end` |
 
-### The changed tests
+## The rounds
 
-No limit, timing, workload or seed is looser, and `observer/` did not change. Old and new tests were run against old and new code.
+Each was made by somebody new, who had not read the code.
 
-| Test | As strict? |
-|---|---|
-| `producer/test_ring`: serials | Yes. The rows are still compared whole, with one more field. The old ones fail only on that field. |
-| `producer/test_ring`: demand | Yes: the same inputs and expected rates, through a new signature, and a new case. The test now sums the flows itself, so only whole runs check that sum. |
-| `simulator/test_laggard`, now `test_uneven` | Yes. The first case is the old scenario exactly, with a bound on hops added. The old test still passes. Both fail at 90dc661, and the three new cases fail at 18e9bae too. |
-| `producer/test_unruly`: equal tallies (4c1eaf1) | The old one failed, and was wrong: its ring had no room to publish, so the total of 114 was right. The new one asserts that it publishes, expects the same 107, and fails at 90dc661. |
-| `system/test_in_process` (aae4e98) | It hung once, and now waits until its put is staged before it closes. No assertion changed. It no longer closes a producer that no feeder has heard, which was never promised to deliver. |
-| `cli/test_verbs` (8b88037), `cli/test_supervision` | Stricter by one wait removed; a renamed constant |
+| Round | Commit | What failed | What came of it |
+|---|---|---|---|
+| [First](outside-checks.md#the-first-round) | Several | Two short trials of the soak; one chaos seed missed a target | The soak's rule was changed twice, and one change was [later found looser](outside-checks.md#changed-tests-read-by-somebody-else) and tightened |
+| [Second](outside-checks.md#the-second-round-at-commit-f10d250) | f10d250 | [The soak](outside-checks.md#the-second-soak-failed), on three gauges; five chaos seeds missed a target | The keeper's memory and etcd's threads were mended |
+| [Third](outside-checks.md#the-third-round-at-commit-5819b60) | 5819b60 | [Chaos seed 305](outside-checks.md#seed-305-failed): puts in no open range, against P1 | [Mended](open-ranges.md) |
+| [Fourth](outside-checks.md#the-fourth-round-at-commit-b2463b2) | b2463b2 | A short soak, on a feeder's memory; five chaos seeds missed a target | [The gauge was wrong](outside-checks.md#why-that-soak-failed) |
+| [Fifth](outside-checks.md#the-fifth-round-at-commit-daea59a) | daea59a | [Aimed kills](outside-checks.md#kills-aimed-at-a-ranks-start) broke P1 in two cases | One was mended, and one excepted |
+| [Sixth](outside-checks.md#the-sixth-round-at-commit-478dde9) | 478dde9 | [Aimed kills](outside-checks.md#the-aimed-kills-again), in a third case; [soak 1001](outside-checks.md#seed-1001-failed), on the checkpoints' peak | Both mended |
+| [Seventh](outside-checks.md#the-seventh-round-at-commit-5fa1fac) | 5fa1fac | [Soak 3001](outside-checks.md#seed-3001-failed), on a stager's memory; two chaos seeds missed a target | [The memory was mended](arena.md) |
+| [Eighth](outside-checks.md#the-eighth-round-at-commit-aee8ad7) | aee8ad7 | [Soak 6000](outside-checks.md#seed-6000-failed), on a rank's memory | [It was the observer's own](high-water-marks.md) |
+| [Ninth](outside-checks.md#the-ninth-round-at-commit-90dc661) | 90dc661 | [Soaks 8001 and 8003](outside-checks.md#seeds-8001-and-8003-failed), on etcd's memory; one chaos seed missed a target | [Mended](high-water-marks.md#the-cure) after the tenth |
+| [Tenth](outside-checks.md#the-tenth-round-at-commit-3501414) | 3501414 | [Soak 9002](outside-checks.md#seed-9002-failed), on etcd's memory; [the `overload` benchmark](outside-checks.md#overload-failed) | Both mended: [the memory](high-water-marks.md#the-cure), and [the first seconds](first-seconds.md) |
