@@ -315,6 +315,7 @@ See [sharing-the-ring.md](sharing-the-ring.md).
 | Kinds that came in alternate steps, each needing over half the deadline, lost samples as `deadline` for good: each step kept time for the other. So did the step after a large dump. **And of two large kinds that came together at every third step, the second never got any time.** In Python and C. | A new kind in every step; then reading | Each kind is expected by its own period |
 | **P1:** the clock was read only after 256 samples that had to be converted, however long each took | Lists of long plain lists | After 8 |
 | A view such as `x[["b", "a"]]` was refused with NumPy's words, which named neither the field nor the fix | Odd dtypes | Both are named |
+| Likewise time: kinds that came at random were often due together, and cut the one that came as `deadline` | Reading the budget | No more is owed than the longest step has needed. That cures puts of under half the deadline; longer ones are still cut in 5 steps of 80. |
 | A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
 | Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
 

@@ -217,3 +217,11 @@ def test_a_kind_that_comes_only_now_and_then_holds_no_time_in_the_steps_between(
         receipt = rank.put(step, "ab"[step % 2], {"x": x})
         assert not receipt.dropped or step == 1  # when nothing is known but the first step
         drain()
+
+
+def test_kinds_that_come_at_random_are_held_no_more_time_than_any_step_has_needed():
+    rank, buffer = make_rank(64 * MB, tick_s=0.028)
+    drain, x = Drain(buffer), np.zeros((4, 4 * MB), "u1")  # over a third of the deadline
+    for step, kind in enumerate(Random(0).choices("abcdef", k=80)):
+        assert not rank.put(step, kind, {"x": x}).dropped
+        drain()

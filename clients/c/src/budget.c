@@ -16,13 +16,18 @@ static bool is_forgotten(const Budget *budget, const Kind *kind) {
 
 /* What the kind needed last time, if it is due in this step and still to come. */
 static double owed_s(const Budget *budget, const Kind *kind) {
-    return kind->due_in == budget->number && !is_forgotten(budget, kind) ? kind->need_s : 0;
+    return kind->due_in == budget->number && !is_forgotten(budget, kind) ? budget->part * kind->need_s : 0;
 }
 
 void hr_next_budget(Budget *next, const Budget *budget, const Kind *kinds, uint64_t random) {
     *next = (Budget){.deadline_s = budget->deadline_s,
                      .number = budget->number + 1,
+                     .longest_s = MAX(budget->longest_s, budget->needed_s),
+                     .part = 1,
                      .forgets = budget->starved && budget->spent_s < budget->deadline_s / 2};
+    double due_s = 0;
+    for (const Kind *kind = kinds; kind; kind = kind->next) due_s += owed_s(next, kind);
+    if (due_s > next->longest_s) next->part = next->longest_s / due_s;
     bool has_whole = false;
     for (const Kind *kind = kinds; kind; kind = kind->next) {
         has_whole |= kind->is_whole && owed_s(next, kind);
@@ -68,5 +73,6 @@ void hr_charge(Budget *budget, Kind *kind, double spent_s, double done) {
     kind->due_in = kind->need_s ? 2 * budget->number - kind->charged_in : !budget->number;
     kind->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
     kind->charged_in = budget->number;
+    budget->needed_s += kind->need_s;
     budget->most_s = MAX(budget->most_s, kind->need_s);
 }

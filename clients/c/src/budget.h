@@ -11,11 +11,13 @@ enum { PLACES = 256 }; /* in the order of turns. Kinds may share one, so that a 
 typedef struct {
     int64_t number;
     double deadline_s, spent_s, most_s;
-    double excused_s; /* a part of `spent_s`: see stopwatch.h */
-    bool starved;   /* some kind got no time */
-    bool forgets;   /* the last step's needs */
-    uint64_t turns; /* if not 0, the kinds take turns, in an order that this seeds */
-    int owed_kinds; /* those that are due, and still to come */
+    double excused_s;           /* a part of `spent_s`: see stopwatch.h */
+    double needed_s, longest_s; /* by this step so far, and by any before it */
+    double part;                /* of their needs that the kinds are owed */
+    bool starved;               /* some kind got no time */
+    bool forgets;               /* the last step's needs */
+    uint64_t turns;             /* if not 0, the kinds take turns, in an order that this seeds */
+    int owed_kinds;             /* those that are due, and still to come */
     double all_owed_s, most_owed_s, owed_by_place_s[PLACES];
 } Budget;
 

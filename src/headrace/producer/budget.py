@@ -2,7 +2,8 @@
 
 If the first kind could use the whole deadline, the last would always be the one dropped. So each kind
 leaves the later ones what they needed last time, and if that is too much, all are cut alike.
-Each kind is expected by its own period, and those of the first step in the second.
+Each kind is expected by its own period, and those of the first step in the second. Periods are guesses, so
+those that are due are owed no more in all than the longest step yet has needed.
 
 Whole arrays cannot be cut short, so a fair part of their time would be none. Where a step has such a kind
 and is too much, the kinds take turns instead: each step draws the order in which their needs are met.
@@ -28,6 +29,7 @@ class Past:
     due_in: dict[str, int] = field(default_factory=dict)  # once its period is known
     due_s: defaultdict[int, dict[str, float]] = field(default_factory=lambda: defaultdict(dict))
     whole: set[str] = field(default_factory=set)
+    longest_s: float = 0.0  # the most that a step has needed
 
 
 class Budget:
@@ -67,7 +69,11 @@ class Budget:
                 if kind in past.due_in:
                     past.due_s[past.due_in[kind]][kind] = need_s
         due_s = past.due_s[number].items()  # some have since come early
-        following._owed_s = needs_s = {kind: need_s for kind, need_s in due_s if past.due_in[kind] == number}
+        needs_s = {kind: need_s for kind, need_s in due_s if past.due_in[kind] == number}
+        past.longest_s = max(past.longest_s, sum(self._needs_s.values()))
+        if (all_s := sum(needs_s.values())) > past.longest_s:
+            needs_s = {kind: need_s * past.longest_s / all_s for kind, need_s in needs_s.items()}
+        following._owed_s = needs_s
         following._all_owed_s = sum(needs_s.values())
         following._most_owed_s = max(needs_s.values(), default=0.0)
         if MARGIN * following._all_owed_s > self._deadline_s and not past.whole.isdisjoint(needs_s):
