@@ -25,6 +25,7 @@ REGRESSIONS = {
     2407: "healthy stagers expelled as the beat quickened",
     2943: "a round whose only bundle is from diverged weights",
     3321: "the only trainer leaving at a restored version",
+    17063: "a feeder that woke to the close, and signed off before it took a waiting ring",
     20147: "the only trainer leaving just after its replica went wrong",
 }
 

@@ -24,6 +24,7 @@ from headrace.feeder.sender import Sender
 from headrace.feeder.source import Source
 from headrace.feeder.uplink import Uplink
 
+LAST_RINGS_S = 0.05  # after a pause, rings that were offered long ago may be accepted behind the news
 LINGER_S = 0.2  # for the last bulletin to reach the children
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
 
@@ -100,14 +101,17 @@ class Feeder:
             source.steer(news.keep_rate, news.phase != Phase.RUNNING)
             source.confirm()
             source.look(news.segment)
-        if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._diary.signed_off:
-            self._sign_off()
+        if news.phase == Phase.CLOSING:
+            self._host.after(LAST_RINGS_S, self._sign_off)
         if news.phase == Phase.CLOSED:
+            self._sign_off()
             self.uplink.stop()
             self._host.after(LINGER_S, self._on_closed)
         self._read()
 
     def _sign_off(self) -> None:
+        if self._diary.signed_off:
+            return
         for source in self._sources:
             source.sign_off()
         self._backlog.drop(Reason.RUN_ENDED)
