@@ -375,11 +375,12 @@ The numbers are in [bad-links.md](bad-links.md).
 | When round trips jumped to 200 ms, each group head was replaced before it could answer. Training stopped for good, or every stager was lost. | While a whole row is silent, each head has longer than the last |
 | Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
 
-## Two left over from the producer's review
+## Left over from the reviews
 
 | What went wrong | The fix |
 |---|---|
 | A rank that started after `seed` was edited, under a living feeder, would have had its samples given the wrong indices | The ring's key includes the seed |
+| A paused feeder woke to the close, and signed off before it took a waiting ring, whose samples were then in no open range (simulator seed 17063) | It first takes all that wait. The first fix was a wait of 50 ms, which a second pause could have defeated. |
 | A put of 3,000 fields of no bytes took 1.5 s or more, in one chunk | A chunk has at most as many values as it may have bytes |
 
 ## Seen, and not fixed

@@ -8,7 +8,17 @@ import numpy as np
 import pytest
 
 from headrace import HeadraceError
-from headrace.core.records import Dropped, Outlived, Phase, RankClosed, RankOpened, Stalled, Superseded
+from headrace.core.records import (
+    Dropped,
+    Offered,
+    Outlived,
+    Phase,
+    RankClosed,
+    RankOpened,
+    SignedOff,
+    Stalled,
+    Superseded,
+)
 from headrace.producer.handover import create_ring_file, socket_address
 from headrace.producer.ring import Geometry
 from headrace.producer.writer import RingWriter
@@ -253,3 +263,18 @@ def test_a_rank_that_died_before_the_stop_leaves_no_target_though_a_paused_feede
     feeder.send_signal(signal.SIGCONT)
     world.until(lambda: world.keeper.of(Dropped))
     assert [row.reason for row in world.keeper.of(Dropped)] == ["no_target"]
+
+
+def test_a_feeder_that_wakes_to_the_close_takes_every_waiting_ring_first(world):
+    feeder = world.spawn()
+    world.until(lambda: world.keeper.reports)
+    feeder.send_signal(signal.SIGSTOP)
+    os.waitpid(feeder.pid, os.WUNTRACED)
+    world.keeper.bulletin.phase = Phase.CLOSING
+    world.run_for(0.2)
+    for rank in range(8):
+        with world.producer(rank=rank) as out:
+            out.put(0, x=np.ones(5))
+    feeder.send_signal(signal.SIGCONT)
+    world.until(lambda: world.keeper.of(SignedOff))
+    assert sorted(row.lot.rank for row in world.keeper.of(Offered)) == list(range(8))

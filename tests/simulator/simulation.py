@@ -23,6 +23,25 @@ ROW_WORDS = 3
 RUNG_S = 1e-4
 
 
+class Doorstep:
+    """Rings that were offered and are not yet taken: the queue of a feeder's listening socket."""
+
+    def __init__(self) -> None:
+        self._waiting: list[Callable[[], None]] = []
+
+    def offer(self, attach: Callable[[], None]) -> None:
+        self._waiting.append(attach)
+
+    def take(self, attach: Callable[[], None]) -> None:
+        if attach in self._waiting:
+            self._waiting.remove(attach)
+            attach()
+
+    def __call__(self) -> None:
+        for attach in list(self._waiting):
+            self.take(attach)
+
+
 class RankLoop:
     def __init__(
         self,
@@ -114,7 +133,10 @@ class RankLoop:
             self._tell(self._feeder[0], self._feeder[1].wake)
         elif found := self._find_feeder():
             self._feeder = process, feeder = found
-            self._tell(process, partial(self._attach, feeder))
+            doorstep, attach = feeder.take_waiting_rings, partial(self._attach, feeder)
+            assert isinstance(doorstep, Doorstep)
+            doorstep.offer(attach)
+            self._tell(process, partial(doorstep.take, attach))
 
     def _attach(self, feeder: Feeder) -> None:
         self._sources[feeder] = feeder.attach(RingReader(self._ring))

@@ -18,7 +18,7 @@ from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
 from tests.simulator.scenario import Scenario
-from tests.simulator.simulation import RankLoop
+from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
 from tests.simulator.training import TrainingLoop
 from tests.simulator.truth import Truth
@@ -133,6 +133,7 @@ class Site:
 
     def _feeder(self, process: Process) -> Feeder:
         feeder = Feeder(process, self._config, process.machine, partial(self._end, process))
+        feeder.take_waiting_rings = Doorstep()
         self.world.say(f"is {feeder.id}")
         if predecessor := self._traces.get(process.machine):
             feeder.follow(predecessor)

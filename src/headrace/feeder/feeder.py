@@ -24,7 +24,6 @@ from headrace.feeder.sender import Sender
 from headrace.feeder.source import Source
 from headrace.feeder.uplink import Uplink
 
-LAST_RINGS_S = 0.05  # after a pause, rings that were offered long ago may be accepted behind the news
 LINGER_S = 0.2  # for the last bulletin to reach the children
 OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are queueing
 
@@ -44,6 +43,8 @@ class Feeder:
         self._reading = False
         self._blocked_ms = 0.0
         self._segment_at_report = 0
+        # Attaches the rings that have been offered. After a pause, the news of the close can overtake them.
+        self.take_waiting_rings: Callable[[], None] = lambda: None
 
     def follow(self, predecessor: int) -> None:
         self._diary.write(Followed(predecessor))
@@ -101,17 +102,15 @@ class Feeder:
             source.steer(news.keep_rate, news.phase != Phase.RUNNING)
             source.confirm()
             source.look(news.segment)
-        if news.phase == Phase.CLOSING:
-            self._host.after(LAST_RINGS_S, self._sign_off)
-        if news.phase == Phase.CLOSED:
+        if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._diary.signed_off:
             self._sign_off()
+        if news.phase == Phase.CLOSED:
             self.uplink.stop()
             self._host.after(LINGER_S, self._on_closed)
         self._read()
 
     def _sign_off(self) -> None:
-        if self._diary.signed_off:
-            return
+        self.take_waiting_rings()
         for source in self._sources:
             source.sign_off()
         self._backlog.drop(Reason.RUN_ENDED)

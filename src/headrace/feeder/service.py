@@ -65,6 +65,7 @@ class FeederService:
         self._collected: dict[int, Source] = {}  # by inode, until the rank offers the ring itself
         self._complain = Complaints()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
+        self.feeder.take_waiting_rings = self._take_waiting_rings
         if predecessor := swap_trace(run.directory, node_name(node), self.feeder.id):
             self.feeder.follow(predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
@@ -90,26 +91,35 @@ class FeederService:
         if self._listener.fileno() >= 0:
             self._host.watch(self._listener.fileno(), self._accept)
 
-    def _accept(self) -> None:
+    def _take_waiting_rings(self) -> None:
+        for _ in range(socket.SOMAXCONN):
+            if not self._accept():
+                break
+        for peer in list(self._unproved):
+            self._take_offer(peer)
+
+    def _accept(self) -> bool:
+        """Returns whether anybody was there."""
         try:
             peer, _ = self._listener.accept()
         except BlockingIOError:
-            return
+            return False
         except OSError as error:  # out of descriptors, most likely
             log.warning("Cannot accept a rank: %s.", error.strerror)
             self._host.unwatch(self._listener.fileno())
             self._host.after(ACCEPT_PAUSE_S, self._listen)
-            return
+            return False
         if not same_user(peer):
             self._complain("a rank", "it belongs to another user")
             peer.close()
-            return
+            return True
         if len(self._unproved) >= MAX_UNPROVED:
             self._last_chance(next(iter(self._unproved)))
         peer.setblocking(False)
         self._unproved[peer] = None
         self._host.watch(peer.fileno(), partial(self._on_readable, peer))
         self._host.after(PROOF_S, partial(self._last_chance, peer))
+        return True
 
     def _last_chance(self, peer: socket.socket) -> None:
         if peer in self._unproved:

@@ -13,7 +13,7 @@ from typing import Any, TypeVar
 import uvloop
 
 T = TypeVar("T")
-Action = Callable[[], None]
+Action = Callable[[], object]
 
 WORKER_THREADS = 8
 ROUND_UP_S = 0.00051  # uvloop rounds a delay to the nearest millisecond
