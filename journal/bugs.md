@@ -1,36 +1,36 @@
 # Bugs, and what found them
 
-## Hostile input
+What is still wrong comes first. [promises.md](promises.md#the-present-state) has what the outside checks left open, and
+[guarantees.md](../docs/guarantees.md#what-is-not-promised) the limits that are meant. When you fix a bug, move it down to the part for what found it.
 
-Found by `tests/hostile/`, or by reading the code in order to write it. See [hostile-input.md](hostile-input.md).
+## Seen, and not fixed
 
-| Bug | Found by | Fix |
-|---|---|---|
-| A `Stop` with a NaN or negative patience closed the run | Random messages | Ranges on fields, checked in decoding |
-| An order whose layout lacked the stager crashed it | Random messages | Such an order is ignored |
-| A `Dismiss` on any link from a head ended the stager | Reading; random messages catch it | Only in answer to a `Knock` |
-| Promises of payloads used up a stager's shared memory, and crashed it | An aimed attack | Large or unfit payloads arrive in private memory |
-| A block of 2<sup>64</sup> - 1 empty samples crashed a stager | An aimed attack | A lot's count is checked |
-| Slices from the far future displaced the real ones, and versions stopped | An aimed attack | They are ignored, and the planned attempt is never evicted |
-| Questions whose answers were never read grew a keeper by 320 MB and a stager by 778 MB | An aimed attack | One question at a time; two batches a trainer |
-| A page with a negative rank would crash the keeper | Reading; an aimed attack catches it | Ranges on fields |
-| A stager took a snapshot from a trainer that it had not asked | Reading | It is ignored |
-| One senseless page made the whole ledger unreadable, and could unpack without bound | A hostile file | It is a violation in the audit; unpacking is capped |
-| Unsigned roll calls were dropped without a word | Attacking every port | They are logged |
+- **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
+- A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
+  about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
+- **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
+  Probably each etcd asks the other for the list of members while neither yet answers.
+- **A start that is starved of cores can still be biased:** 0.053 in a window of 256 samples. And `overload`'s bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
+- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
+- A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
+- A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
+- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
+  A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
+- Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 
-## Keepers, late starts and missed ends
+## Finding a fixed one
 
-| Bug | Found by | Fix |
-|---|---|---|
-| No version for 7.3 s when a keeper was killed while another rejoined from an empty disk. The roll call counted the running learner towards its bare majority, so the voter that was needed waited 6 s. | The observer (chaos seed 7) | Learners rank last in the roll call; see [etcd.md](etcd.md) |
-| etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
-| One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection must match; `tests/etcd/test_doorman.py` |
-| A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
-| A feeder, stager or trainer that was frozen or cut off while the run closed waited for ever, without a word | Reading | It ends if a keeper's directory shows the close, and else logs what it waits for |
-| A keeper killed before it had reopened a closed run was restarted without `--resume` | Reading | The launcher passes it until the disk shows that close undone |
-| With most keepers' disks lost, only their logs said so, and `headrace run` waited for ever | Reading | It is `error` in `status`; `run` and `stop` fail with it. The keepers stay up, or two empty ones would found a new cluster. |
+| Found | Parts |
+|---|---|
+| Under faults | [the simulator](#the-simulator); [the observer, on real processes or separate machines](#the-observer-on-real-processes-or-separate-machines); [keepers, late starts and missed ends](#keepers-late-starts-and-missed-ends); [starts that left no record](#starts-that-left-no-record); [bad links](#bad-links); [hostile input](#hostile-input) |
+| By soaks and benchmarks | [a fourth checkpoint file](#a-fourth-checkpoint-file); [a stager's memory stayed at its high-water mark](#a-stagers-memory-stayed-at-its-high-water-mark); [a rank's memory stayed high](#a-ranks-memory-stayed-high); [a run's first seconds](#a-runs-first-seconds) |
+| By reading | [the keeper, stager and trainer](#the-keeper-stager-and-trainer); [the ways in](#the-ways-in); [slurm, moves and held-out samples](#slurm-moves-and-held-out-samples); [left over from the reviews](#left-over-from-the-reviews) |
+| By using it in odd ways | [odd workloads](#odd-workloads); [odd training loops](#odd-training-loops); [odd streams, arrays and settings](#odd-streams-arrays-and-settings); [kinds that share a step](#kinds-that-share-a-step); [a run's life](#a-runs-life); [watching, and loss scaling](#watching-and-loss-scaling) |
+| By running the tests | [tests that timed out on a busy machine](#tests-that-timed-out-on-a-busy-machine); [on two cores](#on-two-cores); [the examples](#the-examples); [tests that were wrong](#tests-that-were-wrong) |
 
-## The simulator
+## Fixed: found under faults
+
+### The simulator
 
 Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md](simulator.md).
 
@@ -53,7 +53,113 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | When rounds waited for samples, a trainer could start late in every one and never contribute: the wait that it is granted was counted from the round's opening, long past | Recovery (1899; the one failure in 20,000 seeds) | It is counted from the first offer |
 | A trainer that left just after its replica went wrong waited 10 s for a commit that could not come | Recovery (20147) | It has nothing to save, and is let go at once |
 
-## Review
+### The observer, on real processes or separate machines
+
+| Bug | Fix |
+|---|---|
+| A snapshot's load died with its stager's diary, while the gradients that followed it were committed | Loads also travel with the trainer's next contribution |
+| An active keeper cut off from every stager, but not from its peers, never handed over: no version for 12 s | It says that it is deaf, and a standby that trainers are calling takes charge |
+| A one-way cut between two halves of the stagers stopped versions for as long as it lasted. Stagers were shunned one at a time, and each came back before the next was found. | `keeper/outcasts.py`: one end of every gap, kept together |
+| In that cut, slices resent over a half-open link counted as progress, so the attempt was never given up (found by `tests/simulator/test_cuts.py`, written for the last two) | Only new slices count |
+| A shunned stager was named no donor, so its trainer recomputed on an old version 341 times | Donors go by who answers; no batch is dealt to a trainer that is behind |
+| A stager cut off from both of its heads, but not from the keeper, was declared lost | It is made a head |
+| After a stager's restart, batches with nothing to replay were filled with fresh samples, beyond the declared share (found by the goodput benchmark's checks) | Such batches are short |
+| With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
+| The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
+| Every keeper listed every segment in memory, for 7 MB an hour (suspected in the soak, and found with `tracemalloc`) | Only checkpoints are listed |
+| A keeper grew by 7 to 9 MiB on taking charge, and kept that (the second soak). Every swap left two reference cycles, which waited for a collection that comes only every 50,000 objects. Trimming the heap alone saved 1 MiB, and collecting young objects often made it 17. | The cycles are gone, and the step is 1.5 to 2.3 MiB. Ended terms are collected within 30 s. |
+| That collection stopped the keeper in charge every 30 s: for 4.3 ms (8.3 at most, and 0.3 more to trim the heap) with the state of 512 stagers and 4,096 feeders alone in a process, and for 7 to 23 ms in a small run on a full machine. Each found 3,100 objects, nearly all in cycles left by storing and reading segments. | Those cycles are gone. A keeper that stays in charge collects only after 5,000 new objects. Through four minutes of kills, two keepers in charge each collected once, and neither grew by more than 0.4 MiB while in charge. |
+| After power loss everywhere, the restore waited 3 s instead of 1 (14 machines). A restarted stager joined in a term's first 80 ms, before its dead namesake could be found silent, so that one stayed a member and might have had a replica. | A stager that was never heard, and whose namesake has joined, is lost as soon as it is silent. In the simulator, with `lost_after_s = 20`, the next version came after 1.6 to 1.8 s, not 12.5 to 12.8. |
+| etcd went from 18 threads to 28, and from 73 MiB to 82, in the same soak | `GOMAXPROCS=4` and `GOGC=50`: after three minutes, 10 or 11 threads and 50 MiB, against 26 to 29 and 63 to 70 |
+| A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
+
+The simulator had missed the cuts because it asked for progress only after healing.
+
+### Keepers, late starts and missed ends
+
+| Bug | Found by | Fix |
+|---|---|---|
+| No version for 7.3 s when a keeper was killed while another rejoined from an empty disk. The roll call counted the running learner towards its bare majority, so the voter that was needed waited 6 s. | The observer (chaos seed 7) | Learners rank last in the roll call; see [etcd.md](etcd.md) |
+| etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
+| One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection must match; `tests/etcd/test_doorman.py` |
+| A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
+| A feeder, stager or trainer that was frozen or cut off while the run closed waited for ever, without a word | Reading | It ends if a keeper's directory shows the close, and else logs what it waits for |
+| A keeper killed before it had reopened a closed run was restarted without `--resume` | Reading | The launcher passes it until the disk shows that close undone |
+| With most keepers' disks lost, only their logs said so, and `headrace run` waited for ever | Reading | It is `error` in `status`; `run` and `stop` fail with it. The keepers stay up, or two empty ones would found a new cluster. |
+
+### Starts that left no record
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
+| P1: the same, for a rank that had finished and then started on another rank's node | Kills aimed at the first fix | A finished rank is in doubt like any other |
+| P1: the same, if the rank's first feeder reported its end late | Kills aimed at the second fix | Feeders say which segment a rank outlived |
+| After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
+
+### Bad links
+
+The numbers are in [bad-links.md](bad-links.md).
+
+| What went wrong | The fix |
+|---|---|
+| A cut left a decided version in pieces, and everything since the last commit was undone with every trainer alive | What they hold is committed first, so one version is undone |
+| Shunned stagers came back every 4 s and stalled the rest, whether or not they could reach them | They stay out while they cannot fetch what they missed |
+| When round trips jumped to 200 ms, each group head was replaced before it could answer. Training stopped for good, or every stager was lost. | While a whole row is silent, each head has longer than the last |
+| Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
+
+### Hostile input
+
+Found by `tests/hostile/`, or by reading the code in order to write it. See [hostile-input.md](hostile-input.md).
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A `Stop` with a NaN or negative patience closed the run | Random messages | Ranges on fields, checked in decoding |
+| An order whose layout lacked the stager crashed it | Random messages | Such an order is ignored |
+| A `Dismiss` on any link from a head ended the stager | Reading; random messages catch it | Only in answer to a `Knock` |
+| Promises of payloads used up a stager's shared memory, and crashed it | An aimed attack | Large or unfit payloads arrive in private memory |
+| A block of 2<sup>64</sup> - 1 empty samples crashed a stager | An aimed attack | A lot's count is checked |
+| Slices from the far future displaced the real ones, and versions stopped | An aimed attack | They are ignored, and the planned attempt is never evicted |
+| Questions whose answers were never read grew a keeper by 320 MB and a stager by 778 MB | An aimed attack | One question at a time; two batches a trainer |
+| A page with a negative rank would crash the keeper | Reading; an aimed attack catches it | Ranges on fields |
+| A stager took a snapshot from a trainer that it had not asked | Reading | It is ignored |
+| One senseless page made the whole ledger unreadable, and could unpack without bound | A hostile file | It is a violation in the audit; unpacking is capped |
+| Unsigned roll calls were dropped without a word | Attacking every port | They are logged |
+
+## Fixed: found by soaks and benchmarks
+
+### A fourth checkpoint file
+
+Soak 1001 saw four files in two keepers' checkpoint directories, for one reading, where it allows three. After a cut, one checkpoint took
+seconds to reach a second keeper. The interval counts from the asking, so the next was due at once and followed in 0.14 s, before
+the old files were removed. Now a timed checkpoint comes no sooner than 1 s after the last, or half an interval if that is less. One for a
+trainer that leaves, or for the run's end, still does not wait. The soak's rule is unchanged.
+
+### A stager's memory stayed at its high-water mark
+
+This failed soak 3001, at 5fa1fac. While its trainer was paused for 9 s, a stager went from 93.6 to 115.4 MiB, against a limit of 102.3,
+and stayed there. It had kept a second log's worth of updates for that trainer, in shared memory that never returned a page.
+Now it does, except under a CUDA trainer: see [arena.md](arena.md).
+
+### A rank's memory stayed high
+
+This failed soak 6000, at aee8ad7: from 45.7 to 68.7 MiB, against a limit of 52.0. malloc had kept the room of one of the observer's own arrays,
+as it does with no producer at all. The observer now maps those, and its rule is the same. The Python producer made malloc keep 3 MiB more, and now
+copies through a smaller temporary. See [high-water-marks.md](high-water-marks.md).
+
+### A run's first seconds
+
+Found by the `overload` benchmark on 8 cores, and the last by odd workloads. [first-seconds.md](first-seconds.md) has the numbers.
+
+| Bug | Fix |
+|---|---|
+| The audit called P1 broken when a rank had only waited for a core | Ranks record those waits; it prints both figures and judges as the promise does |
+| The keep rate stayed at 1 while the rings overflowed, if the stagers read too slowly to fill their buffers | What is overdue in the rings counts as fill |
+| A trainer's mix over a slow window was rougher than a shuffle's | Blocks are picked evenly by kind, rank and age |
+| The keep rate wandered if a few huge samples filled the buffers | Such buffers are followed more slowly |
+
+## Fixed: found by reading
+
+### The keeper, stager and trainer
 
 Found by reading the keeper, stager and trainer with users' loops in mind. Each was first shown on the code as it stood,
 the first four by `tests/system/test_accidents.py`.
@@ -71,7 +177,7 @@ the first four by `tests/system/test_accidents.py`.
 Tried, and found sound: two trainers of 400 MB with steps of 30 s; both evaluating for a minute in mid-run; four on two
 stagers with bfloat16, breaking out and asking for other sizes, with 86 views of old batches kept and none changed.
 
-## Review of the ways in
+### The ways in
 
 Found by reading the cutting, the compiled clients and the bridge, and by following their guides.
 
@@ -86,7 +192,7 @@ Found by reading the cutting, the compiled clients and the bridge, and by follow
 | A bridge reserved for its first step alone, so waiting pairs, late kinds and more particles met fresh memory | Reading | It reserves again as the need grows |
 | The guide's program for "C and C++" did not compile as C++ | Following it | A test builds and runs it as both, with pkg-config and with CMake |
 
-## Review of Slurm, moves and held-out samples
+### Slurm, moves and held-out samples
 
 Found by reading. The tests are in `tests/slurm/`, `tests/etcd/test_move.py`, `tests/system/test_held_out.py` and
 `tests/trainer/test_evaluation.py`.
@@ -114,105 +220,17 @@ Found when the tests ran in pytest's default directory, whose longer path made S
 `.ci/run` was run on a minimal Debian 12 from `debootstrap`, up to `make`: it installed 352 packages in about a minute,
 asked nothing, and left no process.
 
-## Found by the observer on real processes, or on separate machines
+### Left over from the reviews
 
-| Bug | Fix |
+| What went wrong | The fix |
 |---|---|
-| A snapshot's load died with its stager's diary, while the gradients that followed it were committed | Loads also travel with the trainer's next contribution |
-| An active keeper cut off from every stager, but not from its peers, never handed over: no version for 12 s | It says that it is deaf, and a standby that trainers are calling takes charge |
-| A one-way cut between two halves of the stagers stopped versions for as long as it lasted. Stagers were shunned one at a time, and each came back before the next was found. | `keeper/outcasts.py`: one end of every gap, kept together |
-| In that cut, slices resent over a half-open link counted as progress, so the attempt was never given up (found by `tests/simulator/test_cuts.py`, written for the last two) | Only new slices count |
-| A shunned stager was named no donor, so its trainer recomputed on an old version 341 times | Donors go by who answers; no batch is dealt to a trainer that is behind |
-| A stager cut off from both of its heads, but not from the keeper, was declared lost | It is made a head |
-| After a stager's restart, batches with nothing to replay were filled with fresh samples, beyond the declared share (found by the goodput benchmark's checks) | Such batches are short |
-| With fewer links than stagers, a direct step left one stager in eight out (found by a test that failed now and then) | Turns of half a share; none left out in 80 steps |
-| The active keeper kept each checkpoint's bytes in a reference cycle, some 28 of them between collections: 511 MB with a 4 MB model | No closures on that path |
-| Every keeper listed every segment in memory, for 7 MB an hour (suspected in the soak, and found with `tracemalloc`) | Only checkpoints are listed |
-| A keeper grew by 7 to 9 MiB on taking charge, and kept that (the second soak). Every swap left two reference cycles, which waited for a collection that comes only every 50,000 objects. Trimming the heap alone saved 1 MiB, and collecting young objects often made it 17. | The cycles are gone, and the step is 1.5 to 2.3 MiB. Ended terms are collected within 30 s. |
-| That collection stopped the keeper in charge every 30 s: for 4.3 ms (8.3 at most, and 0.3 more to trim the heap) with the state of 512 stagers and 4,096 feeders alone in a process, and for 7 to 23 ms in a small run on a full machine. Each found 3,100 objects, nearly all in cycles left by storing and reading segments. | Those cycles are gone. A keeper that stays in charge collects only after 5,000 new objects. Through four minutes of kills, two keepers in charge each collected once, and neither grew by more than 0.4 MiB while in charge. |
-| After power loss everywhere, the restore waited 3 s instead of 1 (14 machines). A restarted stager joined in a term's first 80 ms, before its dead namesake could be found silent, so that one stayed a member and might have had a replica. | A stager that was never heard, and whose namesake has joined, is lost as soon as it is silent. In the simulator, with `lost_after_s = 20`, the next version came after 1.6 to 1.8 s, not 12.5 to 12.8. |
-| etcd went from 18 threads to 28, and from 73 MiB to 82, in the same soak | `GOMAXPROCS=4` and `GOGC=50`: after three minutes, 10 or 11 threads and 50 MiB, against 26 to 29 and 63 to 70 |
-| A trainer that was only jittery had its batches shrunk to a third | It takes two misses in a row |
+| A rank that started after `seed` was edited, under a living feeder, would have had its samples given the wrong indices | The ring's key includes the seed |
+| A paused feeder woke to the close, and signed off before it took a waiting ring, whose samples were then in no open range (simulator seed 17063) | It first takes all that wait. The first fix was a wait of 50 ms, which a second pause could have defeated. |
+| A put of 3,000 fields of no bytes took 1.5 s or more, in one chunk | A chunk has at most as many values as it may have bytes |
 
-The simulator had missed the cuts because it asked for progress only after healing.
+## Fixed: found by using it in odd ways
 
-## Watching, and loss scaling
-
-| Bug | Found by | Fix |
-|---|---|---|
-| `status` folded a ledger of any size whenever no keeper answered | Reading | Only the end of a large one is read; see [watching.md](watching.md) |
-| A finished run's worst block was 173 ms where the live run had shown 269 ms, and the audit passed a `close` of over a second | Using it | The ledger gets the ring's own maximum; see [watching.md](watching.md#figures-of-a-finished-run) |
-| After a long drain, a finished run's average rates were seven times too high | Using it | They go by the versions' own times |
-| With the keepers paused, `status` said that nothing was used and 69% rolled back | Pausing them | Silence is not taken for a crash |
-| A change of keeper was a red alarm, with the advice to start the keepers | A live run of 256 trainers | `handover`, for 15 s |
-| Just after it, the worst block was 0 ms, and the advice to start the simulation | The same | The chronicle has the worst block; feeders get 5 s to be heard |
-| With steps of 20 s, the verdict was first "Wasting samples" and then "no bottleneck", with half of the samples piling up | The same | It waits for two steps |
-| "The last three steps" were never more than 10 minutes | Reading | Looks are kept further apart |
-| On a machine with only the secret, a finished run turned into "Not started" as its keepers exited. So did a wrong secret, frozen keepers and a missing `head.json`. | Using it | The last view is kept; each of the others has its own message |
-| A terminal that is not UTF-8 got a traceback, and a trainer's name could steer one that is | Using it; reading | Such characters are replaced |
-| Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
-| **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
-
-## Tests that timed out on a busy machine
-
-Three times, two or three tests of whole runs ran out of their 120 s while other work held the load at 60 to 150 on 32 cores
-(3a1136e, 7f16a42, f10d250). Versions kept coming, but seconds apart, and etcd logged no slow sync. Twice we put it down to waiting
-for cores, and then to the test processes' own threads. But a machine that is three times overbooked does not explain thirty times
-slower, and in the same runs the ranks kept their pace.
-
-The launcher set `MKL_NUM_THREADS` to a share of the cores even when the user had set `OMP_NUM_THREADS=1`, and PyTorch prefers the
-former. So those trainers had five threads each, and every operation waited for the last of them to get a core. The other
-variables now follow the user's. No test was changed.
-
-## A fourth checkpoint file
-
-Soak 1001 saw four files in two keepers' checkpoint directories, for one reading, where it allows three. After a cut, one checkpoint took
-seconds to reach a second keeper. The interval counts from the asking, so the next was due at once and followed in 0.14 s, before
-the old files were removed. Now a timed checkpoint comes no sooner than 1 s after the last, or half an interval if that is less. One for a
-trainer that leaves, or for the run's end, still does not wait. The soak's rule is unchanged.
-
-## On two cores
-
-`make test` was run on two cores of a busy machine, under `taskset`, at b2463b2, and chose one worker. It took 58 minutes:
-990 tests passed, 44 needed a GPU and one failed. `slurm`, `stager`, `system`, `trainer`, `watch` and `wire` were also run on
-two other cores, after the first fix below, and there one more failed.
-
-**A short simulation could lose everything, with no fault.** In the test of an ensemble of bridges, one bridge put its two steps, closed
-and exited before its feeder was listening. The ledger said so, with an open range from step 0, but a light load must lose nothing.
-`LocalRun` started ranks and feeders together, and a closing rank offers its ring only until its deadline. With cores to spare the
-feeder had won that race. The rank may not wait longer, so the launcher now starts ranks once their feeders listen, as the one
-for Slurm already did. It waits 20 s at most. Whoever starts the processes by hand must still start feeders first.
-`tests/system/test_late_feeder.py` delays a feeder by 3 s: 5 of 10 samples arrived before, and all do now.
-
-**The page's test assumed more than the live figures promise.** It killed a stager and waited for `dropped: lost`, and on two cores
-2 of 7 runs waited in vain. In the one that we traced, the ledger had 176 lost samples and the keeper's running totals had none.
-Those count what the stager's last page said it held, and a page goes every 0.25 s, in which time these small buffers empty and fill.
-The test now slows the trainers until the buffers stay full, and only then kills. It asserts what it did before, and passed 10 of 10.
-The totals are as they were: such samples stay "in flight" in the live view until the run ends. The docs call that "slightly off".
-
-Two benchmarks sized their pools by the machine's cores, and now go by those they may use.
-
-## The examples
-
-The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last
-versions. Its learning rate never decayed. Now it does.
-
-## Starts that left no record
-
-| Bug | Found by | Fix |
-|---|---|---|
-| **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
-| P1: the same, for a rank that had finished and then started on another rank's node | Kills aimed at the first fix | A finished rank is in doubt like any other |
-| P1: the same, if the rank's first feeder reported its end late | Kills aimed at the second fix | Feeders say which segment a rank outlived |
-| After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
-
-## A stager's memory stayed at its high-water mark
-
-This failed soak 3001, at 5fa1fac. While its trainer was paused for 9 s, a stager went from 93.6 to 115.4 MiB, against a limit of 102.3,
-and stayed there. It had kept a second log's worth of updates for that trainer, in shared memory that never returned a page.
-Now it does, except under a CUDA trainer: see [arena.md](arena.md).
-
-## Odd workloads
+### Odd workloads
 
 Found by about 60 small runs of unusual models, arrays and settings, most written from the documents alone, and each judged against
 its own record of puts and batches.
@@ -244,7 +262,58 @@ its own record of puts and batches.
 | A learning rate set by hand was undone without a word | Reading | The trainer warns |
 | `batches`, `LocalRun` and fields' names refused NumPy's scalars, and a number in `env` killed the supervisor's thread | Passing them to every call | They are converted |
 
-## A run's life
+### Odd training loops
+
+| What was wrong | Found by | Now |
+|---|---|---|
+| A step hook that took a large tensor's mean, on two trainers with different numbers of threads, had 3,096 of 3,136 samples rolled back, and the run never stopped | Such a hook | The fifth even split with no commit between stops the run, and an outvoted replica says so. Hooks stay out of the trial: one that logs, or counts steps, would see steps that never were. |
+| A compiled `optimizer.step` diverged after the compiler's limit on recompiling, which each trainer reaches at another time | Such a step | It is run uncompiled |
+| A `uint16`, `uint32` or `uint64` buffer that changed raised. A `float64` one beside `float32` weights was refused near 1e38, and lost changes under 1e-45. | Such buffers | Unsigned ones are written as bits. Small `float64` ones travel in 13 lanes; a `float64` vector would have doubled the whole model's traffic. |
+| A loop that changed its weights or scheduler *after* `step` was never stopped, as each offer reset the count. Alone for 25 s, it kept no sample. | Shrinking weights after each step; `scheduler.step` after every tenth | The count also runs on if every step is followed by a change, or the same checkpoint is loaded again |
+| After `load_state_dict(assign=True)` nothing was trained, and the checkpoint that was committed could not be loaded | That call, after making the `Trainer` | Parameters that were replaced, moved or converted raise at the loop's start, the first step and every save |
+| After `close`, a new `Trainer` on the same optimizer was refused as another model, since its trial began from trained state | Leaving and joining in one process | It takes the first one's result |
+| `trainer.step` inside a compiled function crashed in the compiler. In inference mode it left a batch that could not be trained on. | Such loops | Headrace's calls run outside both |
+| `SparseAdam` and `Adam` wrapped as one were refused, and the hooks of wrapped optimizers saw the trial's steps | Such a wrapper | Optimizers are looked for inside it |
+| A last trainer that `multiprocessing` had forked ended without committing, since such a process skips `atexit` | Returning from its function | It is closed by `multiprocessing`'s own finalizers too |
+| `add_param_group` in mid-run ended in PyTorch's `ValueError` from the reload, and `close` hid why it could not commit | Those calls | Both say why |
+
+### Odd streams, arrays and settings
+
+Found with small writers in Python, C++ and Fortran, each compared byte for byte with what arrived.
+
+| Bug | Found by | Fix |
+|---|---|---|
+| Uninitialised memory went in as samples, if a global array's blocks overlapped by as much as they left out | Two such blocks | The bridge checks where they lie, not only their sizes |
+| Any `uint8` or `int8_t` array ended the bridge with a traceback: ADIOS2's bindings take its greatest value for text | One array of each dtype | It then asks for the blocks one by one |
+| An openPMD species with an 8-bit record ended the bridge in a step with no particles | The same | `char` attributes are read |
+| A mesh with no `tile` that grew was cut into overlapping tiles of its first size | A growing mesh | It is refused |
+| An empty block or mesh with a `tile`, a variable with 64 KB of attributes, or a `step` kept in an array of one, ended the bridge | Each of them | They are left out |
+| Ctrl-C or SIGTERM to a bridge that was joining crashed the simulation, inside ADIOS2, 3 times of 3 | Killing bridges at random | Those signals wait until the writer has answered |
+| Steps discarded just where a stream went back to an earlier step had the reason `restart` | Reading | A rewind is not a restart |
+| A complex component such as `cells%psi` arrived with other cells' bytes, or crashed the rank, if the type's size was no multiple of the component's. gfortran 12 rebuilds a descriptor wrongly on entering a procedure. | Random derived types, under ASan | The constructors are in C, and read the caller's descriptor |
+| Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
+| With `ranks = 2147483647`, reading the ledger took 17 GB before it was stopped; `LocalRun` could not write `inf` | Each setting at its limits | At most 2<sup>22</sup> ranks; TOML's own word |
+
+### Kinds that share a step
+
+See [sharing-the-ring.md](sharing-the-ring.md).
+
+| Bug | Found by | Fix |
+|---|---|---|
+| **A ring too small for a step starved the later kind:** 100% against 20%. In Python and C. | Two kinds of 2.5 MB in 3 MB | The step's room is planned (`producer/test_room.py`) |
+| **P1: a Python step with 4,000 kinds took 0.9 s,** and one in C 0.3 s | Many kinds | A put's work has a bound, and time is kept back for the puts to come. A stated limit remains. |
+| Room was held for kinds that came at random, so an empty ring dropped samples as `ring_full`. Python also kept a kind due at a time that it had since given up; C did not. | Reading the plan | No more is held than would make the step the largest yet |
+| Reading the kernel's count of waits let go of Python's interpreter lock three times. Beside a busy thread a small put took 11 to 16 ms at the median, and up to 53. | A second thread | The lock is kept: 6 ms, and up to 16, on a busy machine |
+| A feeder's heir counted the header's tally again in the status: 850 offered for 500. The ledger was right. | Reading the feeder | The ring says how much of it is recorded |
+| A part that was scaled up to the room left, and rounded by chance, took what a whole kind had been granted, so that neither was kept | `test_room.py` failed once | A part is only scaled down |
+| Kinds that came in alternate steps, each needing over half the deadline, lost samples as `deadline` for good: each step kept time for the other. So did the step after a large dump. **And of two large kinds that came together at every third step, the second never got any time.** In Python and C. | A new kind in every step; then reading | Each kind is expected by its own period |
+| **P1:** the clock was read only after 256 samples that had to be converted, however long each took | Lists of long plain lists | After 8 |
+| A view such as `x[["b", "a"]]` was refused with NumPy's words, which named neither the field nor the fix | Odd dtypes | Both are named |
+| Likewise time: kinds that came at random were often due together, and cut the one that came as `deadline` | Reading the budget | No more is owed than the longest step has needed. That cures puts of under half the deadline; longer ones are still cut in 5 steps of 80. |
+| A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
+| Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
+
+### A run's life
 
 Found by starting, stopping, copying and damaging small runs from the command line.
 
@@ -283,54 +352,63 @@ against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
 | A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
 | Threads that shared a Python `Producer` lost puts, with no error. So did a put during which a signal's handler closed it. | Four threads, a kind each | A lock; and that put raises |
 
-## Odd streams, arrays and settings
-
-Found with small writers in Python, C++ and Fortran, each compared byte for byte with what arrived.
+### Watching, and loss scaling
 
 | Bug | Found by | Fix |
 |---|---|---|
-| Uninitialised memory went in as samples, if a global array's blocks overlapped by as much as they left out | Two such blocks | The bridge checks where they lie, not only their sizes |
-| Any `uint8` or `int8_t` array ended the bridge with a traceback: ADIOS2's bindings take its greatest value for text | One array of each dtype | It then asks for the blocks one by one |
-| An openPMD species with an 8-bit record ended the bridge in a step with no particles | The same | `char` attributes are read |
-| A mesh with no `tile` that grew was cut into overlapping tiles of its first size | A growing mesh | It is refused |
-| An empty block or mesh with a `tile`, a variable with 64 KB of attributes, or a `step` kept in an array of one, ended the bridge | Each of them | They are left out |
-| Ctrl-C or SIGTERM to a bridge that was joining crashed the simulation, inside ADIOS2, 3 times of 3 | Killing bridges at random | Those signals wait until the writer has answered |
-| Steps discarded just where a stream went back to an earlier step had the reason `restart` | Reading | A rewind is not a restart |
-| A complex component such as `cells%psi` arrived with other cells' bytes, or crashed the rank, if the type's size was no multiple of the component's. gfortran 12 rebuilds a descriptor wrongly on entering a procedure. | Random derived types, under ASan | The constructors are in C, and read the caller's descriptor |
-| Fortran's `xv(6, 0:n - 1)` was refused for `n = 0`, since gfortran gives it the size -1 | 360 random arrays and sections | Sizes are at least 0 |
-| With `ranks = 2147483647`, reading the ledger took 17 GB before it was stopped; `LocalRun` could not write `inf` | Each setting at its limits | At most 2<sup>22</sup> ranks; TOML's own word |
+| `status` folded a ledger of any size whenever no keeper answered | Reading | Only the end of a large one is read; see [watching.md](watching.md) |
+| A finished run's worst block was 173 ms where the live run had shown 269 ms, and the audit passed a `close` of over a second | Using it | The ledger gets the ring's own maximum; see [watching.md](watching.md#figures-of-a-finished-run) |
+| After a long drain, a finished run's average rates were seven times too high | Using it | They go by the versions' own times |
+| With the keepers paused, `status` said that nothing was used and 69% rolled back | Pausing them | Silence is not taken for a crash |
+| A change of keeper was a red alarm, with the advice to start the keepers | A live run of 256 trainers | `handover`, for 15 s |
+| Just after it, the worst block was 0 ms, and the advice to start the simulation | The same | The chronicle has the worst block; feeders get 5 s to be heard |
+| With steps of 20 s, the verdict was first "Wasting samples" and then "no bottleneck", with half of the samples piling up | The same | It waits for two steps |
+| "The last three steps" were never more than 10 minutes | Reading | Looks are kept further apart |
+| On a machine with only the secret, a finished run turned into "Not started" as its keepers exited. So did a wrong secret, frozen keepers and a missing `head.json`. | Using it | The last view is kept; each of the others has its own message |
+| A terminal that is not UTF-8 got a traceback, and a trainer's name could steer one that is | Using it; reading | Such characters are replaced |
+| Anybody on the machine could give the dashboard threads without limit | Reading | The oldest of 64 connections makes room |
+| **With a loss scaler, good batches were trained on at scales down to 2^-8,** where float16 underflows. A sample with a finite loss and a NaN gradient went back to the buffer, and halved the scale whenever it came up. | Reading; a run catches it | The same batch is tried again at once |
 
-## Kinds that share a step
+## Fixed: found by running the tests
 
-See [sharing-the-ring.md](sharing-the-ring.md).
+### Tests that timed out on a busy machine
 
-| Bug | Found by | Fix |
-|---|---|---|
-| **A ring too small for a step starved the later kind:** 100% against 20%. In Python and C. | Two kinds of 2.5 MB in 3 MB | The step's room is planned (`producer/test_room.py`) |
-| **P1: a Python step with 4,000 kinds took 0.9 s,** and one in C 0.3 s | Many kinds | A put's work has a bound, and time is kept back for the puts to come. A stated limit remains. |
-| Room was held for kinds that came at random, so an empty ring dropped samples as `ring_full`. Python also kept a kind due at a time that it had since given up; C did not. | Reading the plan | No more is held than would make the step the largest yet |
-| Reading the kernel's count of waits let go of Python's interpreter lock three times. Beside a busy thread a small put took 11 to 16 ms at the median, and up to 53. | A second thread | The lock is kept: 6 ms, and up to 16, on a busy machine |
-| A feeder's heir counted the header's tally again in the status: 850 offered for 500. The ledger was right. | Reading the feeder | The ring says how much of it is recorded |
-| A part that was scaled up to the room left, and rounded by chance, took what a whole kind had been granted, so that neither was kept | `test_room.py` failed once | A part is only scaled down |
-| Kinds that came in alternate steps, each needing over half the deadline, lost samples as `deadline` for good: each step kept time for the other. So did the step after a large dump. **And of two large kinds that came together at every third step, the second never got any time.** In Python and C. | A new kind in every step; then reading | Each kind is expected by its own period |
-| **P1:** the clock was read only after 256 samples that had to be converted, however long each took | Lists of long plain lists | After 8 |
-| A view such as `x[["b", "a"]]` was refused with NumPy's words, which named neither the field nor the fix | Odd dtypes | Both are named |
-| Likewise time: kinds that came at random were often due together, and cut the one that came as `deadline` | Reading the budget | No more is owed than the longest step has needed. That cures puts of under half the deadline; longer ones are still cut in 5 steps of 80. |
-| A cut array with over 31 axes was dropped as `corrupt` | Odd arguments | It is refused at the call |
-| Puts that a full ring could only count read as `open`, and were in no total, until the rank put again or ended | An idle rank | The feeder writes the count down as it grows |
+Three times, two or three tests of whole runs ran out of their 120 s while other work held the load at 60 to 150 on 32 cores
+(3a1136e, 7f16a42, f10d250). Versions kept coming, but seconds apart, and etcd logged no slow sync. Twice we put it down to waiting
+for cores, and then to the test processes' own threads. But a machine that is three times overbooked does not explain thirty times
+slower, and in the same runs the ranks kept their pace.
 
-## A run's first seconds
+The launcher set `MKL_NUM_THREADS` to a share of the cores even when the user had set `OMP_NUM_THREADS=1`, and PyTorch prefers the
+former. So those trainers had five threads each, and every operation waited for the last of them to get a core. The other
+variables now follow the user's. No test was changed.
 
-Found by the `overload` benchmark on 8 cores, and the last by odd workloads. [first-seconds.md](first-seconds.md) has the numbers.
+### On two cores
 
-| Bug | Fix |
-|---|---|
-| The audit called P1 broken when a rank had only waited for a core | Ranks record those waits; it prints both figures and judges as the promise does |
-| The keep rate stayed at 1 while the rings overflowed, if the stagers read too slowly to fill their buffers | What is overdue in the rings counts as fill |
-| A trainer's mix over a slow window was rougher than a shuffle's | Blocks are picked evenly by kind, rank and age |
-| The keep rate wandered if a few huge samples filled the buffers | Such buffers are followed more slowly |
+`make test` was run on two cores of a busy machine, under `taskset`, at b2463b2, and chose one worker. It took 58 minutes:
+990 tests passed, 44 needed a GPU and one failed. `slurm`, `stager`, `system`, `trainer`, `watch` and `wire` were also run on
+two other cores, after the first fix below, and there one more failed.
 
-## Tests that were wrong
+**A short simulation could lose everything, with no fault.** In the test of an ensemble of bridges, one bridge put its two steps, closed
+and exited before its feeder was listening. The ledger said so, with an open range from step 0, but a light load must lose nothing.
+`LocalRun` started ranks and feeders together, and a closing rank offers its ring only until its deadline. With cores to spare the
+feeder had won that race. The rank may not wait longer, so the launcher now starts ranks once their feeders listen, as the one
+for Slurm already did. It waits 20 s at most. Whoever starts the processes by hand must still start feeders first.
+`tests/system/test_late_feeder.py` delays a feeder by 3 s: 5 of 10 samples arrived before, and all do now.
+
+**The page's test assumed more than the live figures promise.** It killed a stager and waited for `dropped: lost`, and on two cores
+2 of 7 runs waited in vain. In the one that we traced, the ledger had 176 lost samples and the keeper's running totals had none.
+Those count what the stager's last page said it held, and a page goes every 0.25 s, in which time these small buffers empty and fill.
+The test now slows the trainers until the buffers stay full, and only then kills. It asserts what it did before, and passed 10 of 10.
+The totals are as they were: such samples stay "in flight" in the live view until the run ends. The docs call that "slightly off".
+
+Two benchmarks sized their pools by the machine's cores, and now go by those they may use.
+
+### The examples
+
+The Fortran example's loss reached 0.03 and then jumped to 1.7 now and then, so its test failed when a jump fell on the last
+versions. Its learning rate never decayed. Now it does.
+
+### Tests that were wrong
 
 - The Slurm tests kept `slurmd`'s spool under pytest's directory. With the default one, the path of PMIx's socket had 108 bytes,
   one too many, and three tests failed. They had passed with a shorter `--basetemp`. The spool is now in the site's own `/run`.
@@ -342,58 +420,3 @@ Found by the `overload` benchmark on 8 cores, and the last by odd workloads. [fi
 - The test that kills everything listed a trainer that had left and was still exiting, and failed if it was gone a moment later.
   It now waits for that exit.
 - The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
-
-## A rank's memory stayed high
-
-This failed soak 6000, at aee8ad7: from 45.7 to 68.7 MiB, against a limit of 52.0. malloc had kept the room of one of the observer's own arrays,
-as it does with no producer at all. The observer now maps those, and its rule is the same. The Python producer made malloc keep 3 MiB more, and now
-copies through a smaller temporary. See [high-water-marks.md](high-water-marks.md).
-
-## Training loops, again
-
-| What was wrong | Found by | Now |
-|---|---|---|
-| A step hook that took a large tensor's mean, on two trainers with different numbers of threads, had 3,096 of 3,136 samples rolled back, and the run never stopped | Such a hook | The fifth even split with no commit between stops the run, and an outvoted replica says so. Hooks stay out of the trial: one that logs, or counts steps, would see steps that never were. |
-| A compiled `optimizer.step` diverged after the compiler's limit on recompiling, which each trainer reaches at another time | Such a step | It is run uncompiled |
-| A `uint16`, `uint32` or `uint64` buffer that changed raised. A `float64` one beside `float32` weights was refused near 1e38, and lost changes under 1e-45. | Such buffers | Unsigned ones are written as bits. Small `float64` ones travel in 13 lanes; a `float64` vector would have doubled the whole model's traffic. |
-| A loop that changed its weights or scheduler *after* `step` was never stopped, as each offer reset the count. Alone for 25 s, it kept no sample. | Shrinking weights after each step; `scheduler.step` after every tenth | The count also runs on if every step is followed by a change, or the same checkpoint is loaded again |
-| After `load_state_dict(assign=True)` nothing was trained, and the checkpoint that was committed could not be loaded | That call, after making the `Trainer` | Parameters that were replaced, moved or converted raise at the loop's start, the first step and every save |
-| After `close`, a new `Trainer` on the same optimizer was refused as another model, since its trial began from trained state | Leaving and joining in one process | It takes the first one's result |
-| `trainer.step` inside a compiled function crashed in the compiler. In inference mode it left a batch that could not be trained on. | Such loops | Headrace's calls run outside both |
-| `SparseAdam` and `Adam` wrapped as one were refused, and the hooks of wrapped optimizers saw the trial's steps | Such a wrapper | Optimizers are looked for inside it |
-| A last trainer that `multiprocessing` had forked ended without committing, since such a process skips `atexit` | Returning from its function | It is closed by `multiprocessing`'s own finalizers too |
-| `add_param_group` in mid-run ended in PyTorch's `ValueError` from the reload, and `close` hid why it could not commit | Those calls | Both say why |
-
-## Bad links
-
-The numbers are in [bad-links.md](bad-links.md).
-
-| What went wrong | The fix |
-|---|---|
-| A cut left a decided version in pieces, and everything since the last commit was undone with every trainer alive | What they hold is committed first, so one version is undone |
-| Shunned stagers came back every 4 s and stalled the rest, whether or not they could reach them | They stay out while they cannot fetch what they missed |
-| When round trips jumped to 200 ms, each group head was replaced before it could answer. Training stopped for good, or every stager was lost. | While a whole row is silent, each head has longer than the last |
-| Checkpoints and snapshots were given up at a fixed time, so below about 10 MB/s a large one never arrived | Only a transfer that stands still is given up |
-
-## Left over from the reviews
-
-| What went wrong | The fix |
-|---|---|
-| A rank that started after `seed` was edited, under a living feeder, would have had its samples given the wrong indices | The ring's key includes the seed |
-| A paused feeder woke to the close, and signed off before it took a waiting ring, whose samples were then in no open range (simulator seed 17063) | It first takes all that wait. The first fix was a wait of 50 ms, which a second pause could have defeated. |
-| A put of 3,000 fields of no bytes took 1.5 s or more, in one chunk | A chunk has at most as many values as it may have bytes |
-
-## Seen, and not fixed
-
-- **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
-- A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
-  about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
-- **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
-  Probably each etcd asks the other for the list of members while neither yet answers.
-- **A start that is starved of cores can still be biased:** 0.053 in a window of 256 samples. And `overload`'s bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
-- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
-- A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
-- A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
-- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
-  A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
-- Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
