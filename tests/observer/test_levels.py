@@ -100,9 +100,9 @@ def test_a_feeders_rings_count_when_they_are_given_memory_and_not_again_when_it_
             reserved = memory_mib()
             assert not any(mapped[:: mmap.PAGESIZE])
             read = memory_mib()
-            leak = bytearray(b"x") * size
-            leaked = memory_mib()
-            del leak
+            # New pages: after other tests, malloc may have as much that is free and resident.
+            with mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+                leaked = memory_mib()
     assert [reserved - before, read - reserved, leaked - read] == pytest.approx([64, 0, 64], abs=4)
 
 

@@ -8,7 +8,7 @@ import numpy as np
 
 from headrace.core.errors import HeadraceError
 from headrace.core.holdout import Holdout
-from headrace.core.records import FileRef, Head, Phase
+from headrace.core.records import FileRef, Head, Joined, Lost, Phase
 from headrace.core.tickets import Lot, Lottery
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import decode_segment
@@ -31,6 +31,7 @@ class Checks:
         while file:
             segments.append(decode_segment(file, self._read(file)))
             file = segments[-1].previous
+        self._entries = [entry for segment in segments[::-1] for entry in segment.entries]
         self.ledger = Ledger(segments[::-1], self._config, lambda commit: self._read(commit.file), down=True)
         self._fates = {lot: self.ledger.fates(lot) for lot in self._truth.puts}
         self._endings = {"used", "dropped", *["held_out"] * bool(self._config.training.held_out_share)}
@@ -55,7 +56,7 @@ class Checks:
         heard = {(lot.rank, lot.incarnation) for lot in known} | open_from.keys() | ledger.endings().keys()
         doubted = {rank for rank, incarnation in open_from if not incarnation}
         named = {rank for rank, incarnation in heard if incarnation}
-        if doubted and (calm or (doubted & named and all(f.finished for f in self._site.feeders))):
+        if doubted and (calm or (doubted & named and not self._a_feeder_was_lost())):
             yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
         for lot, put in truth.puts.items():
             for fate, indices in self._fates[lot]:
@@ -75,6 +76,18 @@ class Checks:
                     kept = np.isin(indices, put.receipt.indices())
                     if lot in known and not kept.all():
                         yield f"samples of {lot} that its rank dropped are said to be {fate}"
+
+    def _a_feeder_was_lost(self) -> bool:
+        """One that faults kept silent until the close is lost too, though it may hear of that and exit."""
+        if not all(feeder.finished for feeder in self._site.feeders):
+            return True
+        silent: dict[int, bool] = {}
+        for entry in self._entries:
+            if isinstance(entry, Joined) and entry.role == "feeder":
+                silent[entry.process] = False
+            elif isinstance(entry, Lost) and entry.process in silent:
+                silent[entry.process] = True
+        return self._site.scenario.ending == "amid_faults" and any(silent.values())
 
     def _unknowable(self, lot: Lot) -> bool:
         """Put before its node's first feeder started, or at the run's end: see journal/open-ranges.md."""
