@@ -13,7 +13,11 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **A start that is starved of cores can still be biased:** 0.053 in a window of 256 samples. And `overload`'s bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
 - **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
+  Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
+- **With `simulation.ranks` left at 0, a node whose feeder never reaches a keeper leaves no open range,** since nothing names its ranks. The simulator's
+  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it.
+- A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
@@ -225,6 +229,7 @@ asked nothing, and left no process.
 | What went wrong | The fix |
 |---|---|
 | A rank that started after `seed` was edited, under a living feeder, would have had its samples given the wrong indices | The ring's key includes the seed |
+| Seeds 200832 and 201713 said that no feeder was lost, where the keeper had rightly given up two that later heard of the close and exited | The check was wrong, and now counts those as lost if the run ended amid faults |
 | A paused feeder woke to the close, and signed off before it took a waiting ring, whose samples were then in no open range (simulator seed 17063) | It first takes all that wait. The first fix was a wait of 50 ms, which a second pause could have defeated. |
 | A put of 3,000 fields of no bytes took 1.5 s or more, in one chunk | A chunk has at most as many values as it may have bytes |
 
