@@ -10,13 +10,13 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
 - **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
   Probably each etcd asks the other for the list of members while neither yet answers.
-- **A start that is starved of cores can still be biased:** 0.053 in a window of 256 samples. And `overload`'s bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
+- **A start that is starved of cores can still be biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. And its bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
 - **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
   Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **With `simulation.ranks` left at 0, a node whose feeder never reaches a keeper leaves no open range,** since nothing names its ranks. The simulator's
-  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it.
+  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it, unless the rank was [also heard of elsewhere](outside-checks.md#sixty-more-aimed-kills).
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).

@@ -751,3 +751,67 @@ No limit, timing, workload or seed is looser, and `observer/` did not change. Ol
 | `producer/test_unruly`: equal tallies (4c1eaf1) | The old one failed, and was wrong: its ring had no room to publish, so the total of 114 was right. The new one asserts that it publishes, expects the same 107, and fails at 90dc661. |
 | `system/test_in_process` (aae4e98) | It hung once, and now waits until its put is staged before it closes. No assertion changed. It no longer closes a producer that no feeder has heard, which was never promised to deliver. |
 | `cli/test_verbs` (8b88037), `cli/test_supervision` | Stricter by one wait removed; a renamed constant |
+
+## The eleventh round, at commit c02ffbe
+
+After the last fix, by an eleventh person who read neither `src/` nor the clients' code. The machines were like the fifth round's, and the seeds new. No seed of the observer's was run twice.
+Ten runs were made earlier, at d946a92, while fixes were still landing. **No check failed in any of the observer's 39 runs, no sample was unaccounted for, and all six soaks
+were flat. But `overload` missed its target for the trainers' bias twice in three, and two aimed kills met a known exception to P1.**
+
+| | Chaos, 11100 to 11123 | Fourteen machines | Soaks 11100 to 11103 | Earlier: chaos, 11000 to 11007 | Earlier: soaks 11000, 11001 |
+|---|---|---|---|---|---|
+| Faults | 677 | 13 | 180 | 227 | 90 |
+| Samples | 16,661,463 | 1,039,297 | 15,374,779 | 5,780,072 | 7,705,333 |
+| Versions | 43,883 | 1,901 | 106,605 | 13,108 | 51,902 |
+| Failed checks; missed targets | 0; 0 | 0; none set | 0; 0 | 0; **1** | 0; 0 |
+| Longest block, ms | 177 (2,005 raw) | 8 (12 raw) | 46 | 260 (425 raw) | 49 (2,012 raw) |
+| Longest recovery, s | 5.4 | 10.2 | 1.7 | 4.0 | 1.2 |
+| Least healed goodput | 0.82 | | 0.91 | **0.58** | 0.91 |
+| Least MiB left below the limit: etcd; keeper; rank | | | 2.6; 4.0; 5.0 | | 3.8; 3.8; 5.8 |
+| Feeder; stager; trainer | | | 5.4; 6.1; 20.3 | | 6.5; 6.8; 20.4 |
+
+No etcd member passed 67 MiB. The closest to its limit went from 57.3 to 61.5, so a member can still rise a little late in a run.
+Seed 11003 missed the target of 0.8 for healed goodput. Its machine was 39% busy before and 73% after, and the host took a sixth as much time as the machine used. The cause was not traced.
+Three double faults of chaos did not land. On the fourteen machines, after power was lost everywhere, the next version took 10.2 s and every trainer was back after 15.0 s.
+No partition that left a quorum stopped versions for more than 3.6 s, and no sample was on any remaining disk.
+
+### Sixty more aimed kills
+
+They were drawn at random, as in the seventh round, and 34 incarnations were never heard of. In 58 trials every put was on record or in a range. **In seeds 11005 and 11027, eight puts were in none.**
+Those were the only two in which no feeder of the node ever reached a keeper, which guarantees.md excepts. Their ranks were declared, but had been heard of on another node.
+The bystander got a [needless range](#needless-ranges) in 36 trials.
+
+### Overload missed on bias
+
+Three runs of `overload --together`, each on a machine of 8 cores to itself. The promises held in all, and memory and shedding met their targets.
+
+| Taken by the host | Steps over 500 ms raw; the longest | The longest, less waits for a core | Trainer bias; after the warm-up | Selection bias |
+|---|---|---|---|---|
+| 0.8% | 5; 652 ms | 194 ms | **0.086**; 0.035 | 0.037 |
+| under 0.1% | 1; 627 ms | 94 ms | **0.055**; 0.015 | 0.037 |
+| 0.1% | 0; 381 ms | 207 ms | 0.037; 0.035 | 0.040 |
+
+Both misses of the limit of 0.05 were by region, in the warm-up. So [the first seconds](first-seconds.md) are better than in [the tenth round](#overload-failed), but not cured.
+The blocks are by the harness's stopwatch. Two of these runs would have failed the old audit, which judged raw time.
+
+`learning` passed three times, at 1.042, 1.080 and 1.094 against a limit of 1.15. Each is the median of three seeds, and **one seed of the nine gave 1.182.**
+In one run of `precision`, bfloat16's loss at equal time was 0.976 of float32's. In one of `bridge`, a paused bridge still blocked its writer for 1.6 s. One of the bridge's
+own puts took 2,004 ms, which is the length of the benchmark's pause.
+
+### The tests changed since the tenth round
+
+The observer changed by one comment, and the harness's checks not at all.
+
+| Change | As strict? |
+|---|---|
+| The audit excuses waits for a core | Looser than it was, but it is P1's own rule, and the raw figure is still given. The observer and the harness time every call themselves, as before. |
+| Chaos slows an aimed transfer by a token bucket (4ea4376) | Stricter. These machines have no `netem` either, so the old way slowed nothing on them, in the runs at d946a92 too. |
+| The simulator has a queue of waiting rings (016d7f5) | Yes. With the old `src/` and the new simulator, seed 17063 still fails, with the same fingerprint. So does a new test on real processes. Both pass with the fix. |
+| A feeder that was given up counts as lost, though it exits later (ff457bc) | The old check was wrong: in seeds 200832 and 201713 both feeders were paused or cut off until the close. The new one excuses no missing range, but is **a little looser** about needless ones, since it takes the ledger's word that the feeder was lost. In 400 new seeds, which all passed, old and new applied to the same 244. |
+| `observer/test_levels` plants its leak in new pages | Yes: the same size and tolerance |
+| `producer/test_unruly` interrupts a put in 330 places, not 260 | Yes. It still asserts that every place was tried. |
+| Others follow new names and signatures | Yes. No limit, timing or seed is looser. |
+
+The simulator's seed 201664 [still fails](bugs.md#seen-and-not-fixed), and its check was left alone.
+**Two promises are narrower in the documents than as first stated.** P1's bound now excepts thousands of puts in a step, and a sample that is a huge Python list.
+And P3's refusal at the start does not cover step hooks.

@@ -5,18 +5,19 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
-At 3501414, in [the tenth round](outside-checks.md#the-tenth-round-at-commit-3501414), **the five promises held in every run of the observer.**
-Kills aimed at a rank's start were last made in [the seventh](outside-checks.md#the-aimed-kills-a-third-time), where the two cases that were mended held. These were left open:
+At c02ffbe, in [the eleventh round](outside-checks.md#the-eleventh-round-at-commit-c02ffbe), **the five promises held in every run of the observer, and every gauge was flat in its four soaks.**
+So it was in two more, just after etcd's memory was [mended](high-water-marks.md#the-cure). These are left open:
 
 | What | Seen |
 |---|---|
-| **The `overload` benchmark failed in its first seconds** | [Three times of three](outside-checks.md#overload-failed). The audit found ranks blocked for over 500 ms, nearly all of it waiting for a core, and the trainers' bias missed its target. Short runs of an older commit fail too. It has since been [mended](first-seconds.md): three runs kept the promises and that target, though one missed on selection bias. |
-| **etcd's memory was not flat** | Three of the last seven soaks failed on it: seeds [8001, 8003](outside-checks.md#seeds-8001-and-8003-failed) and [9002](outside-checks.md#seed-9002-failed). Every other gauge was flat in all seven, those on which earlier soaks had failed included. It has since been [mended](high-water-marks.md#the-cure), which no whole soak has yet confirmed. |
+| **The `overload` benchmark misses its target for the trainers' bias** | [Twice in three](outside-checks.md#overload-missed-on-bias), in the warm-up: 0.086 and 0.055, against 0.05. [Three earlier runs](first-seconds.md) met it, but one of those missed on selection bias. |
+| **A rank's arguments alone can break P1's bound** | [Thousands of kinds in a Python step](sharing-the-ring.md#thousands-of-kinds), or a sample that is a list of millions of numbers. The promise was narrowed. |
+| **A step hook that is not reproducible is not refused at the start** | It is outvoted, or stops the run. P3 was narrowed to say so. |
 | A stager with a CUDA trainer keeps its peak of memory | [By design](arena.md) |
 | **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range** | 7 trials of 12, against P1 as first stated. It is not fixed: the promise was narrowed, and [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it. No staged sample is affected. |
-| So does a rank on a node from which no feeder ever reaches a keeper | 6 trials of 6. It is excepted too, and affects no staged sample. |
-| After a feeder's death, a rank that ran undisturbed elsewhere often gets a needless range | [326 aimed trials of 600](outside-checks.md#needless-ranges) |
-| Chaos now and then misses a target | In the seventh round two seeds of 30 did, one for recovery and one for healed goodput. Nothing was changed for them. Of the 82 since, one missed healed goodput, on a crowded machine. |
+| So does a rank on a node from which no feeder ever reaches a keeper | 6 trials of 6, then [2 of 2](outside-checks.md#sixty-more-aimed-kills), and the simulator's seed 201664. It is excepted too, and affects no staged sample. |
+| After a feeder's death, a rank that ran undisturbed elsewhere often gets a needless range | [326 aimed trials of 600](outside-checks.md#needless-ranges), then 36 of 60 |
+| Chaos now and then misses a target | In the seventh round two seeds of 30 did, one for recovery and one for healed goodput. Nothing was changed for them. Of the 114 since, two missed healed goodput, on crowded machines. |
 
 [bugs.md](bugs.md#seen-and-not-fixed) has the faults that were found in other ways and are not fixed.
 
@@ -43,6 +44,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 |---|---|---|
 | P1 At most 500 ms a step, opening and closing too, whatever else is dead or paused | A stopwatch round each call, `declare` included, less freezes and waits for a core | chaos, soak, machines |
 | P1 The same for steps of gigabytes | Not checked: the largest observed step is under 100 MB | Tests: `producer/test_limits`; the `handoff` benchmark |
+| P1 The audit excuses only the waits for a core that the kernel counted, and gives the raw block too | Not checked: the observer uses its own stopwatch | Tests: `producer/test_stopwatch`, `ledger/test_audit` |
 | P1 Overload and failure never raise | Any exception in a rank, or failed C call, is a violation | chaos, soak, machines |
 | P1 The arrays may be reused at once | They are spoilt as `put` returns, and all that is delivered is verified | chaos, soak, machines |
 | P1 A wrong argument raises at once, and nothing is half put | Not checked | Tests: `producer/test_conformance`, `clients/test_programs` |
@@ -58,7 +60,9 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | P3 One bit pattern a version; two sides never both advance | Our own hashes of weights, buffers, optimizer and scheduler | chaos, soak, machines |
 | P3 +1, or a recorded load | Each process's moves, against the ledger's events | chaos, soak, machines |
 | P3 A corrupted replica is never summed or saved | A trainer changes its own weights; its pattern must be in no version | chaos |
-| P3 An optimizer that is not reproducible is refused | Not checked | Tests: `trainer/test_replica` |
+| P3 An optimizer that is not reproducible is refused, and a plain one is not | Not checked | Tests: `trainer/test_replica`, `trainer/test_first_step` |
+| P3 Step hooks that are not reproducible are outvoted, or stop the run at the fifth even split | Not checked | Tests: `simulator/test_splits` |
+| P3 With every trainer alive, a cut undoes at most the version that it strands | Not checked: the observer does not bound what a restore undoes | Tests: `simulator/test_cuts` |
 | P3 A wrong step is outvoted, and a tie goes back to the last commit | One replica's step is spoilt, of two and of three | by hand |
 | P4 A commit that was seen survives power loss, and the loss of any one node | Each is in the surviving history, with the hashes that it had | chaos, machines |
 | P4 Commits move forward, at the interval | No trainer's view goes back; a calm stretch has a third of those due | chaos, soak |
@@ -73,7 +77,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak, but **not for etcd's memory**: see [above](#the-present-state). [Each round](#the-rounds) names its failed soaks. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak: [the last six](outside-checks.md#the-eleventh-round-at-commit-c02ffbe). [Each round](#the-rounds) names its failed soaks. |
 | A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](outside-checks.md#what-is-newly-promised); tests, for pinning and for the wait: `system/test_memory`, `stager/test_ebb` |
 | A paused trainer holds up to `update_log_mb` more | The same. The floor of 16 updates was not checked. | The same two bursts |
 | Memory stays flat with no trainers too; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
@@ -81,7 +85,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | A 2 s pause costs the others little | The longest gap between versions is reported, and judged only against 10 s | machines; the `straggler` benchmark |
 | A trainer half as fast contributes | It must have a gradient applied | chaos |
 | What is kept is unbiased, or the bias is reported | By position in a put, and `Ledger.bias()` against the verified fates. By rank and kind only without faults. | chaos, soak, machines |
-| Each trainer's mix is unbiased over short windows | Not checked | The `goodput` benchmark |
+| Each trainer's mix is unbiased over short windows | Not checked | The `goodput` benchmark; `overload`, which [**misses it in the first seconds**](outside-checks.md#overload-missed-on-bias) |
 | It learns as well as offline | Not checked | The `learning` benchmark |
 | A node moves a small multiple of the model in a round | Not checked | The `allreduce` benchmark |
 | It recovers with restarts alone | New versions after each fault, and every trainer contributes in the end | chaos, soak, machines |
@@ -137,6 +141,12 @@ Apart from the first two rows, the observer does not check these.
 | After the close a trainer may work on | `cli/test_verbs` |
 | One that idles is then killed; the launcher and the keeper's log name a full disk | No test was found then. Now `cli/test_verbs`, with 1 s for the 20, and `cli/test_full_disk` |
 | A masked array loses its mask; one keeper's `--resume` is enough | Likewise: `producer/test_conformance`, `system/test_missed_end` |
+| Kinds share a ring or a deadline that is too small, whatever their order | `producer/test_room`, `producer/test_limits`. [Not evenly for pairs](bugs.md#seen-and-not-fixed). |
+| A loop that keeps changing its weights is stopped | `simulator/test_meddling` |
+| A new `Trainer` may join with a trained optimizer; a compiled step runs as written; small `float64` buffers keep their range; a wrapped `SparseAdam` works | `trainer/test_replica`, `system/test_loops` |
+| A process with another seed is refused, and so is an edited list of keepers; a run whose ledger is damaged can still be exported | `system/test_mishaps`, `producer/test_faults` |
+| The bridge refuses holes, leaves out empty blocks, and puts signals off while it joins | `bridge/test_parts`, `bridge/test_formats`, `bridge/test_skips`. [SIGKILL then crashes its writer](bugs.md#seen-and-not-fixed). |
+| A Fortran array may be empty | `clients/test_programs` |
 
 ## The rounds
 
@@ -153,4 +163,5 @@ Each was made by somebody new, who had not read the code.
 | [Seventh](outside-checks.md#the-seventh-round-at-commit-5fa1fac) | 5fa1fac | [Soak 3001](outside-checks.md#seed-3001-failed), on a stager's memory; two chaos seeds missed a target | [The memory was mended](arena.md) |
 | [Eighth](outside-checks.md#the-eighth-round-at-commit-aee8ad7) | aee8ad7 | [Soak 6000](outside-checks.md#seed-6000-failed), on a rank's memory | [It was the observer's own](high-water-marks.md) |
 | [Ninth](outside-checks.md#the-ninth-round-at-commit-90dc661) | 90dc661 | [Soaks 8001 and 8003](outside-checks.md#seeds-8001-and-8003-failed), on etcd's memory; one chaos seed missed a target | [Mended](high-water-marks.md#the-cure) after the tenth |
-| [Tenth](outside-checks.md#the-tenth-round-at-commit-3501414) | 3501414 | [Soak 9002](outside-checks.md#seed-9002-failed), on etcd's memory; [the `overload` benchmark](outside-checks.md#overload-failed) | Both mended: [the memory](high-water-marks.md#the-cure), and [the first seconds](first-seconds.md) |
+| [Tenth](outside-checks.md#the-tenth-round-at-commit-3501414) | 3501414 | [Soak 9002](outside-checks.md#seed-9002-failed), on etcd's memory; [the `overload` benchmark](outside-checks.md#overload-failed) | [The memory](high-water-marks.md#the-cure) was mended, and [the first seconds](first-seconds.md) in part |
+| [Eleventh](outside-checks.md#the-eleventh-round-at-commit-c02ffbe) | c02ffbe | [`overload`](outside-checks.md#overload-missed-on-bias), on the trainers' bias; [two aimed kills](outside-checks.md#sixty-more-aimed-kills), in an excepted case; one chaos seed missed a target | Left open |
