@@ -82,11 +82,13 @@ class Checks:
         if not all(feeder.finished for feeder in self._site.feeders):
             return True
         silent: dict[int, bool] = {}
+        machines: dict[int, str] = {}
         for entry in self._entries:
             if isinstance(entry, Joined) and entry.role == "feeder":
-                silent[entry.process] = False
+                silent[entry.process], machines[entry.process] = False, entry.name
             elif isinstance(entry, Lost) and entry.process in silent:
-                silent[entry.process] = True
+                hindered_s = self._truth.hindered_s[machines[entry.process]]
+                silent[entry.process] = hindered_s >= self._config.run.lost_after_s
         return self._site.scenario.ending == "amid_faults" and any(silent.values())
 
     def _unknowable(self, lot: Lot) -> bool:

@@ -5,7 +5,7 @@ and may lose its files any number of times; the promises do not cover two.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 
@@ -319,7 +319,8 @@ class Faults:
         processes = [post.process for post in posts if post.alive]
         for process in processes:
             process.pause()
-        self._until(lambda: [process.resume() for process in processes])
+        feeding = [process.machine for process in processes if process in self._site.feeders]
+        self._hinder(feeding, lambda: [process.resume() for process in processes])
 
     def _isolate(self, posts: list[Post]) -> None:
         inside = sorted({post.machine for post in posts})
@@ -338,7 +339,17 @@ class Faults:
         self._world.say(f"cut {left} {'<->' if both_ways else '->'} {right}")
         cuts = [(frozenset(left), frozenset(right)), (frozenset(right), frozenset(left))][: 1 + both_ways]
         self._network.cuts += cuts
-        self._until(lambda: [self._network.mend(cut) for cut in cuts])
+        self._hinder({*left, *right}, lambda: [self._network.mend(cut) for cut in cuts])
+
+    def _hinder(self, machines: Iterable[str], ending: Callable[[], object]) -> None:
+        began = self._world.now
+
+        def end() -> None:
+            for machine in machines:
+                self._site.truth.hindered_s[machine] += self._world.now - began
+            ending()
+
+        self._until(end)
 
     def _damage(self) -> Platter | None:
         truth, platters = self._site.truth, self._site.platters

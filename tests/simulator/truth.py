@@ -68,6 +68,9 @@ class Truth:
         self.decided: dict[int, Version] = {}
         self.heads = [Head()]
         self.seen_commit = -1
+        self.hindered_s: defaultdict[str, float] = defaultdict(
+            float
+        )  # by machine: cuts, and a feeder's pauses
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
         self.ruined_until = 0.0  # till when word may be about that no checkpoint can be read
         self._witnesses: defaultdict[int, dict[int, Gradient]] = defaultdict(dict)  # by state
