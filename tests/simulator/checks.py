@@ -18,6 +18,7 @@ from tests.simulator.truth import Put
 from tests.simulator.world import Broken
 
 MAX_BLOCK_S = 0.5
+RETURN_S = 2.5  # a feeder's longest wait between dials, and a retransmission
 AT_THE_RANK = ("keep_rate", "deadline", "ring_full")
 NEED_A_FAULT = ("lost", "link_lost", "rolled_back")
 
@@ -87,9 +88,20 @@ class Checks:
             if isinstance(entry, Joined) and entry.role == "feeder":
                 silent[entry.process], machines[entry.process] = False, entry.name
             elif isinstance(entry, Lost) and entry.process in silent:
-                hindered_s = self._truth.hindered_s[machines[entry.process]]
-                silent[entry.process] = hindered_s >= self._config.run.lost_after_s
+                name = machines[entry.process]
+                silent[entry.process] = any(self._kept_away(name, *close) for close in self._truth.closes)
         return self._site.scenario.ending == "amid_faults" and any(silent.values())
+
+    def _kept_away(self, feeder: str, closed_at: float, keeper: str) -> bool:
+        """From the keeper that closed the run, for lost_after_s on end, and too lately to be back."""
+        since = until = -np.inf
+        for began, ended, left, right in sorted(self._truth.hindrances):
+            if (feeder in left and keeper in right) or (keeper in left and feeder in right):
+                since, until = since if began <= until else began, max(until, ended)
+                long_enough = min(until, closed_at) - since >= self._config.run.lost_after_s
+                if long_enough and until + RETURN_S >= closed_at:
+                    return True
+        return False
 
     def _unknowable(self, lot: Lot) -> bool:
         """Put before its node's first feeder started, or at the run's end: see journal/open-ranges.md."""

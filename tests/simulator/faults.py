@@ -5,7 +5,7 @@ and may lose its files any number of times; the promises do not cover two.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from functools import partial
 from random import Random
 
@@ -320,7 +320,7 @@ class Faults:
         for process in processes:
             process.pause()
         feeding = [process.machine for process in processes if process in self._site.feeders]
-        self._hinder(feeding, lambda: [process.resume() for process in processes])
+        self._hinder(feeding, self._machines, lambda: [process.resume() for process in processes])
 
     def _isolate(self, posts: list[Post]) -> None:
         inside = sorted({post.machine for post in posts})
@@ -339,14 +339,13 @@ class Faults:
         self._world.say(f"cut {left} {'<->' if both_ways else '->'} {right}")
         cuts = [(frozenset(left), frozenset(right)), (frozenset(right), frozenset(left))][: 1 + both_ways]
         self._network.cuts += cuts
-        self._hinder({*left, *right}, lambda: [self._network.mend(cut) for cut in cuts])
+        self._hinder(left, right, lambda: [self._network.mend(cut) for cut in cuts])
 
-    def _hinder(self, machines: Iterable[str], ending: Callable[[], object]) -> None:
+    def _hinder(self, left: list[str], right: list[str], ending: Callable[[], object]) -> None:
         began = self._world.now
 
         def end() -> None:
-            for machine in machines:
-                self._site.truth.hindered_s[machine] += self._world.now - began
+            self._site.truth.hindrances.append((began, self._world.now, left, right))
             ending()
 
         self._until(end)

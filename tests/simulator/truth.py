@@ -68,9 +68,9 @@ class Truth:
         self.decided: dict[int, Version] = {}
         self.heads = [Head()]
         self.seen_commit = -1
-        self.hindered_s: defaultdict[str, float] = defaultdict(
-            float
-        )  # by machine: cuts, and a feeder's pauses
+        # From when, until when, and between which machines: cuts, and feeders' pauses.
+        self.hindrances: list[tuple[float, float, list[str], list[str]]] = []
+        self.closes: list[tuple[float, str]] = []  # when, and on which machine
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
         self.ruined_until = 0.0  # till when word may be about that no checkpoint can be read
         self._witnesses: defaultdict[int, dict[int, Gradient]] = defaultdict(dict)  # by state
@@ -156,6 +156,8 @@ class Truth:
                     raise Broken("P3", f"version {version.decision.version} was decided twice")
         if _summary(head) != _summary(self.head):
             self._world.say("head: term {}, keeper {}, {}, version {}, commit {}".format(*_summary(head)))
+        if head.phase is Phase.CLOSED and self.head.phase is not Phase.CLOSED:
+            self.closes.append((self._world.now, f"keeper-{head.keeper}"))
         self.heads.append(head)
 
     def saw_commit(self, version: int) -> None:
