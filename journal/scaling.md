@@ -70,6 +70,31 @@ hosts were crowded: stolen time was 3% of busy time on the median trainer machin
 run beside it, so a slowdown of our own is not ruled out. The third run at 8 had machines of its own, on which Gloo took six
 times as long as on the other eight.
 
+## At c02ffbe, at 8 and 32 only
+
+The same workload on a third set of such machines, with no faults. The three runs at 8 came first, at the same time, on
+disjoint machines. The three at 32 followed one another on the same trainer machines, 24 of which had served at 8. These six
+are all that were made. **128 was not run**, so the ratio above is still that of 3501414, and these runs are not in
+`benchmarks/results/scaling.json`.
+
+| Trainers, commit | 8, 3501414 | 8, c02ffbe | 32, 3501414 | 32, c02ffbe |
+|---|---|---|---|---|
+| Goodput a trainer, MB/s | 7.34, **7.13**, 5.97 | 7.23, 6.94, **7.22** | **6.84**, 6.48, 6.86 | 6.77, **6.77**, 6.86 |
+| Round, ms | 58, **73**, 141 | 64, 87, **67** | **83**, 104, 81 | **87**, 90, 86 |
+| Gloo, ms | **96**, 91, 586 | 72, 124, **116** | 249, 388, **261** | 407, **397**, 393 |
+| Longest gap between versions, ms | 665, 684, 1,588 | 671, 1,179, 1,151 | 1,064, 1,006, 801 | 797, 766, 803 |
+| Participation | 1, 0.997, 0.994 | 0.998, 0.997, 0.997 | 0.997, 1, 1 | 1, 1, 1 |
+| Longest block of a rank, ms (raw) | 66 (101) | 63 (179) | 62 (146) | 82 (171) |
+| Promises held | all | all | all | all |
+
+**No change in goodput shows.** The medians moved by 1%, up at 8 and down at 32, which is less than the runs differ. At 32 it
+is 0.94 of what it is at 8, against 0.96 before. The ranks' longest raw blocks are longer at both sizes, and we did not trace
+them. The hosts were crowded again: stolen time was 2 to 6% of busy time on the median trainer machine, and 40% on the worst.
+3501414 was not run beside it, so a change of a few percent could hide here.
+
+The gap in this table and the last is the longest that any one trainer saw. In the table for 9a13d2f it is that of the run as
+a whole, which is shorter: here 650, 718 and 647 ms at 8, and 761, 705 and 712 at 32.
+
 ## A pause and a destruction, at 128
 
 One trainer machine was frozen for 2 s at 5.6 s, when nothing is shed yet and the buffers are about to overflow. Another
