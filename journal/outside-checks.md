@@ -807,7 +807,7 @@ The observer changed by one comment, and the harness's checks not at all.
 | The audit excuses waits for a core | Looser than it was, but it is P1's own rule, and the raw figure is still given. The observer and the harness time every call themselves, as before. |
 | Chaos slows an aimed transfer by a token bucket (4ea4376) | Stricter. These machines have no `netem` either, so the old way slowed nothing on them, in the runs at d946a92 too. |
 | The simulator has a queue of waiting rings (016d7f5) | Yes. With the old `src/` and the new simulator, seed 17063 still fails, with the same fingerprint. So does a new test on real processes. Both pass with the fix. |
-| A feeder that was given up counts as lost, though it exits later (ff457bc) | The old check was wrong: in seeds 200832 and 201713 both feeders were paused or cut off until the close. Its first replacement took the ledger's word that a feeder was lost, and its second (84b648d) added up any cuts in the whole run: both were looser. Now yes, but for a margin: the simulator's own record must show that feeder paused, or cut off from the keeper that closed the run, for `lost_after_s` on end and until at most 2.5 s before the close. A feeder that is back sooner, yet wrongly left as lost, would be excused. In 23 seeds the fingerprints are the old check's, and only those two verdicts differ. This last tightening is the second reader's own, and nobody else has read it. |
+| A feeder that was given up counts as lost, though it exits later (ff457bc) | The old check was wrong: in seeds 200832 and 201713 both feeders were paused or cut off until the close. Its first replacement took the ledger's word that a feeder was lost, and its second (84b648d) added up any cuts in the whole run: both were looser. Now yes, but for a margin: the simulator's own record must show that feeder paused, or cut off from the keeper that closed the run, for `lost_after_s` on end and until at most 2.5 s before the close. A feeder that is back sooner, yet wrongly left as lost, would be excused. In 23 seeds the fingerprints are the old check's, and only those two verdicts differ. A further reader found two more such margins: a cut counts though a relay might have carried the reports, and the keeper waits at least 4 s where `lost_after_s` is less. All three can excuse a needless range, and none a missing one. |
 | `observer/test_levels` plants its leak in new pages | Yes: the same size and tolerance |
 | `producer/test_unruly` interrupts a put in 330 places, not 260 | Yes. It still asserts that every place was tried. |
 | Others follow new names and signatures | Yes. No limit, timing or seed is looser. |
