@@ -112,6 +112,8 @@ At 3501414 the Xeon gave 594 MB/s, and we feared for the fixes made since. But t
 a batch to 9. In turns of 15 s, 5fa1fac made 549, 568 and 580 MB/s and 3501414 made 563, 548 and 577, with median steps of 58.5, 58.8 and 58.2 ms against
 60.4, 63.8 and 59.7. So about 2 ms are probably ours. They were not traced; look first at what `replica.py` and `gradients.py` now do at each update.
 
+They were not there on a calm host. In turns of 20 s, 3501414 made 701 and 723 MB/s, and the code of cbed02a 725 and 734. Full runs at c02ffbe gave 737, as at 5fa1fac.
+
 ## The optimizer's own step
 
 A trace at 729fa66, beside other work, put a round at 100 ms: 50 of compute, 18 from the last offer to the decision, and 32 from there
