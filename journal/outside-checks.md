@@ -793,6 +793,7 @@ Three runs of `overload --together`, each on a machine of 8 cores to itself. The
 
 Both misses of the limit of 0.05 were by region, in the warm-up. So [the first seconds](first-seconds.md) are better than in [the tenth round](#overload-failed), but not cured.
 The blocks are by the harness's stopwatch. Two of these runs would have failed the old audit, which judged raw time.
+On 32 calm cores the same code met every target in three runs, with a trainer bias of 0.022, 0.021 and 0.036. So the miss goes with a start that is short of cores.
 
 `learning` passed three times, at 1.042, 1.080 and 1.094 against a limit of 1.15. Each is the median of three seeds, and **one seed of the nine gave 1.182.**
 In one run of `precision`, bfloat16's loss at equal time was 0.976 of float32's. In one of `bridge`, a paused bridge still blocked its writer for 1.6 s. One of the bridge's

@@ -10,7 +10,7 @@ So it was in two more, just after etcd's memory was [mended](high-water-marks.md
 
 | What | Seen |
 |---|---|
-| **The `overload` benchmark misses its target for the trainers' bias** | [Twice in three](outside-checks.md#overload-missed-on-bias), in the warm-up: 0.086 and 0.055, against 0.05. [Three earlier runs](first-seconds.md) met it, but one of those missed on selection bias. |
+| **The `overload` benchmark misses its target for the trainers' bias** | [Twice in three](outside-checks.md#overload-missed-on-bias) on 8 cores, in the warm-up: 0.086 and 0.055, against 0.05. On 32 cores, never in three. [Three earlier runs](first-seconds.md) met it, but one of those missed on selection bias. |
 | **A rank's arguments alone can break P1's bound** | [Thousands of kinds in a Python step](sharing-the-ring.md#thousands-of-kinds), or a sample that is a list of millions of numbers. The promise was narrowed. |
 | **A step hook that is not reproducible is not refused at the start** | It is outvoted, or stops the run. P3 was narrowed to say so. |
 | A stager with a CUDA trainer keeps its peak of memory | [By design](arena.md) |

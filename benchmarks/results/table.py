@@ -8,7 +8,13 @@ from typing import NamedTuple
 from benchmarks.results.records import DOCS, Series, scaling, series
 
 HEAD = "| Benchmark | Figure | Target | Median | Range | Runs | Commit, machine | |\n" + "|---" * 8 + "|\n"
-MACHINES = {"epyc": "EPYC", "xeon": "Xeon", "small": "small EPYC", "separate": "separate"}
+MACHINES = {
+    "epyc": "EPYC",
+    "xeon": "Xeon",
+    "xeon2": "second Xeon",
+    "small": "small EPYC",
+    "separate": "separate",
+}
 MEETS = {"≤": operator.le, "<": operator.lt, "≥": operator.ge}
 
 
@@ -49,7 +55,7 @@ def overload() -> list[Row]:
     targets = dict.fromkeys(("memory_growth", "trainer_bias", "selection_bias"), "≤ 0.05")
     return [
         Row("overload", f"`{key}`", series("overload", key, machine=machine), target)
-        for machine in ("small", "xeon")
+        for machine in ("small", "xeon2")
         for key, target in (targets | {"shed_at_source": "≥ 0.9"}).items()
     ]
 
