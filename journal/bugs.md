@@ -425,3 +425,8 @@ versions. Its learning rate never decayed. Now it does.
 - The test that kills everything listed a trainer that had left and was still exiting, and failed if it was gone a moment later.
   It now waits for that exit.
 - The observer's short fault run asserted one restore, which version 0 always is. It now asks for two.
+- The FNO test waits for ten versions that both trainers are in, and on a fast machine got nine of 1,851. The simulation made 29 samples a second, and
+  versions came no faster with two trainers than with one: they were starved, and took turns. No round waits for a trainer that has no batch.
+  The test now holds them until both have a backlog, with the same count, limit and seed. A second reader planted a wrong mean, and one bundle a round: the old
+  test and the new caught both. It is looser in one way: at some speeds the old one might have caught rounds that never wait. Neither does so reliably; the simulator does.
+  That reader also noticed that this test seldom sees batches of unequal size.

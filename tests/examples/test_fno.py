@@ -45,16 +45,30 @@ def train_with_a_late_joiner_and_a_crash(example, training):
         until(lambda: run.status().get("committed", 0) >= 10, "for a checkpoint")
         run.add_trainer(stager=1)
         until(lambda: len(contributors(notes)) == 2, "for the joiner to train")
-        until(
-            lambda: sum(len(steps) == 2 for steps in applied(notes).values()) >= 10,
-            "for both to train at once",
-        )
+        wait_for_shared_versions(run, notes)
         for name in ("trainer-0", "trainer-1"):
             os.kill(run.pid(name), signal.SIGKILL)
         until(lambda: len(contributors(notes)) == 4, "for both to come back")
         headrace.stop(example.directory)
     settings = example.directory / "run.toml"
     settings.write_text(re.sub(r"(?m)^unseen_mb.*$", "", settings.read_text()))
+
+
+def wait_for_shared_versions(run, notes):
+    """Trainers that outrun the simulation take turns, since no round waits for one that has no batch.
+
+    So whenever their buffers are empty, they are held until both have a backlog.
+    """
+
+    def enough():
+        fills = [stager["fill"] for group in run.status().get("groups", []) for stager in group]
+        if fills and max(fills) < 0.1:
+            notes.flag("hold")
+        elif fills and min(fills) >= 0.5 and notes.raised("hold"):
+            notes.lower("hold")
+        return not notes.raised("hold") and sum(len(steps) == 2 for steps in applied(notes).values()) >= 10
+
+    until(enough, "for both to train at once")
 
 
 def applied(notes):

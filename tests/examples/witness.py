@@ -5,6 +5,7 @@ Usage: python -m tests.examples.witness NOTES SCRIPT [OPTIONS]
 
 import runpy
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -80,6 +81,8 @@ def watch_trainers():
                 for kind, samples in batch.kinds.items():
                     note_samples(kind, samples)
                 yield batch
+                while notes.raised("hold"):
+                    time.sleep(0.01)
 
         def step(self, loss):
             gradient = glimpse(self.model)
