@@ -17,6 +17,8 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     for version, process in sorted(seen.items()):
         if version > claims.committed or version not in claims.commits:
             yield f"{process} saw commit {version}, which is gone; the latest is {claims.committed}"
+        elif len(history.states.get(version, ())) > 1:  # a run that forgot it can reach its number again
+            yield f"{process} saw commit {version}, which is gone: another state has its number"
     for version in sorted({*seen, *claims.commits} - truth.surviving):
         yield f"commit {version} is not in the surviving history"
     for process in history.in_role("trainer"):
