@@ -24,10 +24,16 @@ TEMPORARY_BYTES = 256 << 10  # malloc would keep the room of a larger array, in 
 NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more than streaming saves
 LIST_BATCH = 1 << 14
 CHECKED_AT_ONCE, CONVERTED_AT_ONCE = 256, 8  # samples of a list: one that is not yet an array is slow
+LISTED_VALUES, MAX_AXES = 4096, 64  # NumPy reads about so many values of a Python list in 0.2 ms
 
 Array = NDArray[Any]
 Indices = NDArray[np.int64]
 Late = Callable[[], bool]
+SEQUENCES = (list, tuple, range)
+
+
+class TooLate(Exception):
+    """The deadline came while a long Python list was being read."""
 
 
 class Items:
@@ -94,10 +100,10 @@ class Dense:
 class Offsets:
     ragged = True
 
-    def __init__(self, name: str, value: Ragged) -> None:
-        self.items = items = Items(as_array(name, value.values))
+    def __init__(self, name: str, value: Ragged, late: Late) -> None:
+        self.items = items = Items(array_in_time(name, value.values, late))
         self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
-        self.offsets = offsets = as_array(name, value.offsets)
+        self.offsets = offsets = array_in_time(name, value.offsets, late)
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
         if offsets[0] < 0 or offsets[-1] > items.count or (offsets[1:] < offsets[:-1]).any():
@@ -126,13 +132,14 @@ class Listed:
 
     def __init__(self, name: str, value: Sequence[Any], late: Late) -> None:
         self.count = len(value)
-        first = as_array(name, value[0]) if value else np.empty(0)
+        first = array_in_time(name, value[0], late) if value else np.empty(0)
         self.dtype, self.shape = first.dtype, first.shape[1:]
         self.item_bytes = first.itemsize * math.prod(self.shape)
         self.arrays: list[Array] = []
         rows, at_once = 0, CHECKED_AT_ONCE if value and first is value[0] else CONVERTED_AT_ONCE
         for at in range(0, self.count, at_once):
-            batch = [as_array(name, sample) for sample in value[at : at + at_once]]
+            batch = [] if at else [first]
+            batch += [array_in_time(name, sample, late) for sample in value[at or 1 : at + at_once]]
             if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
                 raise ValueError(
                     f"Give every array of `{name}` one dtype, and one shape after its first axis."
@@ -155,6 +162,13 @@ class Listed:
         np.concatenate(samples, out=out.view(samples[0].dtype).reshape(-1, *self.shape))
 
 
+class Unread:
+    """A field that there was no time to read. Only its count is known, and its lot is dropped whole."""
+
+    def __init__(self, value: Any) -> None:
+        self.count = len(value)
+
+
 class Fields:
     """The arrays of one put. Raises TypeError or ValueError if they are wrong."""
 
@@ -168,14 +182,15 @@ class Fields:
             raise ValueError(f"Give every field as many samples along its first axis, not {counts}.")
         if self.count > MAX_COUNT:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        self._fields = fields = list(named.values())
+        read = {name: field for name, field in named.items() if not isinstance(field, Unread)}
+        self._fields = fields = list(read.values())
         self.nbytes = sum(field.nbytes for field in fields)
         self._lengths_bytes = LENGTH.itemsize * sum(field.ragged for field in fields)
         self.any_list = any(isinstance(field, Listed) for field in fields)
         # An empty list does not tell its dtype.
         self.schema = b""
-        if self.count or not self.any_list:
-            self.schema = schema_of(*[(name, f.dtype, f.shape, f.ragged) for name, f in named.items()])
+        if (self.count or not self.any_list) and len(read) == len(named):
+            self.schema = schema_of(*[(name, f.dtype, f.shape, f.ragged) for name, f in read.items()])
 
     def fit(self, indices: Indices, room: int) -> tuple[list[Indices], int]:
         """As many of the samples as fit in `room`, but at least one: their rows by field, and their size."""
@@ -226,10 +241,48 @@ def schema_of(*fields: tuple[str, np.dtype[Any], tuple[int, ...], bool]) -> byte
     return encode_schema(fields)
 
 
-def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed:
-    if isinstance(value, Ragged):
-        return Offsets(name, value)
-    return Listed(name, value, late) if isinstance(value, list | tuple) else Dense(name, value)
+def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unread:
+    try:
+        if isinstance(value, Ragged):
+            return Offsets(name, value, late)
+        if isinstance(value, list | tuple):
+            return Listed(name, value, late)
+        return Dense(name, array_in_time(name, value, late))
+    except TooLate:
+        return Unread(value)
+
+
+def array_in_time(name: str, value: Any, late: Late) -> Array:
+    """As `as_array`, but a long Python list is read in parts, with a look at the clock before each."""
+    if not isinstance(value, SEQUENCES) or (values := _values_in(value)) <= LISTED_VALUES:
+        return as_array(name, value)
+    at_once, parts = LISTED_VALUES * len(value) // values, []
+    for at in range(0, len(value), at_once or 1):
+        if late():
+            raise TooLate
+        part = as_array(name, value[at : at + at_once]) if at_once else array_in_time(name, value[at], late)
+        parts.append(part if at_once else part[None])
+    if len({part.shape[1:] for part in parts}) > 1:
+        raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU (its rows differ in shape).")
+    dtype = as_array(name, [np.empty(0, part.dtype) for part in parts]).dtype  # as NumPy would promote them
+    whole, at = np.empty((len(value), *parts[0].shape[1:]), dtype), 0
+    for part in parts:
+        for source, target in pieces(part, whole[at : at + len(part)]):
+            if late():
+                raise TooLate
+            target[...] = source
+        at += len(part)
+    return whole
+
+
+def _values_in(value: Any) -> int:
+    """Going by the first item at each depth. 0 for what is too deep for NumPy, which then refuses it."""
+    values = 1
+    for _ in range(MAX_AXES):
+        if not isinstance(value, SEQUENCES) or not value:
+            return values * max(1, math.prod(getattr(value, "shape", ())))
+        values, value = values * len(value), value[0]
+    return 0
 
 
 def as_array(name: str, value: Any) -> Array:

@@ -16,7 +16,7 @@ from headrace.core.extents import aligned
 from headrace.core.ragged import Ragged
 from headrace.core.tickets import MAX_COUNT
 from headrace.producer.declaration import Cut
-from headrace.producer.gather import Array, Late, as_array, as_raw, pieces, plain_copy, schema_of
+from headrace.producer.gather import SEQUENCES, Array, Late, as_array, as_raw, pieces, plain_copy, schema_of
 
 
 class Whole:
@@ -88,7 +88,7 @@ class Awaited:
 
 
 def _whole_array(name: str, value: Any, axes: int) -> Array:
-    if isinstance(value, Ragged | list | tuple):
+    if isinstance(value, (Ragged, *SEQUENCES)):
         raise TypeError(f"Give `{name}` as one whole array: its kind was declared to be cut or paired.")
     array = as_array(name, value)
     if array.ndim < axes:

@@ -1,0 +1,89 @@
+"""Samples given as long Python lists, which NumPy would read in one call however long that took."""
+
+from random import Random
+
+import numpy as np
+import pytest
+
+from headrace import Ragged
+from headrace.core.config import Config
+from headrace.core.records import Offered
+from headrace.producer import ring
+from headrace.producer.gather import array_in_time
+from headrace.producer.rank import Rank
+from headrace.producer.stopwatch import Stopwatch
+from tests.producer.test_ring import MB
+
+LONG = 10_000
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        list(range(LONG)),
+        range(LONG),
+        [*range(LONG), 0.5],
+        [*[True] * LONG, 2, 1j],
+        [*range(LONG), *[2**63 + 1] * LONG],
+        [*[np.float32(0.1)] * LONG, np.int8(3)],
+        [*["a"] * LONG, "longer"],
+        [(row, -row, 0.25) for row in range(LONG)],
+        [list(range(LONG)), [0.5] * LONG],
+        [np.full((2, LONG), row, np.int16).T for row in range(3)],
+        [np.ones(LONG, ">f4")] * 2,
+        [np.ones(LONG, np.dtype([("a", "u1"), ("b", "f8")], align=True))] * 2,
+        [[]] * LONG,
+    ],
+    ids=lambda _: "",
+)
+def test_a_list_that_is_read_in_parts_is_what_numpy_makes_of_it(value):
+    array, expected = array_in_time("x", value, lambda: False), np.asarray(value)
+    assert array.dtype == expected.dtype and np.array_equal(array, expected)
+
+
+@pytest.mark.parametrize(
+    "value", [[*range(LONG), None], [*[[1]] * 4096, *[[1, 2]] * 4096], [[0] * LONG, [0]], [[0] * LONG, 0]]
+)
+def test_and_what_numpy_refuses_is_refused(value):
+    with pytest.raises((TypeError, ValueError), match="Give `x`"):
+        array_in_time("x", value, lambda: False)
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        lambda numbers: [numbers, np.ones(1)],
+        lambda numbers: [np.ones(1), numbers],
+        lambda numbers: [[numbers], [numbers]],
+        lambda numbers: Ragged(numbers, [0, 1, len(numbers)]),
+    ],
+)
+def test_reading_one_heeds_the_deadline_and_settles_no_dtype(field):
+    read = []
+
+    class Number:
+        """The clock below takes each to cost 10 microseconds."""
+
+        def __float__(self):
+            return 1.0
+
+        def __array__(self, dtype=None, copy=None):
+            read.append(self)
+            return np.array(1.0)
+
+    geometry = ring.Geometry()
+    buffer = bytearray(geometry.data_at + MB)
+    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: len(read) * 1e-5), Random(0))
+    receipt = rank.put(0, "a", {"x": field([Number() for _ in range(200_000)]), "y": np.ones(2)})
+    assert receipt.dropped == {"deadline": 2} and rank.budget.spent_s <= 0.5
+    assert rank.put(1, "a", {"x": [np.ones(1, np.int8)] * 2, "y": np.ones(2)}).dropped == {}
+
+
+def test_a_feeder_records_the_drop_of_an_unread_list_and_sends_a_read_one(world):
+    world.feeder()
+    out = world.producer()
+    assert out.put(0, x=range(2**30)).dropped == {"deadline": 2**30}
+    receipt = out.put(1, "read", x=[list(range(LONG))])
+    world.until(lambda: receipt.staged)
+    assert world.delivered(receipt) == {0: {"x": np.arange(LONG).tobytes(), "x.rows": LONG}}
+    world.until(lambda: [row.lot.count for row in world.keeper.of(Offered)] == [2**30, 1])
