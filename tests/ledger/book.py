@@ -105,10 +105,10 @@ class Book:
         self.files[file] = data
         return file
 
-    def read(self, down=False, ranks=0):
+    def read(self, down=False, ranks=0, traces=()):
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
         segments = [Segment(number, None, 0.0, [entry]) for number, entry in enumerate(self.entries, 1)]
-        return Ledger(segments, config, lambda c: self.files[c.file], down=down)
+        return Ledger(segments, config, lambda c: self.files[c.file], down=down, traces=traces)
 
     def head(self, time=0.0):
         """Files the entries in segments, four to each."""

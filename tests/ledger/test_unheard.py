@@ -13,7 +13,7 @@ from headrace.core.records import (
     SignedOff,
     Superseded,
 )
-from headrace.feeder.trace import swap_trace
+from headrace.ledger.traces import swap_trace, traced_feeders
 from tests.ledger.book import FEEDER, Book
 
 OTHER, SUCCESSOR, STRANGER = 12, 13, 14
@@ -84,6 +84,25 @@ def test_a_feeder_that_never_reached_a_keeper_is_known_by_its_successor(predeces
     assert doubted(succeed(book, Followed(predecessor))) == ranks
 
 
+@pytest.mark.parametrize(
+    ("end_of_run", "traces", "ranks"),
+    [
+        ("closed", [FEEDER, OTHER], []),
+        ("closed", [FEEDER, OTHER, STRANGER], [0, 1]),
+        ("crashed", [FEEDER, OTHER], []),
+        ("crashed", [FEEDER, OTHER, STRANGER], [0, 1]),
+        (None, [FEEDER, OTHER, STRANGER], []),
+    ],
+)
+def test_one_that_had_no_successor_is_known_by_its_trace_once_the_run_has_ended(end_of_run, traces, ranks):
+    book = two_nodes().write(FEEDER, RankClosed(0, 7, "finished"), SignedOff())
+    book.write(OTHER, RankClosed(1, 9, "finished"), SignedOff())
+    if end_of_run == "closed":
+        book.turn(Phase.CLOSED)
+    ledger = book.read(down=bool(end_of_run), ranks=2, traces=traces)
+    assert ledger.open_ranges() == [(rank, 0, 0) for rank in ranks]
+
+
 def test_a_rank_has_finished_if_its_latest_incarnation_has():
     book = succeed(two_nodes().add(Lost(FEEDER)), RankOpened(0, 8), RankClosed(0, 8, "finished"))
     book.write(OTHER, RankClosed(1, 9, "died"), RankOpened(1, 3))
@@ -94,6 +113,7 @@ def test_each_feeder_finds_the_last_of_its_node_and_works_without_a_trace(tmp_pa
     starts = [("a/b", 2**62), ("c", 5), ("a/b", 6), ("a/b", 7)]
     assert [swap_trace(tmp_path, *start) for start in starts] == [0, 0, 2**62, 6]
     (tmp_path / "logs" / "c.feeder").write_bytes(b"\xff" * 30)
+    assert traced_feeders(tmp_path) == {7} and traced_feeders(tmp_path / "missing") == set()
     assert swap_trace(tmp_path, "c", 8) == 0 and swap_trace(tmp_path / "missing", "c", 9) == 0
 
 

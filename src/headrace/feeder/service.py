@@ -11,8 +11,8 @@ from headrace.core.errors import HeadraceError
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.reader import RingReader
 from headrace.feeder.source import Source
-from headrace.feeder.trace import swap_trace
 from headrace.feeder.uplink import FANOUT
+from headrace.ledger.traces import swap_trace
 from headrace.ledger.vigil import Vigil
 from headrace.producer.handover import find_rings, receive_ring, same_user, socket_address
 from headrace.wire.host import RealHost, own_address

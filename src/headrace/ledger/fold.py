@@ -5,6 +5,7 @@ The fold concludes nothing and does no I/O. What a fact means depends on what co
 """
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -92,6 +93,13 @@ class Fold:
                 f"Segment {segment.number} of the ledger makes no sense ({error}): "
                 "read it with the version of Headrace that wrote it."
             ) from None
+
+    def add_traces(self, feeders: Iterable[int]) -> None:
+        """Give them after the last segment. Until the run has ended, one that is not on record may yet be."""
+        for feeder in set(feeders) - self.complete_to.keys():
+            self.complete_to[feeder] = 0
+            if self.phase is Phase.CLOSED:
+                self.gone_at[feeder] = self._segment
 
     def _add_trainer_event(self, event: records.TrainerEvent) -> None:
         """A load is usually written twice: by the stager, and with the trainer's next contribution."""

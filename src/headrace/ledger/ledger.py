@@ -52,12 +52,14 @@ class Ledger:
         read_checkpoint: Callable[[records.Commit], bytes],
         *,
         down: bool = False,
+        traces: Iterable[int] = (),
     ) -> None:
         """Does no I/O. `read_checkpoint` raises HeadraceError if it cannot; `down` means no keeper is up."""
         self._config, self._read_checkpoint = config, read_checkpoint
         self._fold = fold = Fold()
         for segment in segments:
             fold.add(segment)
+        fold.add_traces(traces)
         self.closed = fold.phase is Phase.CLOSED
         crashed = down and not self.closed
         self._history = History(fold, crashed)
@@ -68,7 +70,8 @@ class Ledger:
     def open(run_dir: str | os.PathLike[str] | None = None) -> "Ledger":
         run = Run.open(run_dir)
         source = Source.with_records(run)
-        return Ledger(source.segments(), run.config, source.checkpoint, down=source.down)
+        segments = source.segments()
+        return Ledger(segments, run.config, source.checkpoint, down=source.down, traces=source.traces())
 
     def lots(self) -> list[KnownLot]:
         return sorted(KnownLot(*astuple(lot)) for lot in self._fold.lots)

@@ -41,7 +41,7 @@ def read_records(run: Run, source: Source, exact: bool) -> Reading:
     entries = [entry for segment in segments for entry in segment.entries]
     chronicle, time = Chronicle.recall(entries), segments[-1].time if segments else 0.0
     if not segments or segments[0].previous is None:
-        ledger = Ledger(segments, run.config, source.checkpoint, down=crashed)
+        ledger = Ledger(segments, run.config, source.checkpoint, down=crashed, traces=source.traces())
         return Reading(_status_of_head(head) | _status_of_ledger(ledger), chronicle, time, ledger)
     if books := _recall_books(entries):
         return Reading(_status_of_head(head) | _status_of_books(books, chronicle), chronicle, time, None)

@@ -15,6 +15,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, FileChunk, WantFile
 from headrace.core.records import Commit, FileRef, Head, Segment
 from headrace.ledger.keepers import Replies, ask
+from headrace.ledger.traces import traced_feeders
 from headrace.wire.blocking import Connection
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
@@ -104,6 +105,9 @@ class Source:
                 f"The head and the segments in {self._run.directory} name different checkpoints: "
                 "start the keepers, and read the ledger from them."
             )
+
+    def traces(self) -> set[int]:
+        return traced_feeders(self._run.directory)
 
     def checkpoint(self, commit: Commit) -> bytes:
         """That one or, if the run has moved on and deleted it, a later one."""

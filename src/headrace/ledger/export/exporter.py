@@ -52,7 +52,7 @@ def export(run: Run, output: Path, selection: Selection, spans_only: bool = Fals
             with ExitStack() as files:
                 exporter = Exporter(run.config, selection, draft, spans_only, files)
                 exporter.read(source.stream())
-                exported = exporter.write(source.down)
+                exported = exporter.write(source.down, source.traces())
             for table in COLUMNS:
                 if table in exported.rows:
                     os.replace(draft / f"{table}.parquet", output / f"{table}.parquet")
@@ -100,8 +100,9 @@ class Exporter:
                 self._empty_the_fold()
         self._empty_the_fold()
 
-    def write(self, down: bool) -> Exported:
+    def write(self, down: bool, traces: Iterable[int]) -> Exported:
         fold, tables, chosen = self._fold, self._tables, self._selection
+        fold.add_traces(traces)
         closed = fold.phase is records.Phase.CLOSED
         history = History(fold, crashed := down and not closed)
         fates = Fates(fold, history, crashed)
