@@ -17,9 +17,9 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks import chaos
-from benchmarks.chaos_faults import SECONDS, Draw, deck, hit
-from benchmarks.chaos_stage import ANNOUNCED
+from benchmarks.chaos import main as chaos
+from benchmarks.chaos.faults import SECONDS, Draw, deck, hit
+from benchmarks.chaos.stage import ANNOUNCED
 from observer import records
 from observer.checks import Verdict
 from observer.levels import Levels

@@ -1,6 +1,6 @@
 """A short run of real faults under the observer. How fast it recovers is for the benchmark to judge."""
 
-from benchmarks import chaos
+from benchmarks.chaos import main as chaos
 
 FAULTS = ["kill reducer", "kill active keeper", "pause training node", "kill simulation node", "no trainers"]
 

@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 
 import headrace
-from benchmarks.chaos_site import Site
+from benchmarks.chaos.site import Site
 from observer.orders import bell_address
 from observer.run import ObservedRun
 from observer.watch import alive

@@ -16,7 +16,7 @@ from functools import partial
 
 import psutil
 
-from benchmarks.chaos_stage import MOMENTS, Cut, Kill, Pause, Stage, soon
+from benchmarks.chaos.stage import MOMENTS, Cut, Kill, Pause, Stage, soon
 
 TARGETS = (
     "feeder", "simulation node", "stager", "training node", "reducer", "head", "group", "trainer",

@@ -20,9 +20,9 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.chaos_faults import PLAIN_SEEDS, Draw, schedule
-from benchmarks.chaos_site import PRIVATE, Site, works
-from benchmarks.chaos_stage import Kill, Stage
+from benchmarks.chaos.faults import PLAIN_SEEDS, Draw, schedule
+from benchmarks.chaos.site import PRIVATE, Site, works
+from benchmarks.chaos.stage import Kill, Stage
 from observer import native, records
 from observer.checks import Verdict, check
 from observer.run import ObservedRun
@@ -72,7 +72,7 @@ def isolated(kind: type["Chaos"], args: argparse.Namespace, argv: list[str]) -> 
     if works(*PRIVATE, "ip", "link"):
         # The shell is the namespace's first process, and reaps its orphans.
         inner = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-m", kind.module, str(directory)]
-        root = Path(__file__).parents[1]
+        root = Path(__file__).parents[2]
         subprocess.run(["setpriv", "--pdeathsig", "KILL", *PRIVATE, *inner, *argv], cwd=root, check=True)
         result = json.loads((directory / "result.json").read_text())
     else:
@@ -97,7 +97,7 @@ def ways_in(args: argparse.Namespace, site: Site) -> dict:
 
 
 class Chaos:
-    module = "benchmarks.chaos"  # what to run inside the namespaces
+    module = "benchmarks.chaos.main"  # what to run inside the namespaces
 
     def __init__(self, args: argparse.Namespace, directory: Path, private: bool) -> None:
         self.args = args
