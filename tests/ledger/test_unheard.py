@@ -1,5 +1,7 @@
 """Which ranks get a range for incarnations that left no record. Rank 0 is at FEEDER, and rank 1 at OTHER."""
 
+import os
+
 import pytest
 
 from headrace.core.records import (
@@ -13,7 +15,7 @@ from headrace.core.records import (
     SignedOff,
     Superseded,
 )
-from headrace.ledger.traces import swap_trace, traced_feeders
+from headrace.ledger.traces import note_idle, swap_trace, traced_feeders
 from tests.ledger.book import FEEDER, Book
 
 OTHER, SUCCESSOR, STRANGER = 12, 13, 14
@@ -115,6 +117,15 @@ def test_each_feeder_finds_the_last_of_its_node_and_works_without_a_trace(tmp_pa
     (tmp_path / "logs" / "c.feeder").write_bytes(b"\xff" * 30)
     assert traced_feeders(tmp_path) == {7} and traced_feeders(tmp_path / "missing") == set()
     assert swap_trace(tmp_path, "c", 8) == 0 and swap_trace(tmp_path / "missing", "c", 9) == 0
+
+
+def test_an_idle_feeder_leaves_readers_its_predecessor_and_its_successor_itself(tmp_path):
+    note_idle(tmp_path, "a", swap_trace(tmp_path, "a", 5))
+    os.mkfifo(tmp_path / "logs" / "odd.feeder")
+    assert traced_feeders(tmp_path) == set()
+    assert swap_trace(tmp_path, "a", 6) == 5 and traced_feeders(tmp_path) == {6}
+    note_idle(tmp_path, "a", swap_trace(tmp_path, "a", 7))
+    assert traced_feeders(tmp_path) == {6}
 
 
 def test_a_dead_feeders_last_page_clears_nobody_by_arriving_after_its_successors_first():

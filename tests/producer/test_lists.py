@@ -1,5 +1,6 @@
 """Samples given as long Python lists, which NumPy would read in one call however long that took."""
 
+from itertools import count
 from random import Random
 
 import numpy as np
@@ -56,9 +57,10 @@ def test_and_what_numpy_refuses_is_refused(value):
         lambda numbers: [np.ones(1), numbers],
         lambda numbers: [[numbers], [numbers]],
         lambda numbers: Ragged(numbers, [0, 1, len(numbers)]),
+        lambda numbers: [np.ones(1), *[numbers[:4000]] * 300],
     ],
 )
-def test_reading_one_heeds_the_deadline_and_settles_no_dtype(field):
+def test_reading_one_heeds_the_deadline(field):
     read = []
 
     class Number:
@@ -74,9 +76,22 @@ def test_reading_one_heeds_the_deadline_and_settles_no_dtype(field):
     geometry = ring.Geometry()
     buffer = bytearray(geometry.data_at + MB)
     rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: len(read) * 1e-5), Random(0))
-    receipt = rank.put(0, "a", {"x": field([Number() for _ in range(200_000)]), "y": np.ones(2)})
-    assert receipt.dropped == {"deadline": 2} and rank.budget.spent_s <= 0.5
-    assert rank.put(1, "a", {"x": [np.ones(1, np.int8)] * 2, "y": np.ones(2)}).dropped == {}
+    value = field([Number() for _ in range(200_000)])
+    for kind in map(str, range(20)):
+        assert rank.put(0, kind, {"x": value, "y": np.ones(len(value))}).dropped == {"deadline": len(value)}
+    assert rank.budget.spent_s <= 0.5
+
+
+def test_an_unread_list_settles_no_dtype_and_what_can_be_checked_without_it_still_is():
+    geometry, endless = ring.Geometry(), range(2**40)
+    buffer = bytearray(geometry.data_at + MB)
+    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(count(0, 0.01).__next__), Random(0))
+    assert rank.put(0, "a", {"x": [endless]}).dropped == {"deadline": 1}
+    assert rank.put(1, "a", {"x": [np.ones(1, np.int8)]}).dropped == {}
+    wrong = [{"x": Ragged(endless, offsets)} for offsets in ([5, 1], [], [0.0, 1.0], [0, 2**41])]
+    for fields in [*wrong, {"typo": [endless]}]:
+        with pytest.raises(ValueError, match=r"offsets|Keep the fields"):
+            rank.put(2, "a", fields)
 
 
 def test_a_feeder_records_the_drop_of_an_unread_list_and_sends_a_read_one(world):

@@ -1,7 +1,11 @@
 """A rank waits for nobody, so the launcher must not start one before its feeder."""
 
+import re
+import signal
 import subprocess
 import sys
+from contextlib import contextmanager
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet
@@ -33,21 +37,33 @@ def test_a_simulation_that_is_over_sooner_than_a_feeder_starts_loses_nothing(tmp
     assert list(ledger.endings().values()) == ["finished"] * 2
 
 
+@contextmanager
+def lonely_feeder(directory, node):
+    """No keeper is up. It is stopped in order, once its loop has taken over the signal."""
+
+    def catches_sigterm():
+        caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{feeder.pid}/status").read_text())[1]
+        return int(caught, 16) >> (signal.SIGTERM - 1) & 1
+
+    with subprocess.Popen([sys.executable, "-m", "headrace", "feeder", directory, "--node", node]) as feeder:
+        try:
+            until(lambda: (directory / "logs" / f"{node}.feeder").exists() and catches_sigterm())
+            yield
+        finally:
+            feeder.terminate()
+
+
 def test_a_node_that_never_reaches_a_keeper_leaves_open_ranges_if_its_trace_can_be_read(tmp_path):
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", BRIEF], ranks=1) as run:
         until(lambda: run.status().get("phase") == "draining")
         headrace.stop(tmp_path, patience_s=0)
         run.wait(PATIENCE_S)
+    with lonely_feeder(tmp_path, "idle"):
+        pass
     assert headrace.Ledger.open(tmp_path).open_ranges() == []
 
-    command = [sys.executable, "-m", "headrace"]
-    with subprocess.Popen([*command, "feeder", str(tmp_path), "--node", "far"]) as feeder:
-        try:
-            until(lambda: (trace := tmp_path / "logs" / "far.feeder").exists() and trace.read_bytes())
-            with headrace.Producer(tmp_path, rank=0, node="far") as out:
-                out.put(0, x=np.zeros((5, 3)))
-        finally:
-            feeder.kill()
+    with lonely_feeder(tmp_path, "far"), headrace.Producer(tmp_path, rank=0, node="far") as out:
+        out.put(0, x=np.zeros((5, 3)))
     ledger = headrace.Ledger.open(tmp_path)
     assert ledger.fate((0, out.incarnation, 0, "default", 0)).state == "open"
     assert (ledger.open_ranges(), ledger.audit()) == ([(0, 0, 0)], [])

@@ -12,7 +12,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.reader import RingReader
 from headrace.feeder.source import Source
 from headrace.feeder.uplink import FANOUT
-from headrace.ledger.traces import swap_trace
+from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ledger.vigil import Vigil
 from headrace.producer.handover import find_rings, receive_ring, same_user, socket_address
 from headrace.wire.host import RealHost, own_address
@@ -66,8 +66,9 @@ class FeederService:
         self._complain = Complaints()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.take_waiting_rings = self._take_waiting_rings
-        if predecessor := swap_trace(run.directory, node_name(node), self.feeder.id):
-            self.feeder.follow(predecessor)
+        self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
+        if self._predecessor:
+            self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
         self._listen()
 
@@ -84,6 +85,8 @@ class FeederService:
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
+        if self._idle and not self._unproved and not _has_callers(self._listener):
+            note_idle(self._run.directory, node_name(self._node), self._predecessor)
         for peer in [*self._unproved, *self._ranks, self._listener]:
             self._hang_up(peer)
 
@@ -161,6 +164,7 @@ class FeederService:
         self._ranks[peer], source.has_gone = source, partial(_has_hung_up, peer)
 
     def _attach(self, memory: mmap.mmap) -> Source:
+        self._idle = False
         reader = RingReader(memory)
         return self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
 
@@ -177,6 +181,14 @@ class FeederService:
         self._unproved.pop(peer, None)
         self._ranks.pop(peer, None)
         peer.close()
+
+
+def _has_callers(listener: socket.socket) -> bool:
+    if listener.fileno() < 0:
+        return True  # nobody can tell any more
+    poll = select.poll()
+    poll.register(listener, select.POLLIN)
+    return bool(poll.poll(0))
 
 
 def _has_hung_up(peer: socket.socket) -> bool:

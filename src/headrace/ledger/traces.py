@@ -3,6 +3,8 @@
 One that dies before it has reached a keeper is in no record, and neither are its ranks' puts. Its successor
 tells the ledger that it existed, so that those ranks get an open range. If no successor ever does, a reader
 who shares the run directory with that node still finds it.
+
+One that exits in order with no rank served adds its predecessor's id, which readers then take in its place.
 """
 
 import logging
@@ -13,16 +15,19 @@ from urllib.parse import quote
 
 log = logging.getLogger(__name__)
 
+LINE_BYTES = 20
+
 
 def swap_trace(directory: Path, node: str, feeder: int) -> int:
     """Returns the id of the node's last feeder, or 0. No failure here may keep a feeder from its work."""
-    path, before = directory / "logs" / f"{quote(node, safe='')}.feeder", b""
+    path, before = _path(directory, node), b""
     try:
         path.parent.mkdir(exist_ok=True)
         with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o644), "r+b", buffering=0) as file:
-            before = file.read(20)
+            before = file.read(LINE_BYTES)
             file.seek(0)
             file.write(b"%019d\n" % feeder)
+            file.truncate()
             os.fsync(file)
     except OSError as error:
         log.warning(
@@ -31,13 +36,27 @@ def swap_trace(directory: Path, node: str, feeder: int) -> int:
     return _feeder_in(before)
 
 
+def note_idle(directory: Path, node: str, predecessor: int) -> None:
+    """Call it while the node's socket is still held, so that no successor has written yet."""
+    with suppress(OSError), _path(directory, node).open("r+b") as file:
+        file.seek(LINE_BYTES)
+        file.write(b"%019d\n" % predecessor)
+
+
 def traced_feeders(directory: Path) -> set[int]:
     """The last feeder of each node whose trace can be read here."""
     feeders = set()
     for path in directory.glob("logs/*.feeder"):
-        with suppress(OSError), path.open("rb") as file:
-            feeders.add(_feeder_in(file.read(20)))
+        with suppress(OSError), open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as file:
+            trace = file.read(2 * LINE_BYTES) or b""
+            feeders.add(
+                _feeder_in(trace[LINE_BYTES:] if len(trace) == 2 * LINE_BYTES else trace[:LINE_BYTES])
+            )
     return feeders - {0}
+
+
+def _path(directory: Path, node: str) -> Path:
+    return directory / "logs" / f"{quote(node, safe='')}.feeder"
 
 
 def _feeder_in(trace: bytes) -> int:

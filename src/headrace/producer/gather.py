@@ -6,6 +6,7 @@ that the caller can look at the clock often enough.
 
 import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from functools import lru_cache
 from typing import Any
 
@@ -25,6 +26,7 @@ NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more 
 LIST_BATCH = 1 << 14
 CHECKED_AT_ONCE, CONVERTED_AT_ONCE = 256, 8  # samples of a list: one that is not yet an array is slow
 LISTED_VALUES, MAX_AXES = 4096, 64  # NumPy reads about so many values of a Python list in 0.2 ms
+FEW_VALUES = 32  # a list of no more is read, and so checked, however late it is
 
 Array = NDArray[Any]
 Indices = NDArray[np.int64]
@@ -101,13 +103,14 @@ class Offsets:
     ragged = True
 
     def __init__(self, name: str, value: Ragged, late: Late) -> None:
-        self.items = items = Items(array_in_time(name, value.values, late))
-        self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
         self.offsets = offsets = array_in_time(name, value.offsets, late)
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
-        if offsets[0] < 0 or offsets[-1] > items.count or (offsets[1:] < offsets[:-1]).any():
-            raise ValueError(f"Give `{name}` offsets that never fall, within its {items.count} rows.")
+        values = value.values if isinstance(value.values, SEQUENCES) else as_array(name, value.values)
+        if offsets[0] < 0 or offsets[-1] > len(values) or (offsets[1:] < offsets[:-1]).any():
+            raise ValueError(f"Give `{name}` offsets that never fall, within its {len(values)} rows.")
+        self.items = items = Items(array_in_time(name, values, late))
+        self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
         rows = int(offsets[-1]) - int(offsets[0])
         if rows >> 32 and np.diff(offsets).max() >> 32:
             raise ValueError(f"Split the samples of `{name}`: each must have fewer than 2**32 rows.")
@@ -139,7 +142,9 @@ class Listed:
         rows, at_once = 0, CHECKED_AT_ONCE if value and first is value[0] else CONVERTED_AT_ONCE
         for at in range(0, self.count, at_once):
             batch = [] if at else [first]
-            batch += [array_in_time(name, sample, late) for sample in value[at or 1 : at + at_once]]
+            with suppress(TooLate):
+                for sample in value[at or 1 : at + at_once]:
+                    batch.append(array_in_time(name, sample, late))
             if any(a.dtype != self.dtype or a.shape[1:] != self.shape or len(a) >> 32 for a in batch):
                 raise ValueError(
                     f"Give every array of `{name}` one dtype, and one shape after its first axis."
@@ -254,7 +259,11 @@ def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unre
 
 def array_in_time(name: str, value: Any, late: Late) -> Array:
     """As `as_array`, but a long Python list is read in parts, with a look at the clock before each."""
-    if not isinstance(value, SEQUENCES) or (values := _values_in(value)) <= LISTED_VALUES:
+    if not isinstance(value, SEQUENCES) or (values := _values_in(value)) <= FEW_VALUES:
+        return as_array(name, value)
+    if late():
+        raise TooLate
+    if values <= LISTED_VALUES:
         return as_array(name, value)
     at_once, parts = LISTED_VALUES * len(value) // values, []
     for at in range(0, len(value), at_once or 1):

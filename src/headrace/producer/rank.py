@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping
 from random import Random
 from typing import Any
 
+from headrace.core.columns import parse_schema
 from headrace.core.config import MB, Config
 from headrace.core.extents import aligned
 from headrace.core.host import new_id
@@ -83,6 +84,8 @@ class Rank:
         stop_at = began + budget.allowance_s(kind)
         cutting, origin, _ = self._declared.get(kind, UNDECLARED)
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
+        if not fields.schema:
+            self._check_names(kind, values)
         name_at, weight = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
@@ -162,6 +165,13 @@ class Rank:
     def _note_blocked(self, excused_s: float) -> None:
         self.budget.excused_s += excused_s
         self.writer.note_blocked(self.budget.spent_s, self.budget.excused_s, self._step)
+
+    def _check_names(self, kind: str, values: Mapping[str, Any]) -> None:
+        """For a put whose dtypes are not known: its lists are empty, or there was no time to read them."""
+        if kind in self._kinds and (schema := self._kinds[kind][0]):
+            names = [field.name for field in parse_schema(schema)]
+            if names != sorted(values):
+                raise ValueError(f"Keep the fields of the kind {kind!r} as {names}, or use another kind.")
 
     def _learn(self, kind: str, schema: bytes) -> tuple[int, float]:
         known = self._kinds.get(kind)
