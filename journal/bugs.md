@@ -11,12 +11,13 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
   Probably each etcd asks the other for the list of members while neither yet answers.
 - **A start that is starved of cores can still be biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. And its bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
-- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU, and one sample given as a Python list of 10 million numbers 1.5 s or more.
+- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU. An object that NumPy is slow to convert does too: a `deque` of 30 million floats took 1.0 to 1.5 s.
+  [Lists no longer do](#long-lists).
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
   Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
 - **With `simulation.ranks` left at 0, a node whose feeder never reaches a keeper leaves no open range,** since nothing names its ranks. The simulator's
-  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it, unless the rank was [also heard of elsewhere](outside-checks.md#sixty-more-aimed-kills).
+  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it, unless the rank was also heard of elsewhere and the reader cannot see [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
@@ -357,6 +358,16 @@ against the ledger. Those held. These did not (`tests/producer/test_unruly.py`):
 | A put that Ctrl-C interrupted left the ring's slots and room half booked, for a simulation that went on | An exception at each call within a put | The next put works both out again from what was published |
 | Threads that shared a Python `Producer` lost puts, with no error. So did a put during which a signal's handler closed it. | Four threads, a kind each | A lock; and that put raises |
 
+### Long lists
+
+NumPy reads a Python list in one call, so a sample of 10 million numbers blocked for 1.5 s or more. Refusing long lists would have been simplest, but a list
+that grows would then end a simulation at some late step. So it is read 4,096 values at a time, with a look at the clock between, and the same put
+returns in 0.41 s, dropped as `deadline`. Its dtype is then unknown, so it settles no schema.
+
+The first version looked at the clock only within lists of over 4,096 values. A reviewer blocked it for 2.7 s with 300 lists of just that size, and showed that
+bad offsets and misspelt fields now passed as drops. Both are mended (`tests/producer/test_lists.py`). What is left: the unread part of a list is not checked, a lot
+that is wholly unread is recorded with 0 bytes, and a list that mixes unlike types, such as numbers and strings, can be promoted otherwise than by NumPy in one call.
+
 ### Watching, and loss scaling
 
 | Bug | Found by | Fix |
@@ -430,3 +441,6 @@ versions. Its learning rate never decayed. Now it does.
   The test now holds them until both have a backlog, with the same count, limit and seed. A second reader planted a wrong mean, and one bundle a round: the old
   test and the new caught both. It is looser in one way: at some speeds the old one might have caught rounds that never wait. Neither does so reliably; the simulator does.
   That reader also noticed that this test seldom sees batches of unequal size.
+- The test of a commit that the disk forgot failed once, and then in 8 of 72 trials. The test was right, and the observer's P4 check was blind: it knew a commit by its
+  number alone, and the run that had forgotten three commits reached the same three numbers again. P2, P3 and P5 did fail those runs. P4 now also fails if a commit's number has two
+  states, and catches all eight from their kept records. The test is unchanged. No earlier verdict changes, since P3 already failed any such run.

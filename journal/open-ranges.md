@@ -51,11 +51,24 @@ Its check now wants a range for every open lot.
 
 A feeder may write to disk where a rank may not, since nobody waits for it. If it cannot, it warns and goes on.
 
+## A feeder with no successor
+
+Two [aimed kills](outside-checks.md#sixty-more-aimed-kills) moved a declared rank to a node from which no feeder ever reached a keeper. The keepers cannot know of that,
+but the feeder's id was in `logs/` all along, and both launchers share that directory among the nodes.
+
+| Who reads it | |
+|---|---|
+| The keeper, as the run closes | On record for good. But the close would wait for thousands of reads of a shared file system, and a crashed run has no close. Not built. |
+| **Whoever reads a run that has ended** | Chosen: `ledger/traces.py`. The price is that a copy of the ledger without `logs/` lacks these ranges. |
+
+At first any unknown id counted. In 3 of 9 fault-free runs that were stopped at once, a spare feeder had not yet joined, and a finished rank got a range. So a feeder that exits
+in order with no rank served now says so in its trace; in 9 more such runs the traces added nothing.
+
 ## What is left
 
 The last two cases cannot be reported. The keepers get exactly the same messages whether or not such a rank existed, so only a
 range in every run would cover them. The same goes for a node from which no feeder ever reaches a keeper, if its ranks are heard of
-elsewhere. The simulator excuses just puts made before the node's first feeder started or after closing began, and
+elsewhere or not declared, and it shares no directory with the reader. An undeclared rank that was never heard of has no range in any case. The simulator excuses just puts made before the node's first feeder started or after closing began, and
 [guarantees.md](../docs/guarantees.md#what-is-not-promised) says so. The rank's own receipts still count those samples.
 
 The same check started a second process with a living rank's number, and killed it with its feeder. The survivor clears the rank, so 11 trials

@@ -11,7 +11,7 @@ So it was in two more, just after etcd's memory was [mended](high-water-marks.md
 | What | Seen |
 |---|---|
 | **The `overload` benchmark misses its target for the trainers' bias** | [Twice in three](outside-checks.md#overload-missed-on-bias) on 8 cores, in the warm-up: 0.086 and 0.055, against 0.05. On 32 cores, never in three. [Three earlier runs](first-seconds.md) met it, but one of those missed on selection bias. |
-| **A rank's arguments alone can break P1's bound** | [Thousands of kinds in a Python step](sharing-the-ring.md#thousands-of-kinds), or a sample that is a list of millions of numbers. The promise was narrowed. |
+| **A rank's arguments alone can break P1's bound** | [Thousands of kinds in a Python step](sharing-the-ring.md#thousands-of-kinds), or an object that NumPy is slow to convert. [Long lists](bugs.md#long-lists) no longer do. The promise was narrowed. |
 | **A step hook that is not reproducible is not refused at the start** | It is outvoted, or stops the run. P3 was narrowed to say so. |
 | A stager with a CUDA trainer keeps its peak of memory | [By design](arena.md) |
 | **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range** | 7 trials of 12, against P1 as first stated. It is not fixed: the promise was narrowed, and [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it. No staged sample is affected. |
