@@ -5,6 +5,7 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 
 ## Seen, and not fixed
 
+- **Blocks of up to 609 ms [when the host suspended the virtual machine](outside-checks.md#seeds-12008-and-12009-failed).** Probably the host's doing; not proved.
 - **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
 - A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
@@ -19,7 +20,7 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **With `simulation.ranks` left at 0, a node whose feeder never reaches a keeper leaves no open range,** since nothing names its ranks. The simulator's
   seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it, unless the rank was also heard of elsewhere and the reader cannot see [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
-- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5 s while its sides are found.
+- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 

@@ -816,3 +816,62 @@ The observer changed by one comment, and the harness's checks not at all.
 The simulator's seed 201664 [still fails](bugs.md#seen-and-not-fixed), and its check was left alone.
 **Two promises are narrower in the documents than as first stated.** P1's bound now excepts thousands of puts in a step, and a sample that is a huge Python list.
 And P3's refusal at the start does not cover step hooks.
+
+## The twelfth round, at commit 432a5b3
+
+After the last fix, by a twelfth person who read neither `src/` nor the clients' code. The seeds were new, no rule was changed, and no seed was run twice.
+The soaks and chaos shared one machine of 32 cores. **Two chaos seeds of twelve failed P1's bound, around a stall of that whole machine.** No other check failed,
+no sample was unaccounted for, and both soaks were flat.
+
+| | Chaos, 12002 to 12013 | Fourteen machines | Soak 12000 | Soak 12001 |
+|---|---|---|---|---|
+| Faults | 339 | 15 | 45 | 45 |
+| Samples | 6,619,820 | 1,828,530 | 3,827,470 | 3,827,425 |
+| Versions | 23,123 | 4,120 | 28,845 | 29,115 |
+| Failed checks; missed targets | **4 blocks, in 2 seeds**; 0 | 0; none set | 0; 0 | 0; 0 |
+| Longest block, ms | **609**; 111 in the other ten (4,002 raw) | 10 (14 raw) | 466 (9,003 raw) | 341 |
+| Longest recovery, s | 4.3 | 8.4 | 1.5 | 0.7 |
+| Least healed goodput | 0.91 | | 0.94 | 0.97 |
+| Least MiB left below the limit: etcd; keeper; rank | | | 6.9; 7.2; 6.1 | 6.3; 5.9; 5.5 |
+| Feeder; stager; trainer | | | 7.2; 6.8; 20.9 | 7.0; 8.4; 21.4 |
+
+No etcd member passed 67 MiB, though one touched it. One double fault of chaos did not land.
+
+The fourteen machines had a new schedule: six partitions or one-way cuts, a simulation machine that lost power twice while cut off, lossy links, pauses, four losses of power
+everywhere, and a destroyed stager and keeper. After power was lost everywhere the next version took 4.4 to 4.7 s from the order to start. With the active keeper destroyed too it took 8.4 s, and every
+remaining trainer was back after 12.0 s. With three stagers unable to send to the other five, versions stopped for **5.3 s**, against 3.6 s at worst in the last round.
+No sample was on any disk.
+
+### Seeds 12008 and 12009 failed
+
+In seed 12008 three ranks were blocked for 515, 520 and 546 ms in one step, and in seed 12009 one for 609 ms. The steps were small. The stopwatch excused about 1 ms of each.
+
+Those two runs and both soaks were under way when the virtual machine was stopped for over a minute. No trainer of any of the four took a step for 79 s or more by the wall clock,
+and the kernel then logged a "virtual machine fork". The monotonic clock left most of that out, so the recoveries above do too. The soaks' longest blocks, 466 and 341 ms, and those
+of seed 12008 are at the steps that were put as it stopped. Seed 12009's is in a cut that spanned the stop, and cannot be timed more closely. In all four runs, each of the four ranks had one step of over 180 ms.
+Apart from those steps, no block in the fourteen runs passed 152 ms.
+
+So the ranks were probably frozen by the host, which P1 excuses, in a way that the stopwatch cannot see. That was not proved: the list trials below were also taking much memory just then.
+The seeds count as failed, and were not run again.
+
+A second look at the records found the same shape in all sixteen ranks: steps of 1 or 2 ms, the one long step, and then in most a tail of tens of milliseconds that fades. That fits a restored machine
+whose host fetches each page at its first touch. The guest counts such time as the thread's own work, which the stopwatch never excuses. Neither the system nor the check was changed.
+
+### A feeder that never reached a keeper
+
+A declared rank, in Python or C, is killed or finishes. It starts again on a node whose feeder listens but has no network, or whose keepers are paused, and dies there.
+
+| Then | Trials | Trials with puts in no range | The same, read without `logs/` |
+|---|---|---|---|
+| The feeder dies with it, and the run closes | 15 | 0 | 15 |
+| The same, but everything crashes; 4 were then resumed and closed | 9 | 0 | 0 |
+| The feeder is ended by SIGTERM, or an idle successor is, before or after the close | 8 | 0 | 8 |
+
+In all, 257 puts were missing from the ledger, and each was in a range. The last column shows that the trace gave the range in closed runs, and that a reader who lacks it still gets none.
+The crashes say little about the trace. The bystander got a [needless range](#needless-ranges) in all 32, as documented. Six runs with no fault, each with an idle feeder, had no range.
+
+### Long lists
+
+Of 178 puts whose sample was a list of 0.5 to 30 million numbers, in 16 forms, the longest took 408 ms. Of their 224 samples 186 were used, with exact bytes, dtype and shape,
+and 38 were dropped as `deadline`, in receipt and ledger alike. Another 25 steps had many fields, up to 1,500 kinds, or up to 20 million short samples. The longest took 474 ms;
+only their times and totals were checked. A flat list, such as `[1.0, 2.0, 3.0]`, raises `ValueError`, although api.md said that lists of numbers work. It now says that a sample may be one.

@@ -5,19 +5,20 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
-At c02ffbe, in [the eleventh round](outside-checks.md#the-eleventh-round-at-commit-c02ffbe), **the five promises held in every run of the observer, and every gauge was flat in its four soaks.**
-So it was in two more, just after etcd's memory was [mended](high-water-marks.md#the-cure). These are left open:
+At 432a5b3, in [the twelfth round](outside-checks.md#the-twelfth-round-at-commit-432a5b3), **P2 to P5 held in every run of the observer, and every gauge was flat in its two soaks. P1's bound failed in two runs of fifteen.**
+These are left open:
 
 | What | Seen |
 |---|---|
+| **Four blocks of 515 to 609 ms** | [Chaos seeds 12008 and 12009](outside-checks.md#seeds-12008-and-12009-failed), when the host suspended the machine. Probably not ours, but that is not proved. |
 | **The `overload` benchmark misses its target for the trainers' bias** | [Twice in three](outside-checks.md#overload-missed-on-bias) on 8 cores, in the warm-up: 0.086 and 0.055, against 0.05. On 32 cores, never in three. [Three earlier runs](first-seconds.md) met it, but one of those missed on selection bias. |
 | **A rank's arguments alone can break P1's bound** | [Thousands of kinds in a Python step](sharing-the-ring.md#thousands-of-kinds), or an object that NumPy is slow to convert. [Long lists](bugs.md#long-lists) no longer do. The promise was narrowed. |
 | **A step hook that is not reproducible is not refused at the start** | It is outvoted, or stops the run. P3 was narrowed to say so. |
 | A stager with a CUDA trainer keeps its peak of memory | [By design](arena.md) |
 | **A second process with a living rank's number, which dies with its feeder, leaves puts in no open range** | 7 trials of 12, against P1 as first stated. It is not fixed: the promise was narrowed, and [guarantees.md](../docs/guarantees.md#what-is-not-promised) excepts it. No staged sample is affected. |
-| So does a rank on a node from which no feeder ever reaches a keeper | 6 trials of 6, then [2 of 2](outside-checks.md#sixty-more-aimed-kills), and the simulator's seed 201664. It is excepted too, and affects no staged sample. |
+| So does a rank on a node from which no feeder ever reaches a keeper, if it is not declared or the reader cannot see that feeder's trace | The simulator's seed 201664. With the trace it [held in 32 trials of 32](outside-checks.md#a-feeder-that-never-reached-a-keeper); the 23 that closed without a crash had no range when read without it. It is excepted too, and affects no staged sample. |
 | After a feeder's death, a rank that ran undisturbed elsewhere often gets a needless range | [326 aimed trials of 600](outside-checks.md#needless-ranges), then 36 of 60 |
-| Chaos now and then misses a target | In the seventh round two seeds of 30 did, one for recovery and one for healed goodput. Nothing was changed for them. Of the 114 since, two missed healed goodput, on crowded machines. |
+| Chaos now and then misses a target | In the seventh round two seeds of 30 did, one for recovery and one for healed goodput. Nothing was changed for them. Of the 126 since, two missed healed goodput, on crowded machines. |
 
 [bugs.md](bugs.md#seen-and-not-fixed) has the faults that were found in other ways and are not fixed.
 
@@ -52,6 +53,8 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
 | P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](outside-checks.md#seed-305-failed) found puts in none, and passes since the fix. |
 | P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](outside-checks.md#the-aimed-kills-a-third-time). It holds since two fixes, but **fails for two processes with one rank,** for which it is no longer promised. |
+| P1 So it has if that feeder had no successor, by its trace. One that left idle gives none. | Every receipt against the ended ledger | [32 aimed kills, and six runs with an idle feeder](outside-checks.md#a-feeder-that-never-reached-a-keeper) |
+| P1 A long Python list heeds the deadline, and arrives exact or is reported | A stopwatch; receipts, batches and the ledger | [178 puts](outside-checks.md#long-lists). That its unread part is not validated was not checked. |
 | P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. | `observer/test_planted` |
 | P1 A rank that ran on through a feeder's loss has no such range | A bystander in each aimed kill | [**Not always**](outside-checks.md#needless-ranges); tests: `ledger/test_unheard` |
 | P1 Drops follow the declared policy | `uniform` as bias below; `weighted` by the shares kept and used | by hand; tests, for `max_age_s` |
@@ -77,7 +80,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | No sample reaches a disk | A marker in every sample is searched for; feeders and stagers may write no other file | chaos, soak, machines |
 | Bytes, dtype, shape and grouping arrive exact | Every byte follows from its identity: ragged, empty, strided, Fortran order | chaos, soak, machines |
 | Few sockets | Peaks from `/proc`, against 32 + 16 √nodes. At 9 to 14 nodes that shows a leak, and not the growth. | chaos, soak, machines; growth: the `topology` benchmark |
-| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak: [the last six](outside-checks.md#the-eleventh-round-at-commit-c02ffbe). [Each round](#the-rounds) names its failed soaks. |
+| Memory, descriptors, etcd and the checkpoints stay flat | Read from the system for 30 minutes. Fixed limits too. | soak: the last eight, such as [these](outside-checks.md#the-twelfth-round-at-commit-432a5b3); etcd peaked at 66.97 MiB, and the ledger grew by about 2 MiB a minute on each keeper. [Each round](#the-rounds) names its failed soaks. |
 | A stager's memory goes back after a burst, unless a GPU pins it | Its resident memory, and the blocks of its shared file | [Two bursts in soaks](outside-checks.md#what-is-newly-promised); tests, for pinning and for the wait: `system/test_memory`, `stager/test_ebb` |
 | A paused trainer holds up to `update_log_mb` more | The same. The floor of 16 updates was not checked. | The same two bursts |
 | Memory stays flat with no trainers too; logs are bounded | Only the fixed limits, for up to 9 s without trainers | The `overload` benchmark |
@@ -165,3 +168,4 @@ Each was made by somebody new, who had not read the code.
 | [Ninth](outside-checks.md#the-ninth-round-at-commit-90dc661) | 90dc661 | [Soaks 8001 and 8003](outside-checks.md#seeds-8001-and-8003-failed), on etcd's memory; one chaos seed missed a target | [Mended](high-water-marks.md#the-cure) after the tenth |
 | [Tenth](outside-checks.md#the-tenth-round-at-commit-3501414) | 3501414 | [Soak 9002](outside-checks.md#seed-9002-failed), on etcd's memory; [the `overload` benchmark](outside-checks.md#overload-failed) | [The memory](high-water-marks.md#the-cure) was mended, and [the first seconds](first-seconds.md) in part |
 | [Eleventh](outside-checks.md#the-eleventh-round-at-commit-c02ffbe) | c02ffbe | [`overload`](outside-checks.md#overload-missed-on-bias), on the trainers' bias; [two aimed kills](outside-checks.md#sixty-more-aimed-kills), in an excepted case; one chaos seed missed a target | Left open |
+| [Twelfth](outside-checks.md#the-twelfth-round-at-commit-432a5b3) | 432a5b3 | [Chaos seeds 12008 and 12009](outside-checks.md#seeds-12008-and-12009-failed), on P1's bound, as the machine was suspended | Left open |
