@@ -368,6 +368,7 @@ returns in 0.41 s, dropped as `deadline`. Its dtype is then unknown, so it settl
 The first version looked at the clock only within lists of over 4,096 values. A reviewer blocked it for 2.7 s with 300 lists of just that size, and showed that
 bad offsets and misspelt fields now passed as drops. Both are mended (`tests/producer/test_lists.py`). What is left: the unread part of a list is not checked, a lot
 that is wholly unread is recorded with 0 bytes, and a list that mixes unlike types, such as numbers and strings, can be promoted otherwise than by NumPy in one call.
+Two puts that used to pass now raise: an empty list under field names that are not its kind's, and a `range` for a kind that is cut or paired.
 
 ### Watching, and loss scaling
 

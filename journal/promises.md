@@ -53,7 +53,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | P1 A light load drops nothing | A run at 0.2 of capacity | `observer/test_planted` |
 | P1 What never left its node is an open range | None without a fault, and none over a receipt that was marked staged; every put that the ledger lacks is in one | chaos, machines. [Seed 305](outside-checks.md#seed-305-failed) found puts in none, and passes since the fix. |
 | P1 A rank that starts and dies with its feeder has the range `(rank, 0, 0)`, even if that feeder never reached a keeper but its successor did | Every receipt against the closed ledger | [Aimed kills](outside-checks.md#the-aimed-kills-a-third-time). It holds since two fixes, but **fails for two processes with one rank,** for which it is no longer promised. |
-| P1 So it has if that feeder had no successor, by its trace. One that left idle gives none. | Every receipt against the ended ledger | [32 aimed kills, and six runs with an idle feeder](outside-checks.md#a-feeder-that-never-reached-a-keeper) |
+| P1 So it has if that feeder had no successor, by its trace. One that left idle gives none. | Every receipt against the ended ledger | [32 aimed kills](outside-checks.md#a-feeder-that-never-reached-a-keeper). The idle exit was not checked from outside: `system/test_late_feeder`. |
 | P1 A long Python list heeds the deadline, and arrives exact or is reported | A stopwatch; receipts, batches and the ledger | [178 puts](outside-checks.md#long-lists). That its unread part is not validated was not checked. |
 | P1 A rank on record has no such range unless a feeder ended without signing off | None with no fault, or if the first feeders lasted. | `observer/test_planted` |
 | P1 A rank that ran on through a feeder's loss has no such range | A bystander in each aimed kill | [**Not always**](outside-checks.md#needless-ranges); tests: `ledger/test_unheard` |
