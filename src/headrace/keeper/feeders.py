@@ -13,6 +13,7 @@ from headrace.core.host import Host
 from headrace.core.messages import Bulletin, FeederReport
 from headrace.core.records import Joined, Lost, Phase
 from headrace.core.relay import Children
+from headrace.keeper import balance
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 from headrace.keeper.throttle import Throttle
@@ -35,6 +36,7 @@ class Feeders:
         self.throttle = Throttle(scribe.books.keep_rate)
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
+        self.step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
         live = [
             feeder
             for feeder, account in scribe.books.accounts.items()
@@ -82,9 +84,8 @@ class Feeders:
         if self._layout[0] != rounds.layout.epoch:
             self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
         statuses = {status.stager: status for status in rounds.statuses()}
-        appetites = [
-            sum(statuses[m.id].appetite for m in group if m.id in statuses) for group in rounds.layout.groups
-        ]
+        wanted = balance.appetites(statuses, self.step_fill)
+        appetites = [sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups]
         pages = published.pages
         trainers = max(len(statuses), sum(status.active for status in statuses.values()))
         self.children.broadcast(
@@ -156,3 +157,7 @@ class Feeders:
                 queued=self._queued(capacity / (1 - held_out)),
             )
             books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand
+            # An empty buffer cannot say how much of it would be overhead, so go by those that hold something.
+            payload = statistics.fmean([status.payload for status in statuses if status.fill] or [1.0])
+            buffer_bytes = max(1.0, payload * self._config.staging.unseen_mb * MB)
+            self.step_fill = self.throttle.rate * (1 - held_out) * offered / buffer_bytes

@@ -1,13 +1,13 @@
 """The keeper's end of the control tree: two heads in each group, and what each group is told."""
 
 from collections.abc import Callable
-from statistics import median_low
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
 from headrace.core.vitals import Vitals
+from headrace.keeper.balance import Handovers, appetites, find_laggards
 from headrace.keeper.donors import Donors
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
@@ -16,8 +16,6 @@ from headrace.keeper.scribe import Scribe
 HEADS = 2
 INVITE_AFTER_S = 0.8
 LONGEST_TRIAL_S = 2.0
-HUNGRY_FILL = 0.5
-LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 MAX_BACKLOG_BYTES = 1 << 20
 
 
@@ -39,6 +37,7 @@ class Orders(Receiver):
         self._heard: dict[Link, int] = {}  # and the beat in which it last reported
         self._tried_at: dict[int, float] = {}
         self._invited: set[int] = set()
+        self._handovers = Handovers()
         self._serial = 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -65,7 +64,7 @@ class Orders(Receiver):
         for link in self.links.values():
             link.close()
 
-    def broadcast(self, last_samples: bool, error: str, burst_bytes: float) -> None:
+    def broadcast(self, last_samples: bool, error: str, burst_bytes: float, step_fill: float) -> None:
         scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
         assert published is not None
         self._serial += 1
@@ -74,8 +73,9 @@ class Orders(Receiver):
         silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(answering, scribe.head)
         # Only a published commit is shown, but the one to load must go with the head's version and state.
         commit, latest = published.head.commit, scribe.head.commit
-        laggards = _laggards(statuses) if last_samples else set()
-        takers = {s: status for s, status in statuses.items() if status.active and s not in laggards}
+        laggards = find_laggards(statuses) if last_samples else set()
+        handovers = self._handovers.update(statuses, laggards, self._clock())
+        wanted = appetites(statuses, step_fill)
         self._dismiss(self.links.keys() - roster.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             chosen = self._choose_heads(group, silent)
@@ -84,7 +84,6 @@ class Orders(Receiver):
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
-            appetites = self._appetites(g, own, takers)
             order = Order(
                 term=scribe.head.term,
                 serial=self._serial,
@@ -104,7 +103,7 @@ class Orders(Receiver):
                 used=[bundle for member in members for bundle in scribe.books.accounts[member].used],
                 verdicts=self._verdicts(own),
                 durable={member: published.pages.get(member, 0) for member in members},
-                appetites=appetites,
+                appetites={member: wanted[member] for member in members if member in wanted},
                 update_donors={
                     s.stager: d for s in heard if s.lacks and (d := donors.of_update(s, own)) is not None
                 },
@@ -114,7 +113,7 @@ class Orders(Receiver):
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=burst_bytes,
                 restore=scribe.books.restore,
-                hungry=tuple(s for s in appetites if s in takers and takers[s].fill < HUNGRY_FILL),
+                handovers={member: handovers[member] for member in members if member in handovers},
                 laggards=tuple(member for member in members if member in laggards),
             )
             for head in chosen:
@@ -189,17 +188,3 @@ class Orders(Receiver):
             for trainer, offer in status.orphans.items()
             if (version := self._rounds.verdict(trainer, offer)) is not None
         }
-
-    def _appetites(self, group: int, own: list[Status], takers: dict[int, Status]) -> dict[int, float]:
-        appetites = {status.stager: status.appetite for status in own}
-        if takers and not any(status.stager in takers for status in own):
-            outsider = list(takers.values())[group * 7919 % len(takers)]
-            appetites[outsider.stager] = outsider.appetite
-        return appetites
-
-
-def _laggards(statuses: dict[int, Status]) -> set[int]:
-    """Those whose trainers are so slow that the run's end should not wait for them to use their stock."""
-    times_s = {stager: status.batch_s for stager, status in statuses.items() if status.batch_s > 0}
-    most_s = max(LAGGARD_S, LAGGARD_TIMES * median_low(times_s.values() or [0.0]))
-    return {stager for stager, batch_s in times_s.items() if batch_s > most_s}

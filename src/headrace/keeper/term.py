@@ -181,8 +181,9 @@ class Term:
 
     def _announce(self) -> None:
         if self._serving and not self.ended:
+            feeders = self._feeders
             self._orders.broadcast(
-                self._ending.last_samples, self._checkpoints.error, self._feeders.burst_bytes
+                self._ending.last_samples, self._checkpoints.error, feeders.burst_bytes, feeders.step_fill
             )
 
 

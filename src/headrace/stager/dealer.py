@@ -3,9 +3,13 @@
 A direct block is mixed already, and stays here unless this stager has much less appetite than its row.
 A block is passed on whole, with the checksum that its feeder gave it, and is never sent twice: if the
 link breaks before the answer, the diary says that it is in doubt.
+
+A stager with no use for its samples hands them over to the stagers that the keeper names. Every answer on
+a link carries a window, as in TCP, so that a handover waits for room and never causes an eviction.
 """
 
 import logging
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -13,10 +17,10 @@ from dataclasses import dataclass
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Block, Message, Taken
+from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Taken
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import MAX_COUNT, Span
-from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
 from headrace.stager.exam_pool import ExamPool
 from headrace.stager.gate import Gate
 from headrace.stager.view import View
@@ -33,11 +37,11 @@ CONTENT = 0.7  # with this much of the row's mean appetite, a stager keeps every
 class Inlet(Receiver):
     """A link on which blocks arrive. Each is answered once it is dealt, which paces the sender."""
 
-    def __init__(self, dealer: "Dealer", view: View, link: Link) -> None:
-        self._dealer, self._view, self.link = dealer, view, link
-        self._taken = self._answered = 0
+    def __init__(self, dealer: "Dealer", view: View, link: Link, sender: int) -> None:
+        self._dealer, self._view, self.link, self._sender = dealer, view, link, sender
+        self._taken = self._answered = self._window = 0
         link.receiver = self
-        link.send(Taken(0))
+        self._answer()
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
         # Shared memory is finite, so much of it is given only for bytes that have really come.
@@ -63,7 +67,12 @@ class Inlet(Receiver):
         self._dealer.receive(Arrival(message, columns, self._view.host.now() - message.age_s, self))
 
     def on_down(self, link: Link) -> None:
-        self._dealer.gate.forget(link)
+        self._dealer.forget(link)
+
+    def reopen_window(self) -> None:
+        """Tell a stager that there is room again. It sends nothing meanwhile, so no answer would."""
+        if not self._window and self._sender in self._view.members and self._dealer.window:
+            self._answer()
 
     def _close(self) -> None:
         self.link.close()
@@ -75,8 +84,8 @@ class Inlet(Receiver):
         self._taken += 1
 
     def _answer(self) -> None:
-        self._answered = self._taken
-        self.link.send(Taken(self._taken))
+        self._answered, self._window = self._taken, self._dealer.window
+        self.link.send(Taken(self._taken, self._window))
 
 
 @dataclass(slots=True)
@@ -95,7 +104,7 @@ class Outlet(Receiver):
         self._view, self._peer, self._on_room = view, peer, on_room
         self._link: Link | None = view.dial(peer, "samples", self)
         self._answered = -1
-        self._unanswered_bytes = 0
+        self._unanswered_bytes = self._window = 0
         self.unanswered: deque[tuple[Span, int, int]] = deque()  # with the hop and the bytes
         self.waiting_since = view.clock()
 
@@ -107,6 +116,11 @@ class Outlet(Receiver):
     def has_room(self) -> bool:
         within = self._unanswered_bytes < WINDOW_BYTES and len(self.unanswered) < WINDOW_BLOCKS
         return within and self._answered >= 0 and not self.down
+
+    @property
+    def takes_handover(self) -> bool:
+        sent = self._unanswered_bytes + BLOCK_OVERHEAD_BYTES * len(self.unanswered)
+        return self.has_room and sent < self._window
 
     def send(self, block: Block, *payload: Bytes) -> None:
         assert self._link is not None
@@ -125,6 +139,7 @@ class Outlet(Receiver):
             self._unanswered_bytes -= nbytes
             self._view.diary.write(Held(span, hop, self._peer))
         self._answered, self.waiting_since = message.blocks, self._view.clock()
+        self._window = message.window
         self._on_room()
 
     def on_down(self, link: Link) -> None:
@@ -146,6 +161,7 @@ class Dealer:
         self.exam_pool = ExamPool(view)
         self.gate = Gate(view, self._on_gate_open)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
+        self._inlets: dict[Link, Inlet] = {}
         self._outlets: dict[int, Outlet] = {}
         self._credit: dict[int, float] = {}  # bytes that each member is owed
         self._retry_due = False
@@ -155,12 +171,22 @@ class Dealer:
         passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
         return self.buffer.ready + self.buffer.dealt + passing + sum(a.columns.count for a in self._queue)
 
-    def accept(self, link: Link) -> None:
+    @property
+    def window(self) -> int:
+        """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
+        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self._view.config.staging.unseen_mb * MB
+        return math.ceil(free / PARTNERS)
+
+    def accept(self, link: Link, sender: int) -> None:
         if self._view.closing:
             link.close()
         else:
-            Inlet(self, self._view, link)
+            self._inlets[link] = Inlet(self, self._view, link, sender)
             self.gate.watch(link)
+
+    def forget(self, link: Link) -> None:
+        self._inlets.pop(link, None)
+        self.gate.forget(link)
 
     def receive(self, arrival: Arrival) -> None:
         self.gate.note_arrival(arrival.block.age_s)
@@ -175,16 +201,20 @@ class Dealer:
         """`idle` says that no trainer here is taking samples."""
         view = self._view
         appetites = view.order.appetites if view.order else {}
+        consumers = view.order.handovers.get(view.me, []) if view.order else []
+        for inlet in list(self._inlets.values()):
+            inlet.reopen_window()
         for peer, outlet in list(self._outlets.items()):
             rested = outlet.down and view.clock() - outlet.waiting_since > REDIAL_S
-            if rested or peer not in view.members or (peer not in appetites and not outlet.unanswered):
+            needed = peer in appetites or peer in consumers or outlet.unanswered
+            if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
                 self._credit.pop(peer, None)
         if max_age_s := view.config.drops.max_age_s:
             self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
         self._deal()
         if view.order and (idle or view.me in view.order.laggards) and not view.diary.full:
-            self._hand_on(view.order.hungry)
+            self._hand_over(consumers)
 
     def close(self) -> None:
         """The run is over: drop everything."""
@@ -270,13 +300,11 @@ class Dealer:
         arrival.inlet.take()
         self._on_samples()
 
-    def _hand_on(self, hungry: tuple[int, ...]) -> None:
-        """Pass unseen samples to stagers whose trainers want them, a little at a time."""
+    def _hand_over(self, consumers: list[int]) -> None:
+        """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
         view = self._view
-        until_fill = self.buffer.fill - 0.25 / len(view.members or [0]) ** 0.5
-        peers = [peer for peer in hungry if peer != view.me]
-        while self.buffer.ready and self.buffer.fill > until_fill:
-            if not (outlets := [outlet for outlet in map(self._outlet, peers) if outlet.has_room]):
+        while self.buffer.ready:
+            if not (outlets := [outlet for outlet in map(self._outlet, consumers) if outlet.takes_handover]):
                 return
             outlet = view.host.random.choice(outlets)
             for draw in self.buffer.surrender():

@@ -68,7 +68,7 @@ class Stager(Receiver):
             return link.close()
         match message.lane:
             case "samples":
-                self._dealer.accept(link)
+                self._dealer.accept(link, message.sender)
             case "gradients":
                 self._reducer.links.accept(link, message.sender)
             case "catch_up":

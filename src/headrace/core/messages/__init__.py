@@ -6,7 +6,7 @@ made good by the next.
 
 # isort: off
 from headrace.core.messages.base import Cargo, Message, all_messages
-from headrace.core.messages.samples import Block, Hello, Lane, Taken
+from headrace.core.messages.samples import HUNGRY_FILL, PARTNERS, Block, Hello, Lane, Taken
 from headrace.core.messages.relay import Adopt, Bulletin, FeederReport, FeederReports, Redirect
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
@@ -45,6 +45,8 @@ from headrace.core.messages.keepers import Answer, Ask, FileChunk, Pulse, Stop, 
 
 __all__ = [
     "ATTEMPT_BITS",
+    "HUNGRY_FILL",
+    "PARTNERS",
     "Abandon",
     "Adopt",
     "Answer",

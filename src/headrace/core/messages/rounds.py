@@ -60,12 +60,12 @@ class Order(Message):
     used: list[int]  # each member's bundles in the last version that had any of them
     verdicts: dict[int, tuple[int, int]]  # for each orphan asked about: (offer, its version or 0)
     durable: dict[int, int]
-    appetites: dict[int, float]  # where to deal samples: the members, or an outsider if none has a trainer
+    appetites: dict[int, float]  # each member's share of the samples that are dealt along the row
+    handovers: dict[int, list[int]]  # to whom each member should hand the samples that it cannot use
     update_donors: dict[int, int]  # 0 if nobody has the update that the member lacks
     snapshot_donors: dict[int, int]  # 0 means the checkpoint
     checkpoint: FileRef | None
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
-    hungry: tuple[int, ...] = ()  # those with an appetite whose trainers could take more samples
     laggards: tuple[int, ...] = ()  # those that must hand their samples on, though they have trainers
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
 
