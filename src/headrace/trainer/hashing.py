@@ -1,0 +1,117 @@
+"""Hashes of arrays' bytes, taken on several threads, since a replica hashes its whole state in every round.
+
+An array of up to `CHUNK_BYTES` has the XXH3 hash of its bytes in C order. A longer one has the hash of its
+chunks' hashes, so the value is the same however many threads share the work.
+
+The caller never waits for another thread. It takes chunks as the helpers do, and at the end it hashes again
+any chunk that a helper has not finished. So a helper that has lost its core delays nobody, and a process
+whose helpers are gone, as at exit, still gets its answer.
+"""
+
+import os
+import struct
+import threading
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from queue import SimpleQueue
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+CHUNK_BYTES = 1 << 20  # part of a hash's definition, so every replica of a run must use the same
+BYTES_PER_THREAD = 4 << 20  # for less, waking a thread costs more than it saves
+MOST_THREADS = 4  # with the caller's; more would only compete for the memory's bandwidth
+
+
+def hash_array(array: NDArray[Any]) -> int:
+    """Of the bytes alone: the caller must account for the dtype and the shape."""
+    return hash_arrays([array])[0]
+
+
+def hash_arrays(arrays: Sequence[NDArray[Any]]) -> list[int]:
+    """The `hash_array` of each."""
+    chunked = [chunks_of(array) for array in arrays]
+    chunks = [chunk for some in chunked for chunk in some]
+    wanted = sum(array.nbytes for array in arrays) // BYTES_PER_THREAD
+    if wanted > 1 and (threads := min(wanted, usable_threads())) > 1:
+        hashes = iter(_Job(chunks).finish(threads - 1))
+    else:
+        hashes = map(hash_chunk, chunks)
+    return [combine([next(hashes) for _ in some]) for some in chunked]
+
+
+def usable_threads() -> int:
+    """How many threads may work on one replica's state at a time, the caller's included."""
+    return min(len(os.sched_getaffinity(0)), MOST_THREADS)
+
+
+def chunks_of(array: NDArray[Any]) -> list[NDArray[Any]]:
+    """At least one. They are views if the array is contiguous."""
+    flat = array.ravel()
+    if flat.nbytes <= CHUNK_BYTES:
+        return [flat]
+    flat = flat.view(np.uint8)
+    return [flat[at : at + CHUNK_BYTES] for at in range(0, len(flat), CHUNK_BYTES)]
+
+
+def hash_chunk(chunk: NDArray[Any]) -> int:
+    """Releases the interpreter lock, unless the chunk is small."""
+    return xxhash.xxh3_64_intdigest(chunk)  # type: ignore[arg-type]
+
+
+def combine(hashes: list[int]) -> int:
+    """An array's hash, from those of its chunks."""
+    if len(hashes) == 1:
+        return hashes[0]
+    return xxhash.xxh3_64_intdigest(struct.pack(f"<{len(hashes)}Q", *hashes))
+
+
+class _Job:
+    """The chunks of one call, which the caller and the helpers take one at a time."""
+
+    def __init__(self, chunks: list[NDArray[Any]]) -> None:
+        self._chunks = chunks
+        self._untaken = deque(enumerate(chunks))
+        self._hashes: list[int | None] = [None] * len(chunks)
+
+    def work(self) -> None:
+        with suppress(IndexError):  # none is left
+            while True:
+                number, chunk = self._untaken.popleft()
+                self._hashes[number] = hash_chunk(chunk)
+
+    def finish(self, helpers: int) -> list[int]:
+        _pool.invite(self, helpers)
+        self.work()
+        chunks, self._chunks = self._chunks, []  # a helper that comes late must not keep the arrays alive
+        return [hash_chunk(c) if h is None else h for c, h in zip(chunks, self._hashes, strict=True)]
+
+
+class _Pool:
+    """Helper threads, which are started when they are first needed."""
+
+    def __init__(self) -> None:
+        self.forget()
+
+    def forget(self) -> None:
+        self._jobs: SimpleQueue[_Job] = SimpleQueue()
+        self._started = 0
+
+    def invite(self, job: _Job, helpers: int) -> None:
+        with suppress(RuntimeError):  # no thread can be started at exit, or beyond the system's limit
+            while self._started < helpers:
+                threading.Thread(target=self._serve, name="headrace-hash", daemon=True).start()
+                self._started += 1
+        for _ in range(min(helpers, self._started) - self._jobs.qsize()):
+            self._jobs.put(job)
+
+    def _serve(self) -> None:
+        while True:
+            self._jobs.get().work()
+
+
+_pool = _Pool()
+os.register_at_fork(after_in_child=_pool.forget)  # a child has none of its parent's threads
