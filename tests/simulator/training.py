@@ -147,12 +147,12 @@ class TrainingLoop(Receiver):
         if self.skipping:
             self.skipping = False
             self._truth.excuse("skipped", parts)
-            self.follower.abandon("skipped")
+            self.follower.abandon(parts, "skipped")
             return self._next_batch()
         self._offers += 1
         self.replica.batch = self._offers, parts
         try:
-            self.follower.offer(1.0)
+            self.follower.offer(parts, 1.0)
         except HeadraceError as error:
             return self._give_up(error)
         self._wait(self._try_to_finish_step)

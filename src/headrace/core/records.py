@@ -29,7 +29,7 @@ class Reason(StrEnum):
     BUFFER_FULL = "buffer_full"  # evicted, unseen, by better tickets
     TOO_OLD = "too_old"  # older than drops.max_age_s
     NON_FINITE = "non_finite"  # in a batch whose gradient was refused
-    SKIPPED = "skipped"  # in a batch for which the training loop did not call step
+    SKIPPED = "skipped"  # in a batch that the training loop passed over with skip
     RUN_ENDED = "run_ended"  # the run was stopped first
     # Nobody writes the last three in a row: a reader concludes them.
     LINK_LOST = "link_lost"  # sent, and the link broke before it arrived

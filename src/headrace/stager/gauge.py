@@ -81,7 +81,7 @@ class Gauge:
         if seat.base >= 0:
             return "computing"
         short = self._buffer.ready < self._buffer.fresh_in(seat.batch_size)
-        return "starved" if seat.wants and not seat.batches and short else "exchanging"
+        return "starved" if seat.wants and short else "exchanging"
 
     def _is_silent(self, seat: Seat) -> bool:
         """It owes us something, and has taken far longer than usual. A first batch may take any time."""

@@ -58,7 +58,7 @@ class Seat:
     wanted_at: float = 0.0
     batches: dict[int, Dealt] = field(default_factory=dict)
     exam: tuple[int, list[Draw]] | None = None  # the version, and held-out samples that it may be reading
-    base: int = -1  # of the batch that it is computing; -1 between batches
+    base: int = -1  # the version that it is computing a gradient on; -1 if it is not
     offered_on: int = -1
     began_on_time: bool = False
 
@@ -71,6 +71,11 @@ class Seat:
     @property
     def obliged(self) -> bool:
         return bool(self.owed) or self.saving or self.base >= 0
+
+    @property
+    def supplied(self) -> bool:
+        """It has every batch that it asked for. A loop that fetches ahead holds some while it waits."""
+        return bool(self.batches) and not self.wants
 
     @property
     def batch_size(self) -> int:

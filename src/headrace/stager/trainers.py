@@ -1,6 +1,6 @@
 """Serving this node's trainers: batches out, gradients in, updates out.
 
-Nothing here waits for a trainer. One that is paused holds only its own two batches and a bounded run of
+Nothing here waits for a trainer. One that is paused holds only its own few batches and a bounded run of
 updates, and is left out of the counts that the keeper waits on.
 """
 
@@ -16,6 +16,7 @@ from headrace.core.messages import (
     Committed,
     Deal,
     Dismiss,
+    Exhausted,
     Keep,
     Leave,
     Message,
@@ -28,6 +29,7 @@ from headrace.core.messages import (
     WantBatch,
     WantExam,
 )
+from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.exams import Exams
@@ -88,7 +90,10 @@ class Trainers(Receiver):
             and (
                 seat.base == version
                 or (
-                    seat.base < 0 and seat.batches and not seat.misses and seat.version >= max(0, version - 1)
+                    seat.base < 0
+                    and seat.supplied
+                    and not seat.misses
+                    and seat.version >= max(0, version - 1)
                 )
             )
         ]
@@ -147,6 +152,11 @@ class Trainers(Receiver):
         while self._quarantine and self._quarantine[0][0] < self._view.clock():
             self._quarantine.popleft()
         self.deal()
+        if self._view.order and self._view.order.last_samples and not self._buffer.ready:
+            for seat in self.seats.values():
+                if seat.wants and seat.batches and seat.base < 0:
+                    seat.wants = 0
+                    seat.link.send(Exhausted())
         if self._view.order and self._view.order.phase is Phase.DRAINING:
             active = self.active()
             for seat in self.seats.values():
@@ -202,7 +212,7 @@ class Trainers(Receiver):
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
         seat.heard_at = view.clock()
         match message:
-            case WantBatch(size) if size > 0 and len(seat.batches) < 2:
+            case WantBatch(size) if size > 0 and len(seat.batches) <= MOST_OUTSTANDING:
                 seat.wants, seat.wanted_at = size, seat.heard_at
                 if seat.base >= 0 and seat.compute_s > LONG_COMPUTE_S:
                     # It will not look before it has offered, and a round's two ends are busy enough.
@@ -210,7 +220,7 @@ class Trainers(Receiver):
                     seat.wanted_at += delay_s
                     return view.host.after(delay_s, self.deal)
                 return self.deal()
-            case Begin(_, base):
+            case Begin(base):
                 seat.base = base
                 self._gate.open()
                 late_s = seat.heard_at - view.opened_at
@@ -240,7 +250,7 @@ class Trainers(Receiver):
         return (
             seat.offered_on == seat.version - 1 == self._view.version - 1
             and not seat.misses
-            and bool(seat.batches)
+            and seat.supplied
         )
 
     def on_down(self, link: Link) -> None:

@@ -23,6 +23,7 @@ from headrace.core.messages import (
     Deal,
     Dismiss,
     Exam,
+    Exhausted,
     Keep,
     Leave,
     Message,
@@ -72,6 +73,7 @@ class Follower(Generic[BatchT]):
         self._copy_batch, self._on_version, self._examiner = copy_batch, on_version, examiner
         self.version = self.committed = -1
         self.dismissed = False
+        self.exhausted = False  # the stager has said that no batch is left but those held here
         self.sit_out_until = 0.0
         self._sound = False
         self._state = replica.digest()
@@ -86,8 +88,11 @@ class Follower(Generic[BatchT]):
         self._size = 0
         self._asked = False
         self._next: tuple[Deal, BatchT] | None = None
-        self._current: Deal | None = None  # None too if its stager has gone
-        self._again: Deal | None = None  # forgone, and to be begun before the next
+        self._held: list[tuple[Deal, BatchT]] = []  # handed to the loop; forgotten if their stager goes
+        self._again: list[Deal] = []  # forgone, and to be handed out before the next
+        self._base = -1  # the version that the stager believes us to be computing on
+        self._mid_gradient = False  # the loop waits for a batch with a gradient partly or wholly computed
+        self._spoiled = False  # and the replica has moved on under that gradient
         self._began_at = self._compute_s = self._apply_s = 0.0
         self._offers = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
@@ -99,6 +104,14 @@ class Follower(Generic[BatchT]):
         """The last offer's fate, once it is known and, if it was applied, the replica has got that far."""
         known = self._outcome
         return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
+
+    @property
+    def holds_batches(self) -> bool:
+        return bool(self._held)
+
+    def could_count(self, batch: BatchT) -> bool:
+        """False if this batch's gradient will miss whatever it is."""
+        return not self._spoiled and any(held is batch for _, held in self._held)
 
     def connected(self, send: Callable[..., None], memory: Bytes, pins: bool) -> None:
         self._send, self._memory, self._asked = send, memory, False
@@ -114,16 +127,14 @@ class Follower(Generic[BatchT]):
         It may come in the middle of any other call, so the replica is not taken on trust either.
         """
         self._send, self._memory = lambda *_: None, NOTHING
-        self._next, self._current, self._again, self._unchecked = None, None, None, True
+        self._next, self._held, self._again, self._base, self._unchecked = None, [], [], -1, True
 
     def want(self, size: int) -> None:
         """Keep one batch of this size on its way; with 0, none."""
-        if size != self._size and self._next:
-            self._send(Abandon(self._next[0].batch, "unused"))
-            self._next = None
-        if size != self._size and self._again:
-            self._send(Abandon(self._again.batch, "unused"))
-            self._again = None
+        if size != self._size:
+            for deal in ([self._next[0]] if self._next else []) + self._again:
+                self._give_up(deal, "unused")
+            self._next, self._again = None, []
         self._size = size
         if size and not self._asked and not self._next:
             self._asked = True
@@ -131,59 +142,92 @@ class Follower(Generic[BatchT]):
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
-        if (
-            not (self._again or self._next)
-            or not self._sound
-            or (self._offers and self._outcome is None)  # its step was interrupted
-            or self.version < self._newest
-            or self._now() < self.sit_out_until
-        ):
+        if not (self._again or self._next) or not self._may_compute():
             return None
         if self._again:  # copied afresh, as the loop may have changed the first copy
-            self._current, batch, self._again = self._again, self._copy_batch(self._again, self._memory), None
+            deal = self._again.pop(0)
+            batch = self._copy_batch(deal, self._memory)
         else:
             assert self._next
-            (self._current, batch), self._next = self._next, None
-        self._send(Begin(self._current.batch, self.version))
+            (deal, batch), self._next = self._next, None
+        self._held.append((deal, batch))
+        self.resume()
+        return batch
+
+    def resume(self) -> bool:
+        """Tell the stager that the loop is computing on this version. False if it is not time for that."""
+        if not self._may_compute():
+            return False
+        if self._base != self.version:
+            self._base, self._began_at = self.version, self._now()
+            self._send(Begin(self.version))
         self.want(self._size)  # dealt while we compute, and copied while the sum is under way
         if self._examiner and (request := self._examiner.request(self.version, self._size)):
             self._send(request)
-        self._began_at, self._unchecked = self._now(), True
-        return batch
+        self._unchecked = True
+        return True
 
-    def offer(self, loss: float) -> None:
+    def suspend(self, mid_gradient: bool) -> None:
+        """The loop holds batches, but has to wait for another before it goes on with them."""
+        self._mid_gradient, self.exhausted = self._mid_gradient or mid_gradient, False
+        self._stop_computing()
+
+    def _may_compute(self) -> bool:
+        return (
+            self._sound
+            and not (self._offers and self._outcome is None)  # its step was interrupted
+            and self.version >= self._newest
+            and self._now() >= self.sit_out_until
+        )
+
+    def offer(self, batch: BatchT, loss: float) -> None:
         self._offers += 1
         self._compute_s = self._now() - self._began_at
-        deal, self._current, self._unchecked = self._current, None, True
-        self._outcome = Outcome("missed" if deal is None else "refused", self._offers)
+        spoiled, deal, self._unchecked = self._spoiled, self._release(batch), True
+        self._outcome = Outcome("missed" if deal is None or spoiled else "refused", self._offers)
         if deal is not None:
             samples = sum(len(part.span) for part in deal.parts)
-            if not self._check():
-                self._send(Abandon(deal.batch, "unused"))
+            if spoiled or not self._check():
+                self._give_up(deal, "unused")
             elif not self._replica.write_gradient(self._vector(deal.gradient), samples):
-                self._send(Abandon(deal.batch, "non_finite"))
+                self._give_up(deal, "non_finite")
             else:
                 if not (self._just_changed or self._set_back):
                     self._changes = 0
                 self._outcome, self._just_changed, self._offered_loads = None, False, self._loads
-                number, compute_s = self._offers, self._compute_s
+                number, compute_s, self._base = self._offers, self._compute_s, -1
                 self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
         self._replica.discard()
 
-    def forgo(self) -> None:
+    def forgo(self, batch: BatchT) -> None:
         """In place of an offer: this gradient is of no use, but the same batch is worth another try."""
         self._offers += 1
         self._outcome = Outcome("missed", self._offers)
-        self._again, self._current = self._current, None
-        if self._again:
-            self._send(Begin(self._again.batch, -1))
+        if deal := self._release(batch):
+            self._again.append(deal)
+            self._stop_computing()
         self._replica.discard()
 
-    def abandon(self, why: Literal["skipped", "unused"]) -> None:
-        if self._current:
-            self._send(Abandon(self._current.batch, why))
-            self._current = None
+    def abandon(self, batch: BatchT, why: Literal["skipped", "unused"]) -> None:
+        if deal := self._release(batch):
+            self._give_up(deal, why)
         self._replica.discard()
+
+    def _release(self, batch: BatchT) -> Deal | None:
+        """The loop has done with this batch and its gradient. Returns its deal, if that still stands."""
+        self._mid_gradient = self._spoiled = False
+        for at, (_, held) in enumerate(self._held):
+            if held is batch:
+                return self._held.pop(at)[0]
+        return None
+
+    def _give_up(self, deal: Deal, why: Literal["non_finite", "skipped", "unused"]) -> None:
+        self._base = -1
+        self._send(Abandon(deal.batch, why))
+
+    def _stop_computing(self) -> None:
+        self._base = -1
+        self._send(Begin(-1))
 
     def leave(self) -> None:
         self.want(0)
@@ -195,17 +239,19 @@ class Follower(Generic[BatchT]):
     def on_message(self, message: Message, payload: Bytes) -> None:
         match message:
             case Deal():
-                self._asked = False
+                self._asked = self.exhausted = False
                 if sum(len(part.span) for part in message.parts) <= self._size:
                     self._next = message, self._copy_batch(message, self._memory)
                 else:
-                    self._send(Abandon(message.batch, "unused"))
+                    self._give_up(message, "unused")
                     self.want(self._size)
+            case Exhausted():
+                self._asked, self.exhausted = False, True
             case Verdict(number, version) if number == self._offers and self._outcome is None:
                 self._outcome = Outcome("applied" if version else "missed", number, version or None)
                 if version:
                     self._loads = tuple(load for load in self._loads if load not in self._offered_loads)
-            case Exam(version) if version == self.version and self._size:
+            case Exam(version) if version == self.version and self._size and not self._mid_gradient:
                 self._sit(message)
             case Update():
                 self._apply(message)
@@ -264,7 +310,7 @@ class Follower(Generic[BatchT]):
 
     def _arrive(self, version: int, state: int, how: str) -> None:
         self.version, self._state, self._sound, self._unchecked = version, state, True, False
-        self.sit_out_until = 0.0
+        self.sit_out_until, self._spoiled = 0.0, self._mid_gradient
         if how == "load":
             self._set_back, self._loaded_state = state == self._loaded_state, state
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]

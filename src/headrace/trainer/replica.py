@@ -7,6 +7,7 @@ the gradient alone: a few known steps must give the same bits twice, once throug
 
 import copy
 import math
+import threading
 import warnings
 import weakref
 from contextlib import suppress
@@ -73,6 +74,7 @@ class TorchReplica:
 
         self._names, self._has_offered = set(model.state_dict()), False
         self._identities = _identities(model)
+        self._cleared_at = _autograd_position()
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
             [
@@ -91,6 +93,24 @@ class TorchReplica:
         settled = [buffer.settled for buffer, _ in self._buffers]
         model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
         return self.device.digest([self._structure, model, self._optimizing_state()]) or 1
+
+    def require_gradient(self) -> None:
+        """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
+        if not self._has_gradient():
+            self._check_trained()  # these two name likelier causes
+            self._check_entries()
+            raise HeadraceError(
+                "No trained parameter has a gradient: call loss.backward() before trainer.step, or "
+                "trainer.skip() in its place. Each step sets every .grad to None, so after replaying a CUDA "
+                "graph, assign the captured gradient tensors to .grad again."
+            )
+
+    def is_mid_gradient(self) -> bool:
+        """Whether a forward or backward pass may have run since the gradients were last cleared."""
+        return self._has_gradient() or _autograd_position() != self._cleared_at
+
+    def _has_gradient(self) -> bool:
+        return any(parameter.grad is not None for parameter in self._gradients.parameters)
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         self._check_trained()
@@ -206,6 +226,7 @@ class TorchReplica:
     def _clear_gradients(self) -> None:
         for parameter in self._parameters:
             parameter.grad = None
+        self._cleared_at = _autograd_position()
 
     def _step_optimizer(self, vector: NDArray[Any]) -> None:
         self._gradients.install(vector, self._clip_norm)
@@ -282,6 +303,11 @@ class TorchReplica:
 def _fill(tensor: Tensor, values: NDArray[Any]) -> None:
     real = as_real(tensor.detach())
     real.copy_(torch.from_numpy(values[: real.numel()]).view(real.shape))
+
+
+def _autograd_position() -> tuple[int, int]:
+    """Changes whenever autograd records an operation. It counts those for each thread apart."""
+    return threading.get_ident(), torch._C._autograd._get_sequence_nr()
 
 
 def _identities(model: nn.Module) -> list[tuple[int, torch.dtype, torch.device]]:

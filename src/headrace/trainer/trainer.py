@@ -14,12 +14,13 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from numbers import Integral
-from typing import Any
+from typing import Any, NoReturn
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING, new_id
 from headrace.core.messages import Deal, Message
+from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.evaluation import Evaluate, examiner_for
@@ -39,12 +40,16 @@ RECONNECT_S = 0.05
 CONNECT_TIMEOUT_S = 10.0
 LEAVE_TIMEOUT_S = 10.0
 LONGEST_NAME, LARGEST_BATCH = 256, 1 << 31  # well within what a stager accepts
+OTHER_PROCESS = (
+    "A Trainer works only in the process that made it. Take batches in that process: give a DataLoader "
+    "num_workers=0, since the next batch is already fetched in the background."
+)
 
 
 class Trainer:
     """Trains one replica of a model on the run's samples, in step with all the others. See docs/api.md.
 
-    Call `step` once for each batch from `batches`, after `backward`.
+    Each batch from `batches` is outstanding until it is given to `step`, after `backward`, or to `skip`.
     """
 
     def __init__(
@@ -85,7 +90,8 @@ class Trainer:
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
-        self._in_batch = self._has_skipped = self._closed = False
+        self._outstanding: list[Batch] = []
+        self._closed = False
         self._pid, self._in_use = os.getpid(), threading.RLock()
         atexit.register(self.close)
         # A process that `multiprocessing` forked runs only these as it ends.
@@ -103,34 +109,51 @@ class Trainer:
         """Batches of at most `size` samples, until the stream has drained."""
         if not isinstance(size, Integral) or size < 1:
             raise ValueError(f"Give batches() a whole number of samples, 1 or more, not {size!r}.")
+        self._check_process()
         if self._closed:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
         return self._batches(min(int(size), LARGEST_BATCH))
 
     @outside_modes
-    def step(self, loss: Any) -> Outcome:
-        """Offer the gradient, wait for the round, and apply what was decided."""
-        if not self._in_batch:
-            raise HeadraceError(
-                "Call trainer.step once for each batch, inside the loop over trainer.batches."
-            )
+    def step(self, loss: Any, batch: Batch | None = None) -> Outcome:
+        """Offer the gradient, wait for the round, and apply what was decided.
+
+        `batch` is the one that the gradient came from. It may be left out if no other is outstanding.
+        """
+        follower, batch = self._follower, self._resolve(batch, "step(loss, batch)")
+        if could_count := follower.could_count(batch):
+            self._replica.require_gradient()
         if self._device.busy():
             self._fetch_ahead()
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         with self._starting_over_if_interrupted():
-            follower, self._in_batch = self._follower, False
-            if self._scaling is None or self._scaling.unscale(value):
-                follower.offer(value)
+            self._outstanding.remove(batch)
+            if self._scaling and not could_count:
+                self._scaling.forget()
+            if self._scaling and could_count and not self._scaling.unscale(value):
+                follower.forgo(batch)
             else:
-                follower.forgo()
+                follower.offer(batch, value)
             while (outcome := follower.outcome) is None:
                 if self._closed:
                     raise HeadraceError(
                         "This trainer was closed in a step: look its gradient up in the ledger."
                     )
                 self._receive(None)
-            follower.user_code_ran()
+            self._resume()
         return outcome
+
+    @outside_modes
+    def skip(self, batch: Batch | None = None) -> None:
+        """In place of `step`: clear the gradients, and have this batch's samples reported as `skipped`."""
+        batch = self._resolve(batch, "skip(batch)")
+        with self._starting_over_if_interrupted():
+            self._put_down(batch, "skipped")
+            self._resume()
+
+    def __getstate__(self) -> NoReturn:
+        """A DataLoader whose workers are spawned, not forked, would send them the trainer this way."""
+        raise HeadraceError(OTHER_PROCESS)
 
     @outside_modes
     def close(self) -> None:
@@ -156,38 +179,93 @@ class Trainer:
             return
         if not self._connection and follower.committed < version:
             self._dial()
-        self._put_down("unused")
+        self._return_outstanding()
         follower.leave()
         give_up_at = time.monotonic() + self._leave_timeout_s
         while self._connection and not follower.dismissed and follower.committed < version:
             if (left_s := give_up_at - time.monotonic()) <= 0 or not self._receive(left_s):
                 break
 
+    def _check_process(self) -> None:
+        """A forked child shares the link to the stager, and would garble it for its parent too."""
+        if os.getpid() != self._pid:
+            raise HeadraceError(OTHER_PROCESS)
+
+    def _resolve(self, batch: Batch | None, call: str) -> Batch:
+        """The outstanding batch that a call of `step` or `skip` means."""
+        self._check_process()
+        if batch is None and len(self._outstanding) > 1:
+            raise HeadraceError(
+                f"{len(self._outstanding)} batches are outstanding, so say which is meant: trainer.{call}. "
+                "To pass over a batch, call trainer.skip(batch). To accumulate gradients, ask for a larger "
+                "batch and go through it in parts."
+            )
+        for outstanding in self._outstanding:
+            if batch is None or batch is outstanding:
+                return outstanding
+        raise HeadraceError(
+            "No such batch is outstanding: call trainer.step or trainer.skip once for each batch, as "
+            "trainer.batches gave it, and before starting a new loop over trainer.batches."
+        )
+
     def _batches(self, size: int) -> Iterator[Batch]:
-        why = "unused"
-        if self.version < 0:
-            self._replica.start()
+        self._check_process()
+        with self._starting_over_if_interrupted():
+            self._return_outstanding()  # an earlier loop was left before their steps
+            if self.version < 0:
+                self._replica.start()
         while True:
+            self._check_process()
+            if len(self._outstanding) >= MOST_OUTSTANDING:
+                raise HeadraceError(
+                    f"{MOST_OUTSTANDING} batches are outstanding already: call trainer.step(loss, batch) or "
+                    "trainer.skip(batch) for each batch, and fetch fewer ahead."
+                )
             with self._starting_over_if_interrupted():
-                self._put_down(why)
                 if (batch := self._next_batch(size)) is None:
                     return
-                self._in_batch, why = True, "skipped"
+                self._outstanding.append(batch)
             yield batch
 
     @outside_modes
     def _next_batch(self, size: int) -> Batch | None:
+        follower = self._follower
+        if self._closed or follower.dismissed:
+            return None
+        follower.want(size)
+        if self._outstanding:
+            # An update would spoil a gradient that is under way, so read nothing unless we have to.
+            if (batch := follower.begin()) is not None:
+                return batch
+            follower.suspend(self._replica.is_mid_gradient())
+        for _ in self._whenever_read_up():
+            if (batch := follower.begin()) is not None:
+                return batch
+            if follower.exhausted and follower.holds_batches:
+                self._resume()
+                break
+            follower.want(size)
+        return None
+
+    def _resume(self) -> None:
+        """If the loop has its next batch already, it computes as soon as we return, so catch up first."""
+        follower = self._follower
+        if follower.holds_batches:
+            for _ in self._whenever_read_up():
+                if not follower.holds_batches or follower.resume():
+                    break
+        follower.user_code_ran()
+
+    def _whenever_read_up(self) -> Iterator[None]:
+        """Handle messages until the trainer is closed or dismissed, and yield whenever none is waiting."""
         follower, wait_s = self._follower, 0.0
         while not (self._closed or follower.dismissed):
-            follower.want(size)
             if self._receive(wait_s):
-                wait_s = 0.0  # everything that has come is read before a batch is begun
-            elif (batch := follower.begin()) is not None:
-                return batch
+                wait_s = 0.0
             else:
+                yield
                 resting_s = follower.sit_out_until - time.monotonic()
                 wait_s = resting_s if resting_s > 0 else 0.05
-        return None
 
     def _fetch_ahead(self) -> None:
         """While a GPU finishes the backward pass, send the next batch on its way there.
@@ -209,32 +287,28 @@ class Trainer:
         """
         if not self._in_use.acquire(blocking=False):
             raise HeadraceError(
-                "Another thread is using this trainer: take each batch only after the last one's step. "
+                "Another thread is using this trainer: take batches and step them in one thread. "
                 "The next is fetched ahead for you."
             )
         try:
             yield
         except BaseException:
             self._disconnect()
-            self._abandon("unused")  # or the next backward pass would add to what is left
+            self._replica.discard()  # or the next backward pass would add to what is left
+            if self._scaling:
+                self._scaling.forget()
             raise
         finally:
             self._in_use.release()
 
     @outside_modes
-    def _put_down(self, why: Any) -> None:
-        if self._in_batch:
-            self._in_batch = False
-            self._abandon(why)
-            if why == "skipped" and not self._has_skipped:
-                self._has_skipped = True
-                log.warning(
-                    "A batch had no trainer.step, so its samples are dropped and its gradient is cleared. "
-                    "To accumulate gradients, ask for a larger batch and go through it in parts."
-                )
+    def _return_outstanding(self) -> None:
+        while self._outstanding:
+            self._put_down(self._outstanding[0], "unused")
 
-    def _abandon(self, why: Any) -> None:
-        self._follower.abandon(why)
+    def _put_down(self, batch: Batch, why: Any) -> None:
+        self._outstanding.remove(batch)
+        self._follower.abandon(batch, why)
         if self._scaling:
             self._scaling.forget()
 

@@ -158,8 +158,10 @@ def _refused(run: Situation) -> Finding | None:
         advice = "lower the learning rate, or look for NaN in what the ranks put"
         return Finding("non_finite", "gradients refused", evidence, advice)
     if run.dropped(Reason.SKIPPED) > NOTICEABLE:
-        evidence = f"{plural(run.count('dropped/skipped'), 'sample')} in batches that had no step"
-        return Finding("skipped", "batches skipped", evidence, "call trainer.step once for each batch")
+        evidence = f"{plural(run.count('dropped/skipped'), 'sample')} in batches given to trainer.skip"
+        return Finding(
+            "skipped", "batches skipped", evidence, "skip fewer batches, or filter samples before put"
+        )
     if run.dropped(Reason.NO_TARGET) > 0.5:  # the last few steps never have one
         evidence = f"{plural(run.count('dropped/no_target'), 'sample')} whose later step was never put"
         advice = "make target_after a multiple of the interval between puts"

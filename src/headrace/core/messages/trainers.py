@@ -10,6 +10,8 @@ from headrace.core.messages.base import Message
 from headrace.core.records import Decision
 from headrace.core.tickets import Span
 
+MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
+
 
 class Attach(Message):
     trainer: int
@@ -39,9 +41,17 @@ class Deal(Message):
     gradient: int  # where to write this batch's gradient
 
 
+class Exhausted(Message):
+    """Answers a WantBatch when the stream has ended and no batch is left but those that the trainer holds.
+
+    A loop that fetches ahead steps its last batch only once it has been told that no other follows.
+    """
+
+
 class Begin(Message):
-    batch: int
-    base: int  # -1 if the trainer has put the batch aside, to begin it again
+    """The trainer has started to compute a gradient. Only its Offer says for which batch."""
+
+    base: int  # the version that it computes on; -1 if it has stopped, and still holds its batches
 
 
 class Offer(Message):

@@ -1,0 +1,173 @@
+"""Which batch a step counts for: loops that fetch ahead, skip a batch, give no gradient, or fork."""
+
+import pickle
+from collections import deque
+
+import numpy as np
+import pytest
+import torch
+from torch.utils.data import DataLoader, IterableDataset
+
+import headrace
+from tests.system.rig import until
+
+
+class Site:
+    """A run whose only rank and whose trainers are in the test's own process."""
+
+    def __init__(self, directory, run):
+        self.directory, self.run, self.trainers = directory, run, []
+        self.producer, self._steps = headrace.Producer(directory, rank=0, node="feeder-0"), 0
+
+    def put(self, samples):
+        receipt = self.producer.put(self._steps, x=np.ones((samples, 2), np.float32))
+        self._steps += 1
+        until(lambda: receipt.staged, "for the samples to be staged")
+
+    def trainer(self):
+        torch.manual_seed(0)
+        model = torch.nn.Linear(2, 1)
+        optimizer = torch.optim.SGD(model.parameters(), 0.01)
+        self.trainers.append(headrace.Trainer(model, optimizer, run=self.directory, node="stager-0"))
+        return model, self.trainers[-1]
+
+    def ledger(self):
+        self.producer.close()
+        self.run.wait(60)
+        ledger = headrace.Ledger.open(self.directory)
+        assert ledger.audit() == []
+        return ledger
+
+
+@pytest.fixture
+def site(tmp_path):
+    settings = {"simulation": {"ranks": 1}, "training": {"replay_share": 0.0}}
+    with headrace.LocalRun(tmp_path, settings=settings) as run:
+        site = Site(tmp_path, run)
+        yield site
+        site.producer.close()
+        for trainer in site.trainers:
+            trainer.close()
+
+
+def backward(model, batch):
+    (loss := model(batch["x"]).square().mean()).backward()
+    return loss
+
+
+def ahead(batches, depth):
+    """Yields a batch only once `depth` later ones have been taken, or there are no more."""
+    taken = deque()
+    for batch in batches:
+        taken.append(batch)
+        if len(taken) > depth:
+            yield taken.popleft()
+    yield from taken
+
+
+@pytest.mark.parametrize("depth", [1, 3])
+def test_a_loop_that_fetches_ahead_gives_every_sample_its_true_version(site, depth):
+    site.put(40)
+    site.producer.close()  # the stream ends, so the loop must be told to step its last batches
+    model, trainer = site.trainer()
+    versions = {}
+    for batch in ahead(trainer.batches(4), depth):
+        outcome = trainer.step(backward(model, batch), batch)
+        versions |= dict.fromkeys(batch.kinds["default"].ids, outcome.version)
+    trainer.close()
+    ledger = site.ledger()
+    assert sorted(versions.values()) == sorted(list(range(1, 11)) * 4)
+    assert {sample: ledger.fate(sample).version for sample in versions} == versions
+
+
+def test_a_step_that_could_mean_either_batch_raises_and_a_skip_is_explicit(site):
+    site.put(24)
+    model, trainer = site.trainer()
+    batches = trainer.batches(4)
+    first = next(batches)
+    loss = backward(model, first)
+    second = next(batches)  # between a backward pass and its step
+    for ambiguous in (lambda: trainer.step(loss), trainer.skip):
+        with pytest.raises(headrace.HeadraceError, match="2 batches are outstanding"):
+            ambiguous()
+    assert trainer.step(loss, first).version == 1
+    with pytest.raises(headrace.HeadraceError, match="No such batch"):
+        trainer.step(loss, first)
+    backward(model, second)
+    trainer.skip()
+    assert model.weight.grad is None
+    with pytest.raises(headrace.HeadraceError, match="4 batches are outstanding already"):
+        list(batches)
+    for batch in trainer.batches(16):  # those four were given back
+        assert trainer.step(backward(model, batch)).applied
+        site.producer.close()
+    ledger = site.ledger()
+    assert {ledger.fate(sample).reason for sample in second.kinds["default"].ids} == {"skipped"}
+    assert ledger.totals()["used"] == 20
+
+
+@pytest.mark.parametrize("begun", ["nothing", "forward", "backward"])
+def test_a_version_that_comes_while_fetching_ahead_makes_only_a_gradient_already_begun_miss(site, begun):
+    (model, trainer), (other_model, other) = site.trainer(), site.trainer()
+    site.put(12)
+    overtaking = backward(other_model, next(other.batches(4)))
+    batches = trainer.batches(4)
+    held = next(batches)
+    assert other.step(overtaking).version == 1
+    other.close()
+    loss = None if begun == "nothing" else model(held["x"]).mean()
+    if begun == "backward":
+        loss.backward()
+    site.put(4)
+    following = next(batches)
+    assert trainer.version == 1
+    if begun == "forward":
+        loss.backward()  # autograd does not notice that the weights have changed, as it saved none
+    outcome = trainer.step(backward(model, held) if loss is None else loss, held)
+    assert outcome.status == ("applied" if begun == "nothing" else "missed")
+    assert trainer.step(backward(model, following), following).applied
+
+
+def test_a_step_without_a_gradient_raises_and_one_set_by_hand_counts(site):
+    site.put(12)
+    model, trainer = site.trainer()
+    batches = trainer.batches(4)
+    batch = next(batches)
+    with pytest.raises(headrace.HeadraceError, match="No trained parameter has a gradient"):
+        trainer.step(model(batch["x"]).mean())
+    captured = model.bias.grad = torch.ones(1)
+    assert trainer.step(1.0).version == 1
+
+    next(batches)
+    captured.fill_(2)  # all that a replayed CUDA graph does: it writes to the tensors that it captured
+    with pytest.raises(headrace.HeadraceError, match="CUDA graph"):
+        trainer.step(1.0)
+    model.bias.grad, before = captured, model.bias.item()
+    assert trainer.step(1.0).version == 2
+    assert model.bias.item() == pytest.approx(before - 0.02)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_a_dataloader_worker_gets_one_clear_error_and_its_parent_trains_on(site, caplog):
+    site.put(12)
+    model, trainer = site.trainer()
+    batches = trainer.batches(4)
+    assert trainer.step(backward(model, next(batches))).applied
+
+    class Stream(IterableDataset):
+        def __init__(self, open_batches):
+            self._open_batches = open_batches
+
+        def __iter__(self):
+            return (batch["x"] for batch in self._open_batches())
+
+    for stream in (Stream(lambda: trainer.batches(4)), Stream(lambda: batches)):
+        loader = DataLoader(
+            stream, batch_size=None, num_workers=1, multiprocessing_context="fork", timeout=20
+        )
+        with pytest.raises(headrace.HeadraceError, match="num_workers=0"):
+            next(iter(loader))
+    with pytest.raises(headrace.HeadraceError, match="num_workers=0"):
+        pickle.dumps(trainer)  # as for workers that are spawned
+    assert trainer.step(backward(model, next(batches))).version == 2
+    assert "Lost the stager" not in caplog.text
