@@ -19,7 +19,7 @@ test: setup
 demo: setup
 	$(BIN)/headrace demo
 
-$(STAMP): pyproject.toml constraints.txt
+$(STAMP): pyproject.toml constraints.txt $(wildcard src/headrace/core/*.c)
 	test -x $(BIN)/pip || $(PYTHON) -m venv .venv
 	$(BIN)/pip install -c constraints.txt -e '.[train,dev]'
 	touch $@

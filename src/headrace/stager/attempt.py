@@ -20,7 +20,7 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.host import Memory
 from headrace.core.layout import ModelSpec, Routes
 from headrace.core.messages import Plan, Slice
-from headrace.stager.sums import Vector, add
+from headrace.core.sums import Vector, add
 
 Inputs = dict[tuple[int, int, int], Vector]  # by bundle and bounds
 Send = Callable[[int, Slice, Vector], None]

@@ -11,9 +11,9 @@ from itertools import chain
 from headrace.core.host import new_id
 from headrace.core.messages import Offer, Verdict
 from headrace.core.records import Bundle, Contribution, TrainerEvent, pack_spans
+from headrace.core.sums import Vector, add
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.seat import MIN_SCALE, Dealt, Seat
-from headrace.stager.sums import Vector, add
 from headrace.stager.view import View
 
 MIN_WAIT_S = 0.005

@@ -13,9 +13,9 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.layout import Routes
 from headrace.core.messages import ATTEMPT_BITS, Slice
 from headrace.core.records import Decision
+from headrace.core.sums import Vector
 from headrace.stager.attempt import Attempt, Inputs
 from headrace.stager.gradient_links import GradientLinks
-from headrace.stager.sums import Vector
 from headrace.stager.view import View
 
 RESEND_S = 0.05

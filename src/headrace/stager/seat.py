@@ -7,8 +7,8 @@ from headrace.core.columns import Bytes
 from headrace.core.host import Link, Memory
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
+from headrace.core.sums import Vector
 from headrace.stager.buffer import Draw
-from headrace.stager.sums import Vector
 
 MIN_SCALE = 1 / 16
 MIN_BATCH = 4

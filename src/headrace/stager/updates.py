@@ -8,7 +8,7 @@ from headrace.core.files import Standstill, transfer_time_s
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import LoggedUpdate, Message, Unavailable, WantUpdates
 from headrace.core.records import Decision
-from headrace.stager.sums import Vector
+from headrace.core.sums import Vector
 from headrace.stager.view import View
 
 MAX_UPDATES = 256

@@ -1,0 +1,188 @@
+/* Adds, scales and widens stretches of a gradient in one pass, without the interpreter lock.
+ *
+ * NumPy has no bfloat16, and needs several passes for each term. sums.py is the way in, and writes the same
+ * bits in NumPy where this was not built. The loops are plain C over blocks small enough to stay in
+ * registers; the compiler vectorizes them, on x86-64 once for any processor and once for AVX2.
+ */
+#ifndef __clang__
+/* Otherwise GCC turns the load of a first term into a memcpy through the stack, which halves the speed. */
+#pragma GCC optimize("no-tree-loop-distribute-patterns")
+#endif
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+#include <stdint.h>
+#include <string.h>
+
+#define INLINE static inline __attribute__((always_inline))
+
+/* A payload may begin at any byte of a frame. */
+typedef float f32 __attribute__((aligned(1), may_alias));
+typedef double f64 __attribute__((aligned(1), may_alias));
+typedef uint32_t u32 __attribute__((aligned(1), may_alias));
+typedef uint16_t u16 __attribute__((aligned(1), may_alias));
+
+enum { BLOCK = 32, SQUARES_RUN = 1 << 12, AHEAD_BYTES = 1024, LINE = 64 };
+typedef enum { ADD_F32, ADD_F64, ADD_PAIRS, SCALE_F32, SCALE_F64, NARROW, WIDEN, KERNELS } Kernel;
+static const Py_ssize_t IN_BYTES[KERNELS] = {4, 8, 4, 4, 8, 4, 2}, OUT_BYTES[KERNELS] = {4, 8, 4, 4, 8, 2, 4};
+
+typedef struct {
+    Kernel kernel;
+    const Py_buffer *inputs;
+    Py_ssize_t count, elements;
+    void *out;
+    double number; /* the divisor of a sum, or the factor of a scaling */
+} Job;
+
+INLINE float from_bits(uint32_t bits) {
+    float value;
+    memcpy(&value, &bits, sizeof value);
+    return value;
+}
+
+/* Which NaN an operation yields depends on the processor and on the order of the operands. */
+#define ONE_NAN(value) ((value) == (value) ? (value) : NAN)
+
+/* The upper half of the result is the nearest bfloat16, with ties to even. */
+INLINE uint32_t rounded(float value) {
+    uint32_t bits;
+    value = ONE_NAN(value);
+    memcpy(&bits, &value, sizeof bits);
+    return bits + 0x7FFF + (bits >> 16 & 1);
+}
+
+/* The processor's own prefetcher stops at the edge of each page. */
+INLINE void prefetch(const void *block, size_t size) {
+    for (size_t at = 0; at < size; at += LINE) __builtin_prefetch((void *)((uintptr_t)block + AHEAD_BYTES + at));
+}
+
+#define ADD_BLOCK(name, Real, Stored)                                   \
+    INLINE void name(Job job, Py_ssize_t at, int n) {                   \
+        Real sum[BLOCK];                                                \
+        const Stored *term = (const Stored *)job.inputs[0].buf + at;    \
+        prefetch(term, sizeof sum);                                     \
+        for (int i = 0; i < n; i++) sum[i] = term[i];                   \
+        for (Py_ssize_t t = 1; t < job.count; t++) {                    \
+            term = (const Stored *)job.inputs[t].buf + at;              \
+            prefetch(term, sizeof sum);                                 \
+            for (int i = 0; i < n; i++) sum[i] += term[i];              \
+        }                                                               \
+        if (job.number != 1)                                            \
+            for (int i = 0; i < n; i++) sum[i] /= (Real)job.number;     \
+        Stored *out = (Stored *)job.out + at;                           \
+        prefetch(out, sizeof sum);                                      \
+        for (int i = 0; i < n; i++) out[i] = ONE_NAN(sum[i]);           \
+    }
+ADD_BLOCK(add_f32, float, f32)
+ADD_BLOCK(add_f64, double, f64)
+
+INLINE void add_pairs(Job job, Py_ssize_t at, int n) {
+    float low[BLOCK], high[BLOCK];
+    const u32 *term = (const u32 *)job.inputs[0].buf + at;
+    prefetch(term, sizeof low);
+    for (int i = 0; i < n; i++) low[i] = from_bits(term[i] << 16), high[i] = from_bits(term[i] & 0xFFFF0000);
+    for (Py_ssize_t t = 1; t < job.count; t++) {
+        term = (const u32 *)job.inputs[t].buf + at;
+        prefetch(term, sizeof low);
+        for (int i = 0; i < n; i++) low[i] += from_bits(term[i] << 16), high[i] += from_bits(term[i] & 0xFFFF0000);
+    }
+    if (job.number != 1)
+        for (int i = 0; i < n; i++) low[i] /= (float)job.number, high[i] /= (float)job.number;
+    u32 *out = (u32 *)job.out + at;
+    for (int i = 0; i < n; i++) out[i] = rounded(low[i]) >> 16 | (rounded(high[i]) & 0xFFFF0000);
+}
+
+#define IN_BLOCKS(block, from, to, ...)                                            \
+    do {                                                                           \
+        Py_ssize_t at = from;                                                      \
+        for (; at + BLOCK <= (to); at += BLOCK) block(__VA_ARGS__, at, BLOCK);     \
+        block(__VA_ARGS__, at, (int)((to) - at));                                  \
+    } while (0)
+
+/* Each lane has its own sum of squares, so that the additions do not wait for each other. The lanes are
+ * emptied now and then, since a long sum in float32 stops growing. */
+#define SCALE(name, Real, Source, Target, STORED)                                  \
+    INLINE void name##_block(Job job, Real *lanes, Py_ssize_t at, int n) {         \
+        Real scaled[BLOCK];                                                        \
+        const Source *source = (const Source *)job.inputs[0].buf + at;             \
+        Target *out = (Target *)job.out + at;                                      \
+        prefetch(source, sizeof scaled);                                           \
+        for (int i = 0; i < n; i++) scaled[i] = source[i] * (Real)job.number;      \
+        for (int i = 0; i < n; i++) lanes[i] += scaled[i] * scaled[i];             \
+        for (int i = 0; i < n; i++) out[i] = STORED(scaled[i]);                    \
+    }                                                                              \
+    INLINE double name(Job job) {                                                  \
+        double squares = 0;                                                        \
+        for (Py_ssize_t run = 0; run < job.elements; run += SQUARES_RUN) {         \
+            Real lanes[BLOCK] = {0};                                               \
+            Py_ssize_t end = Py_MIN(run + SQUARES_RUN, job.elements);              \
+            IN_BLOCKS(name##_block, run, end, job, lanes);                         \
+            for (int i = 0; i < BLOCK; i++) squares += lanes[i];                   \
+        }                                                                          \
+        return (Real)squares;                                                      \
+    }
+#define AS_BFLOAT16(value) (uint16_t)(rounded(value) >> 16)
+SCALE(scale_f32, float, f32, f32, ONE_NAN)
+SCALE(scale_f64, double, f64, f64, ONE_NAN)
+SCALE(narrow, float, f32, u16, AS_BFLOAT16)
+
+INLINE void widen(const u16 *packed, u32 *out, Py_ssize_t elements) {
+    for (Py_ssize_t i = 0; i < elements; i++) out[i] = (uint32_t)packed[i] << 16;
+}
+
+INLINE double work(Job job) {
+    switch (job.kernel) {
+    case ADD_F32: IN_BLOCKS(add_f32, 0, job.elements, job); return 0;
+    case ADD_F64: IN_BLOCKS(add_f64, 0, job.elements, job); return 0;
+    case ADD_PAIRS: IN_BLOCKS(add_pairs, 0, job.elements, job); return 0;
+    case SCALE_F32: return scale_f32(job);
+    case SCALE_F64: return scale_f64(job);
+    case NARROW: return narrow(job);
+    default: widen(job.inputs[0].buf, job.out, job.elements); return 0;
+    }
+}
+
+#ifdef __x86_64__
+__attribute__((target("avx2"))) static double work_with_avx2(Job job) { return work(job); }
+static double dispatch(Job job) { return __builtin_cpu_supports("avx2") ? work_with_avx2(job) : work(job); }
+#else
+static double dispatch(Job job) { return work(job); }
+#endif
+
+static PyObject *check_and_work(int kernel, const Py_buffer *inputs, Py_ssize_t count, Py_buffer *out, double number) {
+    int sound = kernel >= 0 && kernel < KERNELS && count > 0 && out->len % OUT_BYTES[kernel] == 0;
+    Job job = {(Kernel)kernel, inputs, count, sound ? out->len / OUT_BYTES[kernel] : 0, out->buf, number};
+    for (Py_ssize_t i = 0; sound && i < count; i++) sound = inputs[i].len == job.elements * IN_BYTES[kernel];
+    if (!sound) return PyErr_Format(PyExc_ValueError, "the inputs and the output differ in length");
+    double squares;
+    Py_BEGIN_ALLOW_THREADS
+    squares = dispatch(job);
+    Py_END_ALLOW_THREADS
+    return PyFloat_FromDouble(squares);
+}
+
+/* run(kernel, tuple of inputs, out, number) returns a scaling's sum of squares, and otherwise 0. */
+static PyObject *run(PyObject *module, PyObject *arguments) {
+    int kernel;
+    double number;
+    Py_buffer out;
+    PyObject *arrays, *result = NULL;
+    if (!PyArg_ParseTuple(arguments, "iO!w*d", &kernel, &PyTuple_Type, &arrays, &out, &number)) return NULL;
+    Py_ssize_t count = PyTuple_GET_SIZE(arrays), held = 0;
+    Py_buffer *inputs = PyMem_New(Py_buffer, count);
+    if (inputs) {
+        while (held < count && !PyObject_GetBuffer(PyTuple_GET_ITEM(arrays, held), inputs + held, PyBUF_SIMPLE)) held++;
+        if (held == count) result = check_and_work(kernel, inputs, count, &out, number);
+    } else {
+        PyErr_NoMemory();
+    }
+    while (held) PyBuffer_Release(inputs + --held);
+    PyMem_Free(inputs);
+    PyBuffer_Release(&out);
+    return result;
+}
+
+static PyMethodDef methods[] = {{"run", run, METH_VARARGS, NULL}, {NULL, NULL, 0, NULL}};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_sums", .m_methods = methods};
+
+PyMODINIT_FUNC PyInit__sums(void) { return PyModuleDef_Init(&definition); }

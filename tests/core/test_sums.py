@@ -1,0 +1,161 @@
+import math
+import sys
+import threading
+
+import numpy as np
+import pytest
+import torch
+from torch import nn
+
+from headrace.core import sums
+from headrace.core.layout import ModelSpec
+from headrace.core.sums import CHUNK, Kernel, add, scale, widen
+from headrace.trainer.replica import TorchReplica
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+native = pytest.mark.skipif(not sums.NATIVE, reason="the native sums were not built")
+KERNELS = {  # the dtypes read and written, and the most inputs
+    Kernel.ADD_F32: ("f4", "f4", 5),
+    Kernel.ADD_F64: ("f8", "f8", 5),
+    Kernel.ADD_PAIRS: ("f4", "f4", 5),
+    Kernel.SCALE_F32: ("f4", "f4", 1),
+    Kernel.SCALE_F64: ("f8", "f8", 1),
+    Kernel.NARROW: ("f4", "u2", 1),
+    Kernel.WIDEN: ("u2", "f4", 1),
+}
+
+
+@pytest.fixture(params=["best", "numpy"])
+def each_half(request, monkeypatch):
+    if request.param == "numpy":
+        monkeypatch.setattr(sums, "run", sums.run_in_numpy)
+
+
+@native
+@pytest.mark.parametrize("kernel", Kernel)
+def test_both_halves_write_the_same_bits_for_any_bits_at_any_alignment_and_nothing_beside(kernel):
+    (read, written, most), rng = KERNELS[kernel], np.random.default_rng(0)
+    for length in 0, 1, 31, 32, 33, 4097, 3 * CHUNK + 5:
+        for count, number in (1, 1), (most, 1), (most, 7), (1, 0.1):
+            # Random bytes hold NaNs and subnormals, and overflow when added. The pool makes them meet.
+            pool = np.array([0, 0, 0x80, 0x7F, 0xFF, 0xF0, 1, 0x3F, 0x3F], np.uint8)
+            size = length * np.dtype(read).itemsize + 1
+            for raw in rng.integers(0, 256, (count, size), np.uint8), rng.choice(pool, (count, size)):
+                inputs = tuple(row[1:].view(read) for row in raw)
+                rooms = np.full((2, length * np.dtype(written).itemsize + 6), 7, np.uint8)
+                for run, room in zip((sums.run, sums.run_in_numpy), rooms, strict=True):
+                    run(kernel, inputs, room[3:-3].view(written), number)
+                assert np.array_equal(*rooms)
+
+
+@native
+def test_the_native_half_lets_other_threads_run():
+    vector, calls, stop = np.ones(1 << 20, np.float32), [], threading.Event()
+
+    def work():
+        while not stop.is_set() and len(calls) < 5000:
+            calls.append(sums.run(Kernel.ADD_F32, (vector,), vector, 1))
+
+    interval, worker = sys.getswitchinterval(), threading.Thread(target=work)
+    sys.setswitchinterval(1000)  # now this thread gets the lock back only if the worker gives it up
+    try:
+        worker.start()
+        stop.set()
+        worker.join()
+    finally:
+        sys.setswitchinterval(interval)
+    assert len(calls) < 5000
+
+
+@native
+@pytest.mark.parametrize(("kernel", "sizes"), [(0, [8, 4]), (0, []), (5, [8]), (7, [8]), (-1, [8])])
+def test_the_native_half_refuses_to_leave_a_buffer(kernel, sizes):
+    with pytest.raises(ValueError, match="length"):
+        sums.run(kernel, tuple(bytes(size) for size in sizes), bytearray(8), 1)
+
+
+@pytest.mark.usefixtures("each_half")
+def test_scaling_rounds_and_widening_reads_as_pytorch_does():
+    source = torch.randn(2 * CHUNK + 10, generator=torch.Generator().manual_seed(0))
+    source[:4] = torch.tensor([1 + 2**-8, 0, 1 + 3 * 2**-8, 0])  # a tie each way
+    source = source[::2]
+    for factor in 1, 37:
+        packed, wide = np.empty(len(source), np.uint16), np.empty(len(source), np.float32)
+        squares = pytest.approx(float((source.double() * factor).square().sum()), rel=1e-4)
+        assert scale(source.numpy(), factor, packed) == squares
+        widen(packed, wide)
+        assert np.array_equal(wide, (source * factor).bfloat16().float())
+        assert scale(source.numpy(), factor, wide) == squares
+        assert np.array_equal(wide, source * factor)
+
+
+@pytest.mark.usefixtures("each_half")
+@pytest.mark.parametrize(("read", "written"), [("f4", "f4"), ("f4", "u2"), ("f8", "f8")])
+def test_the_squares_are_not_finite_if_any_product_or_its_square_is_not(read, written):
+    for place in 0, 4100, CHUNK + 4:
+        for bad in math.nan, -math.inf, math.sqrt(np.finfo(read).max) * 0.6:
+            source = np.ones(CHUNK + 5, read)
+            source[place] = bad
+            assert not math.isfinite(scale(source, 2, np.empty(len(source), written)))
+
+
+@pytest.mark.usefixtures("each_half")
+@pytest.mark.parametrize("lo", [0, 5, CHUNK + 9, CHUNK + 20])
+@pytest.mark.parametrize(("count", "divisor"), [(1, 1), (1, 3), (2, 1), (5, 7)])
+def test_pairs_are_summed_in_float32_and_rounded_once_and_the_rest_not_at_all(lo, count, divisor):
+    torch.manual_seed(0)
+    pairs, tail = CHUNK + 10, 50
+    narrow, whole = torch.randn(count, 2 * pairs).bfloat16(), torch.randn(count, tail)
+    terms = torch.cat([narrow.view(torch.float32), whole], 1).numpy()
+    mean = (sum(narrow.float()) / divisor).bfloat16()
+    expected = torch.cat([mean.view(torch.float32), sum(whole) / divisor]).numpy()
+    model = ModelSpec(pairs + tail, "float32", 0, pairs)
+    in_place = terms[0, lo:].copy()
+    for first, out in (terms[0, lo:], np.empty_like(in_place)), (in_place, in_place):
+        assert add([first, *terms[1:, lo:]], out, model, lo, divisor).tobytes() == expected[lo:].tobytes()
+
+
+class Counting(nn.Module):
+    """An odd number of weights, one of them unused, and buffers that bfloat16 could not carry."""
+
+    def __init__(self):
+        super().__init__()
+        self.norm, self.layer, self.unused = nn.BatchNorm1d(4), nn.Linear(4, 3), nn.Linear(1, 1)
+        self.register_buffer("seen", torch.tensor(0))
+
+    def forward(self, x):
+        self.seen += 1001
+        return self.layer(self.norm(x))
+
+
+def one_round(wire_dtype, clip_norm):
+    torch.manual_seed(0)
+    model = Counting()
+    optimizer = torch.optim.SGD(model.parameters(), lr=1.0, weight_decay=0.1)
+    replica = TorchReplica(model, optimizer, None, clip_norm, wire_dtype)
+    vectors = np.full((2, replica.spec.elements), np.nan, np.float32)
+    for vector, samples in zip(vectors, (257, 3), strict=True):
+        model(torch.randn(samples, 4)).square().mean().backward()
+        assert replica.write_gradient(vector, samples)
+        replica.discard()
+    replica.apply(add(list(vectors), vectors[0], replica.spec, 0, 260), 0.0)
+    return model, replica
+
+
+@pytest.mark.parametrize("clip_norm", [None, 0.1])
+def test_a_bfloat16_wire_rounds_gradients_and_nothing_else(clip_norm):
+    (exact, wide), (rounded, narrow) = one_round("float32", clip_norm), one_round("bfloat16", clip_norm)
+    assert wide.spec.elements - narrow.spec.elements == 25 // 2
+    torch.testing.assert_close(rounded.state_dict(), exact.state_dict(), rtol=0, atol=0.01)
+    assert not torch.equal(rounded.layer.weight, exact.layer.weight)
+    assert rounded.seen == 1001
+    assert torch.equal(rounded.norm.running_var, exact.norm.running_var)
+    assert torch.equal(rounded.unused.weight, exact.unused.weight)
+
+
+@pytest.mark.parametrize("place", [0, 1])
+def test_a_nan_in_either_half_of_a_pair_is_refused(place):
+    model, replica = one_round("bfloat16", None)
+    model(torch.randn(3, 4)).sum().backward()
+    model.norm.weight.grad[place] = math.nan
+    assert not replica.write_gradient(np.empty(replica.spec.elements, np.float32), 3)
