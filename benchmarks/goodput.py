@@ -1,7 +1,8 @@
 """Goodput: bytes of distinct samples, per second of the window, that lead to the final checkpoint.
 
-The default workload and this way of measuring it are frozen. journal/measuring-goodput.md says why they are
-as they are. If the `peers` extra is installed, ADIOS2 SST into DDP then runs the same workload.
+The workloads default.toml and layered.toml, and this way of measuring them, are frozen.
+journal/measuring-goodput.md says why they are as they are. If the `peers` extra is installed, ADIOS2 SST into
+DDP then runs the same workload.
 """
 
 import argparse
@@ -17,7 +18,7 @@ from benchmarks.harness import figures
 from benchmarks.harness.checks import failures
 from benchmarks.harness.drive import ROOT, run_workload
 from benchmarks.harness.evidence import Evidence
-from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload
+from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.sst import goodput as peer
 from benchmarks.sst.launch import Tuning
 
@@ -62,13 +63,22 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--watched", action="store_true", help="with the dashboard open meanwhile")
     parser.add_argument("--no-peer", action="store_true", help="leave out SST into DDP")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
+    parser.add_argument(
+        "--trainer-options",
+        nargs="+",
+        default=[],
+        metavar="KEY=VALUE",
+        help="more arguments for a layered workload's Trainer, with values as in TOML",
+    )
     parser.add_argument("--keep", action="store_true", help="keep the run's directory even if all is well")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put it")
     options = parser.parse_args(argv)
 
     workload = load_workload(options.workload)
+    trainer_options = workload.training.trainer_options | parse_options(options.trainer_options)
     workload = replace(
         workload,
+        training=replace(workload.training, trainer_options=trainer_options),
         seconds=options.seconds or workload.seconds,
         faults=() if options.no_faults else workload.faults,
     )
@@ -78,6 +88,8 @@ def main(argv: list[str]) -> dict[str, Any]:
 
     evidence = run_workload(workload, directory, options.watched)
     result = summarize(evidence) | {"workload": options.workload.name}
+    if trainer_options:
+        result["trainer_options"] = trainer_options
     if options.watched:
         result |= {
             "looks": len(evidence.verdicts),
@@ -88,7 +100,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     for failure in result["failures"]:
         print(f"FAILED {failure}")
     if not options.no_peer and sst.INSTALLED and peer.can_run(workload):
-        result |= compare(result["goodput_mb_s"], workload, directory / "peer", Tuning.parse(options.sst))
+        tuning = Tuning.parse(options.sst, piece_kb=workload.peer.piece_kb)
+        result |= compare(result["goodput_mb_s"], workload, directory / "peer", tuning)
     if result["promises_held"] and result.get("peer_ratio", 1) is not None and not options.keep:
         shutil.rmtree(directory)
     return result

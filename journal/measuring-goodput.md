@@ -88,3 +88,21 @@ Both were on a busy machine, where other work took 19 and 11 of the 32 cores. Th
 
 Not checked here: that an update really is the mean of the gradients named in it. That needs marked gradients, and
 belongs to the tests of the promises.
+
+## The layered workload
+
+`default.toml` has a model of 1 M parameters whose gradient appears all at once. Real surrogates have 10 M to 100 M, and their
+gradients appear layer by layer, which lets DDP sum most of them while the backward pass goes on. `layered.toml` is a second frozen
+workload for that case: the same samples, overload and pauses, with 8 trainers, 25 M parameters in 24 layers, 500 ms of compute and fused Adam.
+
+- **Gradients come through autograd,** as new tensors, over the last two thirds of the compute time. Both sides run the same `Learner`.
+- **A short hook is free.** The layers sleep as a host does while an accelerator works, and a host queues a layer ahead. A hook that
+  takes longer than a layer (14 ms) delays the rest, and the last layer's hook always counts. DDP's copy into its buckets gains by this too.
+- **The harness's own checks** (the samples, and a digest of 100 MB of weights) take 7 to 9 ms of the forward pass's 167, on both sides.
+- **malloc keeps freed memory** in both sides' trainers, as an accelerator's allocator would. Otherwise each step faults 100 MB in again.
+- **The count of updates is read from the weights,** not from the optimizer, whose state a sharded step may keep elsewhere. One weight
+  always has the gradient -1, so Adam moves it by the learning rate at each step.
+
+**The price.** Weights and gradients repeat every 1,021 elements, so a system that compressed them would look better here than it is.
+
+The first run, with other work on 1 to 5 cores, gave 38.4 MB/s against the peer's 46.6, and 761 ms a version against 567.

@@ -40,3 +40,20 @@ the rest is DDP's step. The wheel has no MPI or RDMA, so both sides use TCP.
   time, so a reader took two writers for one. Opening in order of pid avoids it.
 - `Discard` is not used: a reader cannot know which steps were discarded. With `Block` and a queue of eight steps of the
   simulation nothing is lost, but a reader that is paused can still block a rank: 523 ms in the small workload.
+
+## On the layered workload
+
+Here DDP overlaps its buckets with a real backward pass (`harness/gloo.py`), and takes one ordinary step of fused Adam. It makes its
+links and lays out its buckets before the window opens. Mean ms a version for DDP alone, over 8 to 12 rounds each, on a shared 32-core EPYC:
+
+| Bucket, MB | 4 | 8 | 12 | 16 | 20 | **25** | 28 | 44 |
+|---|---|---|---|---|---|---|---|---|
+| One link to each peer | 556, 557, 584 | 562 | 554, 567 | 559 | 567, 562 | **549, 557, 560** | 561, 557 | 589, 580 |
+| Two | 564 | 568 | | 576 | | 563 | | |
+| Four | 566 | 566 | | 562 | | 554 | | |
+
+With 8 MB and two links, dialling every link at the start gave 566, BBR 570 and Reno 565, against 568. So nothing up to 28 MB differs by
+more than the noise, and the peer keeps 25 MB, one link, lazy dialling and CUBIC.
+
+A rank here keeps only 8 samples a step, so pieces are of one sample. Even so the first run's trainers had no batch for 1.0 s, because a
+reader asks only for rounds of pieces that are complete. The peer now sends its first step whole, as Headrace does.

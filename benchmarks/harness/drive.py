@@ -23,13 +23,14 @@ ROOT = Path(__file__).parents[2]
 START_PATIENCE_S = END_PATIENCE_S = 180.0
 NOTICE_S = 1.0  # for every rank to hear when the window opens
 RANK, TRAINER = ["benchmarks.harness.rank"], ["benchmarks.harness.trainer"]
+LAYERED_TRAINER = ["benchmarks.harness.layered_trainer"]
 
 
 def run_workload(workload: Workload, directory: Path, watched: bool = False) -> Evidence:
     desk = Desk(directory.resolve())
     desk.set_up(workload)
-    error = ""
-    with local_run(workload, desk, RANK, TRAINER) as run, Watcher(run.pids) as watcher:
+    error, trainer = "", LAYERED_TRAINER if workload.training.layers else TRAINER
+    with local_run(workload, desk, RANK, trainer) as run, Watcher(run.pids) as watcher:
         await_start(workload, desk, run)
         with looking_on(desk.run) if watched else nullcontext([]) as verdicts:
             opens_at = time.monotonic() + NOTICE_S

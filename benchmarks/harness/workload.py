@@ -74,6 +74,29 @@ class Training(Section, frozen=True):
     compute_ms: NotNegative  # for a full batch; a smaller one takes less, in proportion
     replay_share: Annotated[float, Meta(ge=0, lt=1)]
     checkpoint_every_s: Positive
+    layers: Count | None = None  # if given, gradients appear one layer at a time: see layered.py
+    trainer_options: dict[str, Any] = {}  # more keyword arguments for `headrace.Trainer`; needs `layers`
+
+    def __post_init__(self) -> None:
+        if self.trainer_options and not self.layers:
+            raise ValueError("give layers, because only the layered trainer takes trainer_options")
+
+
+class Gloo(Section, frozen=True):
+    """The settings of DDP over Gloo for a layered model."""
+
+    bucket_mb: Positive = 25.0
+    links: Count = 1  # how many times the network interface is named, each with links and threads of its own
+    lazy_init: bool = True  # TORCH_GLOO_LAZY_INIT
+    congestion_control: str = "cubic"
+
+
+class Peer(Section, frozen=True):
+    """The best settings found for SST into DDP on this workload."""
+
+    piece_kb: Count = 4096
+    unshed_steps: Annotated[int, Meta(ge=0)] = 0  # the first steps are sent whole, to fill the buffers sooner
+    gloo: Gloo = Gloo()
 
 
 class Fault(Section, frozen=True):
@@ -99,6 +122,7 @@ class Workload(Section, frozen=True):
     training: Training
     faults: tuple[Fault, ...] = ()
     settings: dict[str, dict[str, Any]] = {}  # for run.toml
+    peer: Peer = Peer()
 
     def __post_init__(self) -> None:
         if not math.isclose(sum(kind.share for kind in self.kinds), 1):
@@ -150,6 +174,14 @@ class Workload(Section, frozen=True):
             replay_share=self.training.replay_share, checkpoint_every_s=self.training.checkpoint_every_s
         )
         return settings
+
+
+def parse_options(words: list[str]) -> dict[str, Any]:
+    """From a command line's words such as `shard_optimizer=true`. Each value is written as in TOML."""
+    try:
+        return tomllib.loads("\n".join(words))
+    except ValueError as error:
+        raise SystemExit(f"Write each option as KEY=VALUE, with a value as in TOML: {error}.") from None
 
 
 def load_workload(path: Path) -> Workload:

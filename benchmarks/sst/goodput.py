@@ -62,6 +62,7 @@ def measure(workload: Workload, directory: Path, tuning: Tuning) -> dict[str, An
         "versions": max((offer.version for offer in offers), default=0),
         "replayed_share": round(1 - len(fresh) / max(1, sum(offer.size for offer in offers)), 3),
         "median_wait_ms": median_ms([step.dealt - step.asked for step in steps]),
+        "median_compute_ms": median_ms([step.offered - step.dealt for step in steps]),
         "median_step_ms": median_ms([step.ended - step.offered for step in steps]),
         "failures": failed,
     }

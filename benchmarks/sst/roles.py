@@ -32,7 +32,7 @@ def simulate(desk: Desk, name: str, rank: int) -> None:
         sleep_until(opens_at + step * workload.simulation.step_s)
         for kind, count in enumerate(counts):
             with source.lot(step, kind, count) as arrays, stopwatch.timing(step):
-                writer.put(step, kind, count, arrays, share)
+                writer.put(step, kind, count, arrays, 1.0 if step < workload.peer.unshed_steps else share)
     signal.pause()  # the readers may still want what is queued
 
 
@@ -66,6 +66,34 @@ def train(desk: Desk, name: str, number: int) -> None:
         asked = ended
 
 
+def train_layered(desk: Desk, name: str, number: int) -> None:
+    """Here DDP sums each bucket of gradients while the backward pass goes on."""
+    loader = Loader(desk, number)
+    from benchmarks.harness.gloo import choose_congestion_control, wrap_in_ddp
+    from benchmarks.harness.layered_trainer import Learner
+    from benchmarks.harness.trainer import Part
+
+    workload, notebook = desk.workload(), desk.notebook(name)
+    learner, gloo = Learner(workload, notebook, name), workload.peer.gloo
+    meet = f"file://{desk.directory}/gloo"
+    ddp = wrap_in_ddp(learner.model, gloo, meet, number, workload.training.trainers)
+    learner.warm_up(ddp)
+    choose_congestion_control(gloo.congestion_control)
+    loader.await_streams()
+    notebook.write(Ready(number))
+    no_incarnations = np.empty(0, np.uint64)
+    for version, batch in enumerate(loader.batches(), start=1):
+        parts = [
+            Part(p.kind, p.keys, no_incarnations, np.arange(len(p.keys)) < fresh, p.fields(workload.kinds))
+            for p, fresh in batch
+        ]
+        learner.compute(ddp, version - 1, sum(len(part.keys) for part in parts), parts)
+        learner.optimizer.step()
+        learner.optimizer.zero_grad()
+        learner.note_step("applied", version)
+
+
 if __name__ == "__main__":
-    role, _, number = sys.argv[2].partition("-")
-    {"rank": simulate, "trainer": train}[role](Desk(Path(sys.argv[1])), sys.argv[2], int(number))
+    desk, (role, _, number) = Desk(Path(sys.argv[1])), sys.argv[2].partition("-")
+    trainer = train_layered if desk.workload().training.layers else train
+    {"rank": simulate, "trainer": trainer}[role](desk, sys.argv[2], int(number))
