@@ -105,4 +105,5 @@ workload for that case: the same samples, overload and pauses, with 8 trainers, 
 
 **The price.** Weights and gradients repeat every 1,021 elements, so a system that compressed them would look better here than it is.
 
-The first run, with other work on 1 to 5 cores, gave 38.4 MB/s against the peer's 46.6, and 761 ms a version against 567.
+`benchmarks/BASELINE` names one commit on each line: the first baseline, and then the second, which added this workload and still has the
+round that begins when the backward pass has ended. The first run, with other work on 1 to 5 cores, gave 38.4 MB/s against the peer's 46.6, and 761 ms a version against 567.
