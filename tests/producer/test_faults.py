@@ -5,6 +5,7 @@ import signal
 import socket
 
 import numpy as np
+import psutil
 import pytest
 
 from headrace import HeadraceError
@@ -62,6 +63,20 @@ def test_late_feeders_take_the_ring_with_no_call_from_the_rank(world, then):
     world.until(lambda: world.keeper.of(RankClosed))
     world.run_for(0.3)
     assert world.keeper.of(RankClosed) == [RankClosed(0, out.incarnation, "finished")]
+
+
+def test_a_late_feeder_keeps_one_socket_for_each_rank_and_still_sees_it_go(world):
+    ranks = [world.producer(rank) for rank in range(5)]
+    receipts = [out.put(0, x=TILES[:5]) for out in ranks]
+    feeder = psutil.Process(world.spawn().pid)
+    world.until(lambda: all(len(world.delivered(receipt)) == 5 for receipt in receipts))
+    sockets = len(feeder.net_connections("unix"))
+    receipts = [out.put(1, x=TILES[:5]) for out in ranks]  # each rank now dials the feeder too
+    world.until(lambda: all(receipt.staged for receipt in receipts))
+    assert len(feeder.net_connections("unix")) == sockets
+    assert not world.keeper.of(RankClosed)
+    ranks[0].close()
+    world.until(lambda: [row.rank for row in world.keeper.of(RankClosed)] == [0])
 
 
 def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):

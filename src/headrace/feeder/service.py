@@ -62,7 +62,7 @@ class FeederService:
         self._listener.listen(socket.SOMAXCONN)
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[socket.socket, Source] = {}
-        self._collected: dict[int, Source] = {}  # by inode, until the rank offers the ring itself
+        self._collected: dict[int, tuple[Source, socket.socket]] = {}  # by inode, until the rank offers it
         self._complain = Complaints()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.take_waiting_rings = self._take_waiting_rings
@@ -76,12 +76,13 @@ class FeederService:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""
         for peer, inode, memory in find_rings(self._run, self._node):
             try:
-                self._collected[inode] = self._attach(memory)
+                source = self._attach(memory)
             except ValueError as error:
                 self._complain("a ring", str(error))
                 peer.close()
             else:
-                self._admit(peer, self._collected[inode])
+                self._collected[inode] = source, peer
+                self._admit(peer, source)
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
@@ -150,7 +151,7 @@ class FeederService:
     def _take_offer(self, peer: socket.socket) -> None:
         try:
             inode, memory = receive_ring(self._run, peer)
-            source = self._collected.pop(inode, None) or self._attach(memory)
+            source, found_by = self._collected.pop(inode, None) or (self._attach(memory), None)
         except BlockingIOError:
             return
         except (ValueError, OSError) as error:
@@ -159,6 +160,8 @@ class FeederService:
             return
         del self._unproved[peer]
         self._admit(peer, source)
+        if found_by is not None and found_by in self._ranks:
+            self._hang_up(found_by)  # the rank's own connection now shows when it goes
 
     def _admit(self, peer: socket.socket, source: Source) -> None:
         self._ranks[peer], source.has_gone = source, partial(_has_hung_up, peer)
