@@ -84,9 +84,12 @@ class Repair:
     def _scrub(self, file: FileRef) -> None:
         def checked(data: Bytes | None, denied: bool) -> None:
             self._scrubbing = False
-            if data is None and denied and self.ruined != file:
+            # A later commit may have come while we looked, and keepers then delete the earlier checkpoint.
+            latest = self._peers.head.commit
+            missing = data is None and latest is not None and latest.file == file
+            if missing and denied and self.ruined != file:
                 log.error("No keeper has a good copy of checkpoint %s", file.name)
-            self.ruined = file if data is None and (denied or self.ruined == file) else None
+            self.ruined = file if missing and (denied or self.ruined == file) else None
             if data is not None:
                 self._scrubbed = file
                 self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
