@@ -17,8 +17,8 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
   Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
 - A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
-- **With `simulation.ranks` left at 0, a node whose feeder never reaches a keeper leaves no open range,** since nothing names its ranks. The simulator's
-  seed 201664 fails on this, and its check was left as it is. Declaring the ranks avoids it, unless the rank was also heard of elsewhere and the reader cannot see [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
+- A rank that was heard of, and then ran on a node whose feeder never reached a keeper, has no open range for that start unless the reader can see
+  [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
@@ -89,6 +89,8 @@ The simulator had missed the cuts because it asked for progress only after heali
 | etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
 | One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection must match; `tests/etcd/test_doorman.py` |
 | A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
+| Such a feeder then kept two sockets for each rank: the one by which it found the ring, and the rank's own | Counting a restarted feeder's sockets: 46 for 20 ranks, against 26 | It closes the first when the second comes |
+| With a slow disk, a keeper logged "No keeper has a good copy" of a checkpoint that the others had deleted because a later one was committed | A run with a slow disk | It is an error only if that checkpoint is still the latest when the answers are in |
 | A feeder, stager or trainer that was frozen or cut off while the run closed waited for ever, without a word | Reading | It ends if a keeper's directory shows the close, and else logs what it waits for |
 | A keeper killed before it had reopened a closed run was restarted without `--resume` | Reading | The launcher passes it until the disk shows that close undone |
 | With most keepers' disks lost, only their logs said so, and `headrace run` waited for ever | Reading | It is `error` in `status`; `run` and `stop` fail with it. The keepers stay up, or two empty ones would found a new cluster. |
@@ -100,6 +102,7 @@ The simulator had missed the cuts because it asked for progress only after heali
 | **P1: a restarted rank's puts were in no open range,** if it died with its feeder before their first page was filed | Chaos seed 305 | [open-ranges.md](open-ranges.md) |
 | P1: the same, for a rank that had finished and then started on another rank's node | Kills aimed at the first fix | A finished rank is in doubt like any other |
 | P1: the same, if the rank's first feeder reported its end late | Kills aimed at the second fix | Feeders say which segment a rank outlived |
+| P1: with `simulation.ranks` left at 0, a rank whose feeder never reached a keeper was in no open range | The simulator (201664) | [One range for every rank never heard of](open-ranges.md#ranks-that-nobody-declared) |
 | After the close, the launcher ended a rank that had finished and was writing its own output, if an earlier incarnation of it had an open range | Reading | It goes by the latest incarnation |
 
 ### Bad links

@@ -64,11 +64,26 @@ but the feeder's id was in `logs/` all along, and both launchers share that dire
 At first any unknown id counted. In 3 of 9 fault-free runs that were stopped at once, a spare feeder had not yet joined, and a finished rank got a range. So a feeder that exits
 in order with no rank served now says so in its trace; in 9 more such runs the traces added nothing.
 
+## Ranks that nobody declared
+
+In the simulator's seed 201664, a partition kept both feeders from the keepers until the run had closed. The ranks were not declared, so the
+ledger had no number to hang a range on.
+
+| | |
+|---|---|
+| Require `simulation.ranks` | Takes away runs whose size is not known beforehand. Not built. |
+| Add a range for unknown ranks if a feeder vanished or left a trace | Fails where the reader does not share the node's directory, as in that seed. Not built. |
+| **Add one range, of rank -1, to every ended run with undeclared ranks** | Chosen. It is the rule that declared ranks already had: never heard of, so open. |
+
+We rejected a range in every run above, and this is one in every undeclared run. But it casts no doubt on any rank that the ledger names, so it hides nothing.
+The simulator's check accepts it only for ranks that are named nowhere, and only if none were declared. For such ranks it no longer excuses any put.
+`tests/simulator/test_unreached_node.py` scripts the case without a seed.
+
 ## What is left
 
 The last two cases cannot be reported. The keepers get exactly the same messages whether or not such a rank existed, so only a
 range in every run would cover them. The same goes for a node from which no feeder ever reaches a keeper, if its ranks are heard of
-elsewhere or not declared, and it shares no directory with the reader. An undeclared rank that was never heard of has no range in any case. The simulator excuses just puts made before the node's first feeder started or after closing began, and
+elsewhere, and it shares no directory with the reader. For a rank that the ledger names, the simulator excuses just puts made before the node's first feeder started or after closing began, and
 [guarantees.md](../docs/guarantees.md#what-is-not-promised) says so. The rank's own receipts still count those samples.
 
 The same check started a second process with a living rank's number, and killed it with its feeder. The survivor clears the rank, so 11 trials

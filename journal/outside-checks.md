@@ -813,7 +813,7 @@ The observer changed by one comment, and the harness's checks not at all.
 | `producer/test_unruly` interrupts a put in 330 places, not 260 | Yes. It still asserts that every place was tried. |
 | Others follow new names and signatures | Yes. No limit, timing or seed is looser. |
 
-The simulator's seed 201664 [still fails](bugs.md#seen-and-not-fixed), and its check was left alone.
+The simulator's seed 201664 still failed then, and its check was left alone. It has [since been fixed](open-ranges.md#ranks-that-nobody-declared).
 **Two promises are narrower in the documents than as first stated.** P1's bound now excepts thousands of puts in a step, and a sample that is a huge Python list.
 And P3's refusal at the start does not cover step hooks.
 

@@ -31,6 +31,7 @@ from headrace.core.tickets import MAX_COUNT, Lot
 from headrace.launch.ports import free_keepers
 from headrace.ledger.export import exporter, tables
 from headrace.ledger.export.selection import Selection
+from headrace.ledger.fates import ANY_RANK
 from headrace.wire.run import Run, create_secret
 from tests.ledger.book import FEEDER, LOT, NEIGHBOUR, SEED, STAGER, Book, span
 
@@ -84,7 +85,8 @@ def test_the_tables_of_a_crashed_run_say_what_the_ledger_does(tmp_path):
     found, ledger = export(stored(eventful(), tmp_path)), Ledger.open(tmp_path)
     assert set(found["samples"]) == each_sample(ledger) and len(found["samples"]) == 22
     assert {row[5] for row in found["samples"]} == {"used", "held_out", "dropped", "open"}
-    assert found["open_ranges"] == ledger.open_ranges() == [(0, 0, 0), (0, 7, 5), (1, 0, 0), (1, 9, 6)]
+    ranges = [(ANY_RANK, 0, 0), (0, 0, 0), (0, 7, 5), (1, 0, 0), (1, 9, 6)]
+    assert found["open_ranges"] == ledger.open_ranges() == ranges
     assert found["skipped_steps"] == ledger.skipped_steps() and len(found["skipped_steps"]) == 2
     assert found["unrecorded"] == [(1, 9, 2, 3, 40)]
     assert [(row[0], *row[2:4], *row[6:]) for row in found["versions"]] == [
@@ -131,7 +133,7 @@ def test_filters_choose_rows_and_change_none(tmp_path):
     ):
         assert export(run, **chosen)["samples"] == list(filter(wanted, whole["samples"])) != []
     assert export(run, steps="100-")["open_ranges"] == whole["open_ranges"]
-    assert export(run, ranks="0")["open_ranges"] == whole["open_ranges"][:2]
+    assert export(run, ranks="0")["open_ranges"] == whole["open_ranges"][:3]
     assert [row[0] for row in export(run, versions="2-3")["versions"]] == [2, 3]
     assert export(run, ranks="5")["samples"] == []
     assert "reason" in pd.read_parquet(tmp_path / "out/samples.parquet")

@@ -72,12 +72,14 @@ def test_a_silent_feeder_returns_and_a_successor_takes_over_what_is_left():
         .write(FEEDER, Offered(LATER, 1, 1.0, 1.0), Held(span(0, 4, LATER), 0, FEEDER))
         .add(Lost(FEEDER))
     )
-    assert story(book.read(), LATER) == ["lost"] * 4 and book.read().open_ranges() == [UNHEARD, (0, 7, 6)]
+    assert story(book.read(), LATER) == ["lost"] * 4
+    assert book.read(ranks=1).open_ranges() == [UNHEARD, (0, 7, 6)]
     book.add(Joined(FEEDER, "feeder", "feeder-0"))
     assert story(book.read(), LATER) == ["in_flight"] * 4 and book.read().open_ranges() == []
     book.write(12, Superseded(FEEDER), RankOpened(0, 7), Held(span(2, 4, LATER), 0, 12))
     book.write(FEEDER, Held(span(0, 4, LATER), 0, FEEDER))  # delayed in the relay tree
-    assert story(book.read(), LATER) == ["lost"] * 2 + ["in_flight"] * 2 and book.read().open_ranges() == []
+    assert story(book.read(), LATER) == ["lost"] * 2 + ["in_flight"] * 2
+    assert book.read(ranks=1).open_ranges() == []
 
 
 def test_restores_undo_everything_since_their_checkpoint_even_other_restores():
@@ -91,7 +93,7 @@ def test_restores_undo_everything_since_their_checkpoint_even_other_restores():
 
 
 def test_a_crash_of_everything_keeps_only_what_was_committed():
-    ledger = Book().update(span(0, 1)).commit().update(span(1, 2)).read(down=True)
+    ledger = Book().update(span(0, 1)).commit().update(span(1, 2)).read(down=True, ranks=1)
     assert story(ledger) == ["used", "rolled_back"] + ["lost"] * 4 + SHED
     assert ledger.open_ranges() == [UNHEARD, (0, 7, 5)] and ledger.audit() == []
 

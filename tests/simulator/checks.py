@@ -10,6 +10,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.holdout import Holdout
 from headrace.core.records import FileRef, Head, Joined, Lost, Phase
 from headrace.core.tickets import Lot, Lottery
+from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import decode_segment
 from tests.simulator.model import digest_of
@@ -54,6 +55,9 @@ class Checks:
         for lot in known - truth.puts.keys():
             yield f"the ledger has {lot}, which was never put"
         open_from = {(rank, incarnation): step for rank, incarnation, step in ledger.open_ranges()}
+        any_rank = open_from.pop((ANY_RANK, 0), None) == 0
+        if any_rank and self._config.simulation.ranks:
+            yield "the ranks are declared, yet any other is said to be open"
         heard = {(lot.rank, lot.incarnation) for lot in known} | open_from.keys() | ledger.endings().keys()
         doubted = {rank for rank, incarnation in open_from if not incarnation}
         named = {rank for rank, incarnation in heard if incarnation}
@@ -63,7 +67,12 @@ class Checks:
             for fate, indices in self._fates[lot]:
                 if fate.state == "open":
                     life = (lot.rank, lot.incarnation if (lot.rank, lot.incarnation) in heard else 0)
-                    if open_from.get(life, np.inf) > lot.step and (life[1] or not self._unknowable(lot)):
+                    if lot.rank not in named:
+                        covered = any_rank or open_from.get(life, np.inf) <= lot.step
+                    else:
+                        excused = not life[1] and self._unknowable(lot)
+                        covered = excused or open_from.get(life, np.inf) <= lot.step
+                    if not covered:
                         yield f"{lot} is open, but in no open range"
                     if not self._may_be_open(put):
                         yield f"{lot} is open, though nothing kept its records from leaving"

@@ -28,6 +28,7 @@ REGRESSIONS = {
     17063: "a feeder that woke to the close, and signed off before it took a waiting ring",
     20147: "the only trainer leaving just after its replica went wrong",
     200832: "feeders that were given up before the close, and heard of it afterwards",
+    201664: "undeclared ranks whose feeders never reached a keeper",
 }
 
 

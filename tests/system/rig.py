@@ -8,6 +8,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import headrace
+from headrace.ledger.fates import ANY_RANK
 from tests.system.notes import Notes
 
 PATIENCE_S = 120
@@ -67,7 +68,8 @@ class Rig:
         assert sorted(tuple(put.lot) for put in puts if put.lot[4]) == [
             lot for lot in ledger.lots() if lot.count
         ]
-        assert set(ledger.open_ranges()) <= {(rank, 0, 0) for rank in doubted}
+        undeclared = [] if ledger._config.simulation.ranks else [ANY_RANK]
+        assert set(ledger.open_ranges()) <= {(rank, 0, 0) for rank in (*doubted, *undeclared)}
         applied = [step for step in steps if step.version is not None]
         assert sorted((step.id, step.number, step.size, step.version) for step in applied) == sorted(
             (c.trainer, c.number, c.samples, v.version) for v in ledger.versions() for c in v.contributions

@@ -10,6 +10,7 @@ from rich.table import Column, Table
 
 import headrace
 from headrace.core.errors import HeadraceError
+from headrace.ledger.fates import ANY_RANK
 
 MOST_SHOWN = 20
 SHARES = ("asked", "kept", "used")
@@ -32,7 +33,9 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     console.print(f"The run is {state}; its latest checkpoint is version {ledger.committed:,}.", grid)
 
     for rank, incarnation, step in (ranges := ledger.open_ranges())[:MOST_SHOWN]:
-        if incarnation:
+        if rank == ANY_RANK:
+            console.print("Open range: any rank that was never heard of, since simulation.ranks is not set.")
+        elif incarnation:
             console.print(f"Open range: rank {rank} (incarnation {incarnation}), from step {step} on.")
         else:
             console.print(
@@ -86,7 +89,9 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         )
     if found or counted:
         return
-    if not any(rank == gap.rank and step >= gap.from_step for gap in ledger.open_ranges()):
+    ranges = ledger.open_ranges()
+    named = {gap.rank for gap in ranges} | {named for named, *_ in (*ledger.lots(), *ledger.endings())}
+    if not any(gap.rank == (rank if rank in named else ANY_RANK) and step >= gap.from_step for gap in ranges):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
 

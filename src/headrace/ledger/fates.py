@@ -27,8 +27,11 @@ class Fate(NamedTuple):
     process: str | None = None  # that had it last, as "name (id)", if that is what its fate rests on
 
 
+ANY_RANK = -1
+
+
 class OpenRange(NamedTuple):
-    rank: int
+    rank: int  # ANY_RANK stands for every rank that the ledger names nowhere
     incarnation: int  # 0 stands for any that the ledger never heard of
     from_step: int
 
@@ -124,7 +127,9 @@ class Fates:
         ]
         unheard = set(ranks_in_doubt(fold, vanished, self._life_is_over))
         if fold.phase is Phase.CLOSED or self._crashed or vanished:
-            unheard |= set(range(declared_ranks)) - {rank for rank, _ in fold.incarnations}
+            # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
+            possible = {*(range(declared_ranks) or [ANY_RANK]), *(rank for rank, _ in self._open_from)}
+            unheard |= possible - {rank for rank, _ in fold.incarnations}
         starts = self._open_from | {(rank, 0): 0 for rank in unheard}
         return sorted(OpenRange(rank, incarnation, step) for (rank, incarnation), step in starts.items())
 

@@ -23,7 +23,7 @@ from headrace.core.tickets import Lot, Lottery
 from headrace.ledger.export.selection import Selection
 from headrace.ledger.export.spill import Spill
 from headrace.ledger.export.tables import COLUMNS, SpanTable, Table
-from headrace.ledger.fates import Fates
+from headrace.ledger.fates import ANY_RANK, Fates
 from headrace.ledger.fold import Fold, LotFacts
 from headrace.ledger.history import History
 from headrace.ledger.skips import skips
@@ -114,7 +114,8 @@ class Exporter:
             if commit.file.number in chosen.versions
         )
         tables["trainer_events"].extend((e.trainer, e.name, e.what, e.version) for e in fold.trainer_events)
-        gaps = [gap for gap in fates.open_ranges(self._config.simulation.ranks) if gap.rank in chosen.ranks]
+        gaps = fates.open_ranges(self._config.simulation.ranks)
+        gaps = [gap for gap in gaps if gap.rank in chosen.ranks or gap.rank == ANY_RANK]
         tables["open_ranges"].extend(gap for gap in gaps if chosen.steps.meets(gap.from_step, math.inf))
         tables["skipped_steps"].extend(skip for skip in skips(fold, gaps) if skip.rank in chosen.ranks)
         tables["unrecorded"].extend(
