@@ -4,8 +4,10 @@ import threading
 
 import numpy as np
 import pytest
+import torch
 
 from headrace.trainer import hashing
+from headrace.trainer.digest import digest, hash_tensors
 from headrace.trainer.hashing import CHUNK_BYTES, hash_array, hash_arrays
 
 
@@ -73,3 +75,20 @@ else:
 """
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=60)
     assert done.stdout.splitlines() == [f"{hash_array(np.arange(1 << 22))} 3"] * 4, done.stderr
+
+
+def test_a_digest_tells_apart_tensors_with_the_same_bytes_but_not_tensors_with_other_strides():
+    values = torch.randn(4, 6)
+    views = [values.view(kind) for kind in (torch.int32, torch.bfloat16, torch.float16, torch.complex64)]
+    assert len({digest([tensor]) for tensor in (values, values.view(6, 4), *views)}) == 6
+    assert digest([values[0], values[1]]) != digest([values[1], values[0]])
+    for tensor in views:
+        assert digest([tensor.t().contiguous().t()]) == digest([tensor])
+    assert digest([views[-1].conj()]) == digest([views[-1].conj().resolve_conj()]) != digest([views[-1]])
+
+
+def test_a_digest_takes_a_known_hash_in_place_of_reading_the_tensor():
+    state = {"wave": torch.randn(3, dtype=torch.complex64), "rest": torch.randn(3)}
+    before, known = digest(state), {id(state["wave"]): hash_tensors([state["wave"]])[0]}
+    state["wave"].zero_()
+    assert digest(state, known) == before != digest(state)

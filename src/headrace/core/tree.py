@@ -35,11 +35,16 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
             return value
         if kind is float:
             return value if math.isfinite(value) else ["float", repr(value)]
+        if kind is list:  # this and the next are only short cuts, for what a digest meets most often
+            return ["list", [item if type(item) in _PLAIN else node(item) for item in value]]
+        if kind is dict and canonical:
+            keys = sorted(value, key=repr)
+            return ["dict", [[key if type(key) in _PLAIN else node(key), node(value[key])] for key in keys]]
         if (known := other(value)) is not None:
             return known
         if isinstance(value, dict):
             tag = "dict" if canonical else next(t for t, base in _MAPPINGS.items() if isinstance(value, base))
-            keys = sorted(value, key=repr) if canonical else value
+            keys = sorted(value, key=repr) if canonical else list(value)
             return [tag, [[node(key), node(value[key])] for key in keys]]
         for tag, base in _SEQUENCES.items():
             if isinstance(value, base):

@@ -9,8 +9,8 @@ from torch import Tensor
 
 from headrace.core.columns import Bytes
 from headrace.trainer.batch import Placement
+from headrace.trainer.digest import digest
 from headrace.trainer.gradients import Gradients
-from headrace.wire import snapshot
 
 
 class Device:
@@ -20,7 +20,7 @@ class Device:
         return Gradients(parameters, sparse, halved)
 
     def digest(self, state: Any) -> int:
-        return snapshot.digest(state)
+        return digest(state)
 
     def placement(self) -> Placement:
         """For one batch."""

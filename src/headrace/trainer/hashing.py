@@ -22,6 +22,7 @@ import xxhash
 from numpy.typing import NDArray
 
 CHUNK_BYTES = 1 << 20  # part of a hash's definition, so every replica of a run must use the same
+SMALL_BYTES = 1 << 16  # xxhash keeps the interpreter lock for so few, so no helper could be of use
 BYTES_PER_THREAD = 4 << 20  # for less, waking a thread costs more than it saves
 MOST_THREADS = 4  # with the caller's; more would only compete for the memory's bandwidth
 
@@ -33,14 +34,22 @@ def hash_array(array: NDArray[Any]) -> int:
 
 def hash_arrays(arrays: Sequence[NDArray[Any]]) -> list[int]:
     """The `hash_array` of each."""
-    chunked = [chunks_of(array) for array in arrays]
-    chunks = [chunk for some in chunked for chunk in some]
-    wanted = sum(array.nbytes for array in arrays) // BYTES_PER_THREAD
-    if wanted > 1 and (threads := min(wanted, usable_threads())) > 1:
-        hashes = iter(_Job(chunks).finish(threads - 1))
-    else:
-        hashes = map(hash_chunk, chunks)
-    return [combine([next(hashes) for _ in some]) for some in chunked]
+    wanted = sum([array.nbytes for array in arrays]) // BYTES_PER_THREAD
+    if wanted < 2 or (threads := min(wanted, usable_threads())) < 2:
+        return [hash_array_alone(array) for array in arrays]
+    chunked = [chunks_of(array) if array.nbytes > SMALL_BYTES else [] for array in arrays]
+    hashes = iter(_Job([chunk for some in chunked for chunk in some]).finish(threads - 1))
+    return [
+        combine([next(hashes) for _ in some]) if some else hash_chunk(array.ravel())
+        for array, some in zip(arrays, chunked, strict=True)
+    ]
+
+
+def hash_array_alone(array: NDArray[Any]) -> int:
+    """The same as `hash_array`, on the caller's thread only."""
+    if array.nbytes <= CHUNK_BYTES:
+        return hash_chunk(array.ravel())
+    return combine([hash_chunk(chunk) for chunk in chunks_of(array)])
 
 
 def usable_threads() -> int:

@@ -68,8 +68,8 @@ def digest(state: Any) -> int:
     return _checksum(*flatten(state, canonical=True))
 
 
-def flatten(state: Any, canonical: bool) -> tuple[bytes, list[Tensor]]:
-    """The tree as JSON, and the dense, real tensors that it names by number."""
+def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list[Tensor]]:
+    """The tree as JSON, and the dense tensors that it names by number. `real` views complex ones as pairs."""
     tensors: list[Tensor] = []
 
     def node(value: Any) -> Any:
@@ -84,7 +84,7 @@ def flatten(state: Any, canonical: bool) -> tuple[bytes, list[Tensor]]:
             ]
         if not canonical and value.dim() > 1 and not value.is_contiguous() and value.mT.is_contiguous():
             return ["transposed", node(value.mT)]  # as from `eigh` or `qr`; products would round otherwise
-        if value.is_complex():
+        if real and value.is_complex():
             tensors.append(torch.view_as_real(value.detach().resolve_conj()))
             return ["complex_tensor", len(tensors) - 1]
         tensors.append(value)
