@@ -51,6 +51,25 @@ plain copy. That setting changes the simulation's own copies too, so the library
 that would justify a small native gather with streaming stores. Touching each page after `MADV_POPULATE_WRITE` gained
 little (284, 291). The native gather has since been written: see [handoff.md](handoff.md).
 
+## Memory order
+
+The C library always stored with release order and loaded with acquire order. The Python library and the feeder used plain `memoryview` items, which
+have that order on x86 only, and nothing refused to start elsewhere. On ARM a feeder could have seen `published` before the sample's bytes, and
+checksummed stale ones; or a rank could have overwritten a chunk that was still being read. This was found by reading.
+
+| Option | |
+|---|---|
+| Refuse everything but x86-64 | Shuts out Grace Hopper. Kept only as the fallback. |
+| Call libatomic through `ctypes` | Needs no compiler, but a library that may be absent, and a foreign call for every word. Not built. |
+| Fences at the few places that publish | Recovery also relies on the order of `sent` and `sender`, and of the tally's words. One forgotten place would be silent. Not built. |
+| **An array type in C whose every load acquires and every store releases** | Chosen: `core/atomics.py`. It stands in for the `memoryview`. A load and a store take 24 ns together, against 27 (x86, a shared machine). |
+
+`tests/producer/test_aarch64.py` cross-compiles both libraries, finds `stlr` and `ldar` in them, and runs the conformance tests on Debian's Python for ARM
+under qemu-user. **That shows no weak ordering:** qemu gives its guest the host's order, so on x86 a missing fence would pass. Nothing has run on a real ARM processor.
+
+ARM kernels often have pages of 64 KiB, and the data began at an odd multiple of 4 KiB. The `madvise` by which a put gives memory back would then have raised into
+the simulation. The names' region is now 60 KiB larger, which aligns the data. That too was found by reading, and no such kernel was tried.
+
 ## Known limits
 
 - `close` does not unmap, because that could take longer than the deadline. The feeder empties a finished ring instead.

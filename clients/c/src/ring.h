@@ -9,7 +9,7 @@
 #endif
 
 #define RING_MAGIC "HEADRNG3" /* a new one for every change of layout */
-enum { SLOTS = 8192, NAMES_BYTES = 1 << 20, NO_SLOT = -1, PAGE_BYTES = 4096 };
+enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096 };
 typedef enum { OPEN_ENTRY = 1, LOT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
 
@@ -43,7 +43,8 @@ typedef struct {
 } Ring;
 
 _Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
-_Static_assert(offsetof(Ring, data) % PAGE_BYTES == 0 && ATOMIC_LONG_LOCK_FREE == 2, "see docs/ring.md");
+_Static_assert(offsetof(Ring, data) % (64 << 10) == 0, "madvise needs whole pages, which may have 64 KiB");
+_Static_assert(ATOMIC_LONG_LOCK_FREE == 2, "a lock would not be shared with the feeder");
 
 typedef struct {
     int64_t incarnation, previous;

@@ -4,6 +4,7 @@ import math
 from collections import deque
 from typing import Any, NamedTuple
 
+from headrace.core import atomics
 from headrace.core.columns import Bytes, checksum
 from headrace.core.tickets import MAX_COUNT
 from headrace.producer import ring
@@ -23,7 +24,7 @@ class RingReader:
     def __init__(self, buffer: Any) -> None:
         if len(buffer) < ring.PAGE_BYTES:
             raise ValueError("it is too short for a ring")
-        header = memoryview(buffer)[: ring.PAGE_BYTES].cast("q")
+        header = atomics.integers(memoryview(buffer)[: ring.PAGE_BYTES])
         self.geometry = geometry = Geometry(header[ring.SLOTS], header[ring.NAMES_BYTES])
         self.rank = header[ring.RANK]
         if header[ring.VERSION] != ring.MAGIC:

@@ -7,6 +7,7 @@ import socket
 from collections.abc import Callable
 from functools import partial
 
+from headrace.core.atomics import require_ordering
 from headrace.core.errors import HeadraceError
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.reader import RingReader
@@ -31,6 +32,7 @@ log = logging.getLogger(__name__)
 def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     """Returns once the run has closed."""
     start_logging("feeder", node_name(node))
+    require_ordering()
     check_settled(run)
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)

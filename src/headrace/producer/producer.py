@@ -12,6 +12,7 @@ from random import SystemRandom
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
+from headrace.core.atomics import require_ordering
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.tickets import MAX_COUNT
@@ -23,7 +24,7 @@ from headrace.producer.rank import Rank, checked_step
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
 from headrace.producer.stopwatch import Stopwatch, core_waits_s
-from headrace.wire.memory import MADV_POPULATE_WRITE
+from headrace.wire.memory import MADV_POPULATE_WRITE, RAM_BYTES
 from headrace.wire.run import Run
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
@@ -66,13 +67,14 @@ class Producer:
     ) -> None:
         self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s)
         stopwatch.start()
+        require_ordering()
         opened = Run.open(run)
         rank = _rank_from_environment() if rank is None else operator.index(rank)
         if not 0 <= rank <= MAX_COUNT:
             raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")
         geometry = Geometry()
         self._data_at = geometry.data_at
-        ring_bytes = min(int(opened.config.simulation.ring_mb * MB), PAGE_BYTES * os.sysconf("SC_PHYS_PAGES"))
+        ring_bytes = min(int(opened.config.simulation.ring_mb * MB), RAM_BYTES)
         try:
             fd, self._memory = create_ring_file(self._data_at, self._data_at + ring_bytes)
         except OSError as error:

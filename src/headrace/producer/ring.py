@@ -11,6 +11,7 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 import xxhash
 
+from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
@@ -97,7 +98,7 @@ _TYPES = {code: kind for kind, (code, _) in _FORMATS.items()}
 
 class Geometry(NamedTuple):
     slots: int = 8192
-    names_bytes: int = 1 << 20
+    names_bytes: int = 1084 << 10  # so that the data starts on a page even where pages have 64 KiB
 
     @property
     def table_at(self) -> int:
@@ -113,16 +114,20 @@ class Geometry(NamedTuple):
 
 
 class Ring:
-    """Views of a ring's parts. An item of `header`, `queue` or `table` moves in one 8-byte load or store."""
+    """Views of a ring's parts.
+
+    Every word of `header`, `queue` and `table` is stored with release order and loaded with acquire order.
+    Names, entries' bodies and data are plain bytes, so write them before the word that publishes them.
+    """
 
     def __init__(self, buffer: Any, geometry: Geometry) -> None:
         whole = memoryview(buffer)
         self.slots = geometry.slots
-        self.header = whole[:PAGE_BYTES].cast("q")
-        self.header_floats = whole[:PAGE_BYTES].cast("d")
-        self.queue = whole[PAGE_BYTES : geometry.table_at].cast("q")
+        self.header = atomics.integers(whole[:PAGE_BYTES])
+        self.header_floats = atomics.doubles(whole[:PAGE_BYTES])
+        self.queue = atomics.integers(whole[PAGE_BYTES : geometry.table_at])
         self._table_bytes = whole[geometry.table_at : geometry.names_at]
-        self.table = self._table_bytes.cast("q")
+        self.table = atomics.integers(self._table_bytes)
         self.names = whole[geometry.names_at : geometry.names_at + geometry.names_bytes]
         self.data: Bytes = np.frombuffer(whole, np.uint8)[geometry.data_at :]
 

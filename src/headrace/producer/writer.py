@@ -199,9 +199,8 @@ class RingWriter:
             self._header[ring.TALLY_SAMPLES] = 0
 
     def _load_tally(self) -> TallyEntry:
-        return TallyEntry(
-            self._recorded_incarnation, *self._header[ring.TALLY_FIRST : ring.TALLY_SAMPLES + 1]
-        )
+        words = (ring.TALLY_FIRST, ring.TALLY_LAST, ring.TALLY_SAMPLES)
+        return TallyEntry(self._recorded_incarnation, *(self._header[word] for word in words))
 
     def _store_tally(self, tally: TallyEntry) -> None:
         header = self._header
