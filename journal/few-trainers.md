@@ -25,7 +25,7 @@ sends the excess to the other stagers, which hand it over later.
 
 ## The figures
 
-Real processes on a shared machine, one run each. The buffers are 42% full when the first trainer joins.
+Real processes, one run each: before at 283ceb9, and after in a separate run on a shared machine. The buffers are 42% full when the first trainer joins.
 
 | Stagers | Its stager's peak sockets, before | After | Samples dropped, after |
 |---|---|---|---|
