@@ -27,8 +27,10 @@ class Wiretap:
     """Passes for a socket in a handshake, and remembers what was sent."""
 
     def __init__(self, sock):
-        self.family, self.getsockopt, self.recvmsg = sock.family, sock.getsockopt, sock.recvmsg
         self._sock, self.sent = sock, b""
+
+    def __getattr__(self, name):
+        return getattr(self._sock, name)
 
     def sendmsg(self, buffers, *rest):
         self.sent += b"".join(buffers)

@@ -83,7 +83,7 @@ class Process:
         late_s = 1e-3 * world.random.random() if delay_s > 0 else 0.0
         world.at(world.now + max(delay_s, TURN_S) + late_s, self, action)
 
-    def dial(self, address: str, receiver: Receiver) -> Link:
+    def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._network.dial(self, address, receiver)
 
     def sockets(self) -> int:

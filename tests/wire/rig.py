@@ -7,7 +7,7 @@ from pathlib import Path
 import numpy as np
 
 from headrace.core.columns import checksum
-from headrace.core.config import Config
+from headrace.core.config import Config, RunSettings
 from headrace.core.host import Receiver
 from headrace.core.messages import Snapshot
 from headrace.wire.host import RealHost
@@ -16,6 +16,10 @@ from headrace.wire.run import Run
 ANY_PORT = "127.0.0.1:0"
 RUN = Run(Path(), Config(), b"the secret of these tests")
 OTHER_RUN = Run(Path(), Config(), b"the secret of another run")
+
+
+def with_tls(setting: str) -> Run:
+    return Run(Path(), Config(RunSettings(tls=setting)), RUN.secret)
 
 
 class Recorder(Receiver):

@@ -16,15 +16,28 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from headrace.core.host import Receiver
-from headrace.core.messages import Bye, Message, Taken, all_messages
-from headrace.wire import handshake
+from headrace.core.messages import Adopt, Bye, Dismiss, Message, Redirect, Taken, all_messages
+from headrace.wire import handshake, tls
 from headrace.wire.blocking import Connection
+from headrace.wire.certificates import derive_certificates
 from headrace.wire.frames import MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, frame
 from headrace.wire.handshake import GREETING_BYTES, MAC_BYTES, Handshake
 from headrace.wire.host import RealHost
 from headrace.wire.listener import MAX_UNPROVED, RETRY_S
 from headrace.wire.sockets import resolve
-from tests.wire.rig import ANY_PORT, OTHER_RUN, RUN, Recorder, cargo, idle, off_loop, until
+from tests.wire.rig import (
+    ANY_PORT,
+    OTHER_RUN,
+    RUN,
+    Echo,
+    Recorder,
+    cargo,
+    idle,
+    noise,
+    off_loop,
+    until,
+    with_tls,
+)
 
 encode = msgspec.msgpack.encode
 
@@ -68,14 +81,16 @@ class Tap:
     """A proxy for one connection that records what the dialer sends, and may flip one bit either way."""
 
     def __init__(self, host, target, flip_up=-1, flip_down=-1):
-        self._host, self._front = host, socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self._front.getsockname()[1]}"
+        self._host, self.front = host, socket.create_server(("127.0.0.1", 0))
+        self.find_target = lambda: target
+        self.address = f"127.0.0.1:{self.front.getsockname()[1]}"
         self.up, self.down = bytearray(), bytearray()
-        self._socks = [self._front]
-        host.watch(self._front.fileno(), lambda: self._join(target, flip_up, flip_down))
+        self.swap = b"", b""
+        self._socks = [self.front]
+        host.watch(self.front.fileno(), lambda: self._join(flip_up, flip_down))
 
-    def _join(self, target, flip_up, flip_down):
-        near, far = self._front.accept()[0], raw(target)
+    def _join(self, flip_up, flip_down):
+        near, far = self.front.accept()[0], raw(self.find_target())
         self._socks += [near, far]
         self._host.watch(near.fileno(), lambda: self._pass(near, far, self.up, flip_up))
         self._host.watch(far.fileno(), lambda: self._pass(far, near, self.down, flip_down))
@@ -84,7 +99,7 @@ class Tap:
         with suppress(OSError):
             if data := source.recv(1 << 16):
                 start = len(record)
-                record += data
+                record += data.replace(*self.swap)
                 if start <= flip // 8 < len(record):
                     record[flip // 8] ^= 1 << flip % 8
                 sink.sendall(record[start:])
@@ -93,8 +108,165 @@ class Tap:
 
     def close(self):
         while self._socks:
-            self._host.unwatch(self._socks[-1].fileno())
+            if self._socks[-1].fileno() >= 0:
+                self._host.unwatch(self._socks[-1].fileno())
             self._socks.pop().close()
+
+
+@pytest.fixture
+def on_the_path(monkeypatch):
+    """Lets a Tap play somebody who reads and alters packets, which leaves a link's addresses as they are."""
+    monkeypatch.setattr(handshake, "name_ends", lambda *_, **__: b"")
+
+
+@pytest.mark.parametrize("bulk", [False, True])
+def test_a_relay_is_refused_and_sent_no_proof(host, caplog, bulk):
+    server, client = Recorder(), Recorder()
+    tap = Tap(host, host.listen(ANY_PORT, server, limit=4))
+    host.dial(tap.address, client, bulk=bulk).send(Taken(1))
+    until(host, lambda: client.down or server.messages)
+    tap.close()
+    assert not server.messages and len(tap.up) == GREETING_BYTES and "may be relaying" in caplog.text
+
+
+@pytest.mark.parametrize(("bulk", "arrives"), [(True, False), (False, True)])
+def test_a_relay_that_gives_the_port_back_to_its_owner_can_at_most_pass_tls_on(host, bulk, arrives):
+    """Both connections then have the same listener's address. To the owner, this is a dialer behind NAT."""
+    server, client = Recorder(), Recorder()
+    tap = Tap(host, None)
+
+    def hand_back():
+        host.unwatch(tap.front.fileno())
+        tap.front.close()
+        return host.listen(tap.address, server, limit=4)
+
+    tap.find_target = hand_back
+    host.dial(tap.address, client, bulk=bulk).send(*cargo(b"a private sample"))
+    until(host, lambda: client.down or server.messages)
+    tap.close()
+    assert bool(server.messages) == arrives and b"private" not in tap.up
+
+
+@pytest.mark.parametrize(
+    ("setting", "bulk", "readable"),
+    [("control", False, False), ("control", True, True), ("all", True, False)],
+)
+def test_only_bulk_links_can_be_read_and_one_setting_ends_that(host, on_the_path, setting, bulk, readable):
+    ours, client = RealHost(with_tls(setting), host.loop), Recorder()
+    tap = Tap(host, ours.listen(ANY_PORT, Echo(), limit=4))
+    ours.dial(tap.address, client, bulk=bulk).send(*cargo(b"a private sample"))
+    until(host, lambda: client.messages)
+    tap.close()
+    ours.close()
+    assert bytes(client.payloads[0]) == b"a private sample"
+    assert [b"private" in tap.up, b"private" in tap.down] == [readable, readable]
+
+
+def test_a_process_that_would_not_encrypt_is_refused_by_those_that_do(host, caplog):
+    strict, server, client = RealHost(with_tls("all"), host.loop), Recorder(), Recorder()
+    host.dial(strict.listen(ANY_PORT, server, limit=4), client, bulk=True).send(Bye())
+    until(host, lambda: client.down or server.messages)
+    strict.close()
+    assert not server.messages and "held_out_share or tls" in caplog.text
+
+
+@pytest.mark.parametrize("forged", ["dialer", "listener"])
+def test_each_end_checks_the_others_certificate(host, caplog, forged):
+    """The impostor trusts the run's authority, and gets through the first handshake, so only TLS is tried."""
+    impostor, server, client = RealHost(RUN, host.loop), Recorder(), Recorder()
+    impostor._network.tls = tls._make_contexts(OTHER_RUN)
+    for context in impostor._network.tls:
+        context.load_verify_locations(cadata=derive_certificates(RUN).authority.decode())
+    dialer, listener = (impostor, host) if forged == "dialer" else (host, impostor)
+    dialer.dial(listener.listen(ANY_PORT, server, limit=4), client).send(Bye())
+    until(host, lambda: client.down or server.messages)
+    impostor.close()
+    assert not server.messages and "CERTIFICATE_VERIFY_FAILED" in caplog.text
+
+
+def test_a_tls_session_that_was_spliced_onto_another_handshake_is_refused(host, caplog):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=4)
+    with raw(address) as sock:
+        spliced = Handshake(sock, RUN.link_key)
+        mac = spliced._mac
+        spliced._mac = lambda label, transcript: mac(label, b"another" if label == b"seal" else transcript)
+        for _ in spliced.dial(tls.contexts(RUN).dialer):
+            idle(host, 0)
+        spliced.stream.sendmsg([frame(encode(Bye()), 0)])
+        until(host, lambda: hung_up(sock) or server.messages)
+    assert not server.messages and "proof is wrong" in caplog.text
+
+
+def test_a_flipped_bit_under_tls_takes_the_link_down_undelivered(host, on_the_path, caplog):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=4)
+
+    def send_through(tap):
+        client, before = Recorder(), len(server.messages)
+        link = host.dial(tap.address, client)
+        link.send(*cargo(noise(100)))
+        until(host, lambda: client.down or len(server.messages) > before)
+        link.close()
+        tap.close()
+
+    send_through(whole := Tap(host, address))
+    for byte in range(len(whole.up) - 100, len(whole.up), 9):
+        send_through(Tap(host, address, flip_up=8 * byte))
+    assert len(server.messages) == 1 and "TLS rejected" in caplog.text
+
+
+class Parent(Recorder):
+    """Answers a request to join as it was told to, and hangs up if that is the end of it."""
+
+    def __init__(self, answer, final):
+        super().__init__()
+        self._answer, self._final = answer, final
+
+    def on_message(self, link, message, payload):
+        super().on_message(link, message, payload)
+        link.send(self._answer)
+        if self._final:
+            link.finish()
+
+
+@pytest.mark.parametrize(
+    ("answer", "final", "encrypted"),
+    [
+        (Redirect("elsewhere"), True, False),
+        (Redirect("elsewhere"), False, True),
+        (Dismiss("elsewhere" * 1000), True, True),
+        (Taken(1), True, True),
+    ],
+    ids=["turned away", "kept", "long answer", "another kind of answer"],
+)
+def test_a_request_to_join_that_is_turned_away_costs_no_tls(host, on_the_path, answer, final, encrypted):
+    server, client = Parent(answer, final), Recorder()
+    tap = Tap(host, host.listen(ANY_PORT, server, limit=1))
+    link = host.dial(tap.address, client)
+    link.send(Adopt(7, "here"))
+    until(host, lambda: client.down if final else client.messages)
+    assert (server.messages, client.messages) == ([Adopt(7, "here")], [answer])
+    assert (len(tap.down) > 300) == (encode(answer) not in tap.down) == encrypted
+    link.send(Bye())
+    until(host, lambda: final or server.messages == [Adopt(7, "here"), Bye()])
+    tap.close()
+    until(host, lambda: not host.sockets())
+    assert len(server.down) == (not final)
+
+
+def test_a_request_to_join_and_its_answer_cannot_be_rewritten(host, on_the_path):
+    """Each is swapped for another frame with good checksums."""
+    request, answer = Adopt(7, "here"), Redirect("there")
+    for true, false in [(request, Adopt(8, "here")), (answer, Redirect("where"))]:
+        server, client = Parent(answer, True), Recorder()
+        tap = Tap(host, host.listen(ANY_PORT, server, limit=1))
+        tap.swap = frame(encode(true), 0), frame(encode(false), 0)
+        host.dial(tap.address, client).send(request)
+        until(host, lambda client=client: client.down)
+        tap.close()
+        assert tap.swap[1] in tap.up + tap.down
+        assert (server.messages, client.messages) == ([request] if true is answer else [], [])
 
 
 def test_a_wrong_secret_is_refused_and_both_ends_say_why(host, anywhere, caplog):
@@ -113,11 +285,12 @@ def test_a_wrong_secret_is_refused_and_both_ends_say_why(host, anywhere, caplog)
     assert_still_serves(host, address, server)
 
 
-def test_a_recorded_conversation_cannot_be_replayed(host, caplog):
+@pytest.mark.parametrize("bulk", [False, True])
+def test_a_recorded_conversation_cannot_be_replayed(host, on_the_path, caplog, bulk):
     server = Recorder()
     address = host.listen(ANY_PORT, server, limit=4)
     tap = Tap(host, address)
-    host.dial(tap.address, Recorder()).send(Taken(1))
+    host.dial(tap.address, Recorder(), bulk=bulk).send(Taken(1))
     until(host, lambda: server.messages)
     tap.close()
     with raw(address) as sock:
@@ -146,7 +319,7 @@ def test_another_user_is_refused_though_it_has_the_secret(host, local, monkeypat
     assert not server.messages and "another user" in caplog.text
 
 
-def test_every_single_flipped_bit_takes_the_link_down_undelivered(host, caplog):
+def test_every_single_flipped_bit_takes_the_link_down_undelivered(host, on_the_path, caplog):
     message, payload = cargo(b"sample")
     up_bytes = GREETING_BYTES + MAC_BYTES + len(frame(encode(message), 0)) + len(payload)
     flips = [(bit, -1) for bit in range(8 * up_bytes)] + [(-1, bit) for bit in range(8 * GREETING_BYTES)]
@@ -155,7 +328,7 @@ def test_every_single_flipped_bit_takes_the_link_down_undelivered(host, caplog):
     for flip in [*flips, (8 * up_bytes, -1)]:
         assert not server.messages
         tap, client = Tap(host, address, *flip), Recorder()
-        host.dial(tap.address, client).send(message, payload)
+        host.dial(tap.address, client, bulk=True).send(message, payload)
         until(host, lambda client=client: client.down or server.messages, timeout_s=4)
         tap.close()
     assert server.messages == [message], "the last flip lies past the end, so it changes nothing"

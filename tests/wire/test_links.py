@@ -2,6 +2,7 @@ import os
 import socket
 import struct
 import weakref
+from functools import partial
 
 import numpy as np
 import pytest
@@ -14,6 +15,12 @@ from headrace.wire.frames import STAGING_BYTES
 from headrace.wire.host import RealHost, own_address
 from headrace.wire.memory import Arena, ArenaView
 from tests.wire.rig import ANY_PORT, RUN, Echo, Recorder, cargo, idle, noise, off_loop, until
+
+
+@pytest.fixture(params=["tls", "plain"])
+def host(request, host):
+    host.dial = partial(host.dial, bulk=request.param == "plain")
+    return host
 
 
 def pair(host, address=ANY_PORT, server=None):
@@ -83,6 +90,20 @@ def test_neither_end_keeps_a_payload_that_was_delivered(host):
     assert arena.in_use == 64 + (8 << 20)
     server.payloads.clear()
     assert arena.in_use == 0
+
+
+def test_a_link_that_was_held_delivers_all_that_came_meanwhile(host):
+    class Holder(Recorder):
+        def place(self, link, message, nbytes):
+            link.hold(True)  # in the middle of a frame, of which TLS has read all and the link only a part
+            return super().place(link, message, nbytes)
+
+    link, _, server = pair(host, server=Holder())
+    link.send(*cargo(noise(2 * STAGING_BYTES)))
+    idle(host, 0.05)
+    assert not server.messages
+    server.links[0].hold(False)
+    until(host, lambda: server.messages, timeout_s=10)
 
 
 def test_a_frozen_peer_only_grows_the_backlog_and_close_lets_go_of_it(host, anywhere):

@@ -22,6 +22,7 @@ class RunSettings(Section, frozen=True):
     keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
+    tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
 
     def __post_init__(self) -> None:
         if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):

@@ -71,7 +71,8 @@ class Host(Protocol):
     def after(self, delay_s: float, action: Callable[[], None]) -> None:
         """With a delay of 0, runs once the messages that have already arrived are handled."""
 
-    def dial(self, address: str, receiver: Receiver) -> Link: ...
+    def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
+        """A link is under TLS. A `bulk` one, for samples or gradients, is so only if run.toml asks for it."""
 
     def sockets(self) -> int:
         """How many links are open, for people to read."""

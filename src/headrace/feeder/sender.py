@@ -216,7 +216,7 @@ class Sender(Receiver):
                 self._dial(member)
 
     def _dial(self, member: Member) -> None:
-        link = self._host.dial(member.intake, self)
+        link = self._host.dial(member.intake, self, bulk=True)
         link.send(Hello(self._feeder, member.id, "samples"))
         self._lanes[link] = _Lane(link, member.id, self._clock())
 

@@ -44,8 +44,8 @@ class TermHost:
     def after(self, delay_s: float, action: Callable[[], None]) -> None:
         self._host.after(delay_s, lambda: None if self.ended else action())
 
-    def dial(self, address: str, receiver: Receiver) -> Link:
-        return self._host.dial(address, receiver)
+    def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
+        return self._host.dial(address, receiver, bulk=bulk)
 
     def sockets(self) -> int:
         return self._host.sockets()

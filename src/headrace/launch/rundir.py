@@ -22,6 +22,7 @@ NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
     "seed": "Keys the lottery that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
+    "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
     "ranks": "The stream ends once this many ranks have finished; with 0, at `headrace stop`.",
     "deadline_ms": "A step's time for copying, at most 450. What is not copied by then is dropped.",
     "ring_mb": "The most that one rank's ring may grow to.",

@@ -47,6 +47,7 @@ class View:
         self.order = order
 
     def dial(self, peer: int, lane: Lane, receiver: Receiver) -> Link:
-        link = self.host.dial(self.members[peer].address, receiver)
+        """For samples, gradients, and the updates and snapshots that a replica catches up with."""
+        link = self.host.dial(self.members[peer].address, receiver, bulk=True)
         link.send(Hello(self.me, peer, lane))
         return link

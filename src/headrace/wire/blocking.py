@@ -2,7 +2,10 @@
 
 import os
 import select
+import socket
+import ssl
 import time
+from contextlib import suppress
 from typing import Any, Self
 
 import numpy as np
@@ -14,6 +17,7 @@ from headrace.wire.frames import BadFrame, Inbox, Outbox
 from headrace.wire.handshake import Handshake, Refused
 from headrace.wire.logs import Complaints
 from headrace.wire.run import Run
+from headrace.wire.tls import Stream, TlsSocket, contexts
 
 SLICE_S = 0.25
 
@@ -23,17 +27,21 @@ _complain = Complaints()
 class Connection:
     """Opens within `timeout_s`. Every call raises OSError once the link is down or refused.
 
-    `shared_fd` is the descriptor that a Unix listener shares, or None. It is closed with the connection.
+    Over TCP it is always under TLS. `shared_fd` is the descriptor that a Unix listener shares, or None.
+    It is closed with the connection.
     """
 
     def __init__(self, run: Run, address: str, timeout_s: float) -> None:
         self.shared_fd: int | None = None
         self._address = address
         self._inbox, self._outbox = Inbox(), Outbox()
-        self._sock = sockets.connect(sockets.resolve(address), run.config.run.lost_after_s)
+        endpoint = sockets.resolve(address)
+        tls = None if endpoint.family == socket.AF_UNIX else contexts(run).dialer
+        sock = sockets.connect(endpoint, run.config.run.lost_after_s)
+        self._sock: Stream = sock
         self._poll = select.poll()
         try:
-            self._open(run.link_key, timeout_s)
+            self._open(sock, run.link_key, tls, timeout_s)
         except BaseException as error:
             self._give_up(error)
             raise
@@ -57,10 +65,13 @@ class Connection:
             while (arrived := self._inbox.pop(_place)) is None:
                 if self._sock.fileno() < 0:
                     raise ConnectionError(f"the link with {self._address} is closed")
-                if not self._wait(select.POLLIN, None if deadline is None else deadline - time.monotonic()):
+                left_s = None if deadline is None else deadline - time.monotonic()
+                buffered = isinstance(self._sock, TlsSocket) and self._sock.has_unread
+                if not buffered and not self._wait(select.POLLIN, left_s):
                     return None
-                if not self._inbox.read(self._sock):
-                    raise ConnectionResetError(f"{self._address} hung up")
+                with suppress(BlockingIOError):  # only a part of a TLS record has come
+                    if not self._inbox.read(self._sock):
+                        raise ConnectionResetError(f"{self._address} hung up")
         except BadFrame as error:
             self._give_up(error)
             raise
@@ -79,13 +90,13 @@ class Connection:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _open(self, key: bytes, timeout_s: float) -> None:
+    def _open(self, sock: socket.socket, key: bytes, tls: ssl.SSLContext | None, timeout_s: float) -> None:
         timeout_s = self._wait_awake(select.POLLOUT, timeout_s)
-        sockets.check_connected(self._sock)
-        handshake = Handshake(self._sock, key)
-        for _ in handshake.dial(want_fd=True):
+        sockets.check_connected(sock)
+        handshake = Handshake(sock, key)
+        for _ in handshake.dial(tls, want_fd=True):
             timeout_s = self._wait_awake(select.POLLIN, timeout_s)
-        self.shared_fd = handshake.shared_fd
+        self._sock, self.shared_fd = handshake.stream, handshake.shared_fd
 
     def _wait_awake(self, event: int, left_s: float) -> float:
         """Returns the time left. It is spent in slices, so that a pause of ours costs only one."""

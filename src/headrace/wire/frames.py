@@ -20,6 +20,7 @@ from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
 from headrace.core.messages import Cargo, Message, all_messages
 from headrace.wire.memory import RAM_BYTES
+from headrace.wire.tls import Stream
 
 MAX_MESSAGE_BYTES = 64 << 20
 MAX_PAYLOAD_BYTES = RAM_BYTES // 4
@@ -71,7 +72,7 @@ class Outbox:
         self._buffers += parts
         self.nbytes += len(head) + payload_bytes
 
-    def write(self, sock: socket.socket) -> None:
+    def write(self, sock: Stream) -> None:
         """One system call's worth, which may be nothing."""
         buffers = self._buffers
         whole = self.nbytes <= WRITE_BYTES and len(buffers) <= WRITE_BUFFERS
@@ -79,6 +80,15 @@ class Outbox:
             sent = sock.sendmsg(buffers if whole else self._front(), (), _NO_SIGNAL)
         except BlockingIOError:
             return
+        self.skip(sent)
+
+    def peek(self) -> bytes:
+        """A copy of all that is waiting."""
+        return b"".join(self._buffers)
+
+    def skip(self, sent: int) -> None:
+        """That many bytes have been sent."""
+        buffers = self._buffers
         self.nbytes -= sent
         if not self.nbytes:
             buffers.clear()
@@ -139,7 +149,7 @@ class Inbox:
         self._cargo: Cargo | None = None  # whose payload the bulk is; None if it is a message
         self._payload_bytes = 0  # that will follow, if the bulk is a message
 
-    def read(self, sock: socket.socket) -> int:
+    def read(self, sock: Stream) -> int:
         """How many bytes came: 0 at the end of the stream. Raises what the socket raises."""
         staging, missing = self._staging, self._missing
         kept = self._end - self._start
@@ -157,6 +167,11 @@ class Inbox:
             self._end = max(0, count - len(missing))
             self._filled(missing, count - self._end)
         return count
+
+    def feed(self, frames: bytes) -> None:
+        """In place of a first `read`: at most STAGING_BYTES that came another way."""
+        self._staging[: len(frames)] = frames
+        self._end = len(frames)
 
     def pop(self, place: Callable[[Message, int], Bytes]) -> tuple[Message, Bytes] | None:
         """The next whole frame, verified. Raises BadFrame."""

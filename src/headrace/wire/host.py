@@ -10,6 +10,7 @@ from headrace.wire.loop import Loop
 from headrace.wire.names import Names
 from headrace.wire.run import Run
 from headrace.wire.sockets import own_address
+from headrace.wire.tls import contexts
 
 __all__ = ["RealHost", "own_address"]
 
@@ -25,12 +26,13 @@ class RealHost:
         self.after, self.in_thread = loop.after, loop.in_thread
         self.watch, self.unwatch = loop.watch, loop.unwatch
         self.run, self.stop = loop.run, loop.stop
-        self._network = Network(loop, run.link_key, run.config.run.lost_after_s)
+        self._network = Network(loop, run.link_key, contexts(run), run.config.run.lost_after_s)
+        self._bulk_under_tls = run.config.run.tls == "all"
         self._names = Names(loop)
         self._listeners: list[Listener] = []
 
-    def dial(self, address: str, receiver: Receiver) -> Link:
-        link = SocketLink(self._network, address, receiver)
+    def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
+        link = SocketLink(self._network, address, receiver, tls=self._bulk_under_tls or not bulk)
         self._names.find(address, link.connect)
         return link
 

@@ -9,6 +9,7 @@ no peer is blamed for it.
 """
 
 import socket
+import ssl
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,18 +17,22 @@ from typing import Any
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Receiver
-from headrace.core.messages import Message
+from headrace.core.messages import Adopt, Dismiss, Expelled, Knock, Message, Redirect, Unavailable
 from headrace.wire import sockets
 from headrace.wire.frames import READ_BYTES, BadFrame, Inbox, Outbox
-from headrace.wire.handshake import Handshake, Refused
+from headrace.wire.handshake import MAX_SIGNED_BYTES, Handshake, Refused
 from headrace.wire.logs import Complaints, log
 from headrace.wire.loop import Loop
+from headrace.wire.tls import Contexts, Stream
 
 TICK_S = 0.25
 OPEN_TICKS = 20  # to connect and be proved
 FINISH_TICKS = 40  # for a finished link's peer to take some more of it
 CROWDED_TICKS = 4  # to follow a good greeting with the proof, when others wait for the place
 READS_A_TURN, BYTES_A_TURN = 16, 1 << 20
+# Requests to join, and their short answers. They hold only ids, names, addresses and reasons, so they may be
+# signed rather than encrypted, in a handshake: see handshake.py.
+NEED_NO_SECRECY = (Adopt, Knock, Redirect, Unavailable, Expelled, Dismiss)
 
 
 @dataclass
@@ -36,6 +41,7 @@ class Network:
 
     loop: Loop
     key: bytes = field(repr=False)
+    tls: Contexts
     lost_after_s: float
     complain: Complaints = field(default_factory=Complaints)
     links: set["SocketLink"] = field(default_factory=set)
@@ -44,13 +50,15 @@ class Network:
 class SocketLink:
     """Implements core.host.Link. Start it with `connect` or `accept`."""
 
-    def __init__(self, network: Network, peer: str, receiver: Receiver) -> None:
+    def __init__(self, network: Network, peer: str, receiver: Receiver, *, tls: bool = False) -> None:
+        """`tls` is for a link that will `connect`. An accepted one does as its dialer asks."""
         self.receiver = receiver
         self.peer = peer
         self.proved = self.closed = False
         self.received = 0
         self._network, self._loop = network, network.loop
-        self._sock: socket.socket | None = None
+        self._dials_with_tls = tls
+        self._sock: Stream | None = None  # the socket itself, until a handshake has put it under TLS
         self._handshake: Handshake | None = None
         self._steps: Iterator[None] | None = None
         self._inbox: Inbox | None = None
@@ -58,7 +66,7 @@ class SocketLink:
         self._tell_listener: Callable[[SocketLink], None] | None = None
         self._known = True  # to the receiver, which is then owed an on_down
         self._sending = True
-        self._lent_memory = False
+        self._lent_memory = self._needs_secrecy = False
         self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
         self._parked = False  # held, and not watched
         self._ticks = 0
@@ -75,7 +83,9 @@ class SocketLink:
     def send(self, message: Message, *payload: Any) -> None:
         if self._sending:
             self._outbox.add(message, payload)
-            if self.proved and not self._awaits_room:
+            if not self.proved:
+                self._needs_secrecy |= not isinstance(message, NEED_NO_SECRECY)
+            elif not self._awaits_room:
                 self._write()
 
     def hold(self, held: bool) -> None:
@@ -84,6 +94,7 @@ class SocketLink:
         if self._parked and not held and self._sock is not None:
             self._parked = False
             self._loop.watch(self._sock.fileno(), self._on_readable)
+            self._read_on_soon()  # TLS may have taken bytes from the kernel that are not delivered yet
 
     def close(self) -> None:
         if self.closed:
@@ -120,19 +131,19 @@ class SocketLink:
         try:
             if isinstance(endpoint, OSError):
                 raise OSError(*endpoint.args)
-            self._sock = sockets.connect(endpoint, self._network.lost_after_s)
+            self._sock = sock = sockets.connect(endpoint, self._network.lost_after_s)
         except OSError as error:
             log.debug("Cannot dial %s: %s", self.peer, error)
             self._loop.after(0, self._go_down)
         else:
-            self._loop.watch_writable(self._sock.fileno(), self._on_connected)
+            self._loop.watch_writable(sock.fileno(), lambda: self._on_connected(sock))
 
     def accept(self, sock: socket.socket, share_fd: int | None, tell: Callable[["SocketLink"], None]) -> None:
         """`tell` is called once the link is proved, and once it is closed."""
         self._sock, self._tell_listener, self._known = sock, tell, False
         self._lent_memory = share_fd is not None and sock.family == socket.AF_UNIX
         self._handshake = Handshake(sock, self._network.key)
-        self._begin(sock, self._handshake.accept(share_fd))
+        self._begin(sock, self._handshake.accept(self._network.tls.listener, share_fd))
 
     def make_way(self) -> None:
         """Others wait for this unproved link's place: close it if it has had its chance."""
@@ -146,8 +157,8 @@ class SocketLink:
         if overdue:
             self._refuse("it stayed silent while others were waiting")
 
-    def _on_connected(self) -> None:
-        if (sock := self._sock) is None:
+    def _on_connected(self, sock: socket.socket) -> None:
+        if self.closed:
             return
         self._loop.unwatch_writable(sock.fileno())
         try:
@@ -156,7 +167,8 @@ class SocketLink:
             self._go_down(error)
         else:
             self._handshake = Handshake(sock, self._network.key)
-            self._begin(sock, self._handshake.dial())
+            tls = self._network.tls.dialer if self._dials_with_tls else None
+            self._begin(sock, self._handshake.dial(tls, self._frames_to_sign()))
 
     def _begin(self, sock: socket.socket, steps: Iterator[None]) -> None:
         self._steps = steps
@@ -167,9 +179,8 @@ class SocketLink:
         if self._steps is None or self._handshake is None:
             return
         try:
-            next(self._steps)
-        except StopIteration:
-            self._on_proved()
+            for _ in self._steps:
+                return
         except Refused as refusal:
             self._refuse(str(refusal))
         except OSError as error:
@@ -177,6 +188,36 @@ class SocketLink:
                 self._refuse("it hung up without a greeting")
             else:
                 self._go_down(error)
+        else:
+            self._on_handshake_ended(self._handshake)
+
+    def _on_handshake_ended(self, handshake: Handshake) -> None:
+        if handshake.answer:
+            self._deliver_signed(handshake.answer)
+            self._go_down("the peer answered and hung up")
+        elif handshake.request and self._tell_listener:
+            self._deliver_signed(handshake.request)
+            if self._finishing and (answer := self._frames_to_sign()):
+                with suppress(OSError):
+                    handshake.reply(answer)
+                self.close()
+            elif not self.closed:
+                self._steps = handshake.admit(self._network.tls.listener)
+                self._shake_hands()
+        else:
+            self._outbox.skip(len(handshake.request))
+            self._sock = handshake.stream
+            self._on_proved()
+
+    def _frames_to_sign(self) -> bytes:
+        """All that is queued, if it may travel in the handshake, and else nothing."""
+        return b"" if self._needs_secrecy or self._outbox.nbytes > MAX_SIGNED_BYTES else self._outbox.peek()
+
+    def _deliver_signed(self, frames: bytes) -> None:
+        if not self._finishing:
+            self._inbox = Inbox()
+            self._inbox.feed(frames)
+            self._deliver()
 
     def _on_proved(self) -> None:
         self.proved, self._handshake, self._steps = True, None, None
@@ -247,6 +288,8 @@ class SocketLink:
                 count = self._inbox.read(sock) if self._inbox else len(sock.recv(READ_BYTES))
             except BlockingIOError:
                 return
+            except ssl.SSLError as error:
+                return self._refuse(f"TLS rejected what it sent ({error.reason})")
             except OSError as error:
                 return self._go_down(error)
             if not count:

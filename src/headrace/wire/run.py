@@ -43,8 +43,12 @@ class Run:
 
     @property
     def link_key(self) -> bytes:
-        """With another seed or share, a process would misname samples or train on held-out ones."""
-        return self.key(f"link/{self.config.run.seed}/{float(self.config.training.held_out_share)}")
+        """With another seed or share, a process would misname samples or train on held-out ones.
+
+        With another `tls`, it would send in the clear what the others were told to encrypt.
+        """
+        run, share = self.config.run, float(self.config.training.held_out_share)
+        return self.key(f"link/{run.seed}/{share}/{run.tls}")
 
     def local_address(self, role: str, node: str | None = None) -> str:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.wire.run import Run
+from headrace.wire.tls import Stream
 
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
 LOCAL_BUFFER_BYTES = 4 << 20  # and this to net.core.wmem_max
@@ -114,7 +115,7 @@ def tune(sock: socket.socket, lost_after_s: float) -> None:
                 return sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, algorithm)
 
 
-def unanswered_s(sock: socket.socket) -> float:
+def unanswered_s(sock: Stream) -> float:
     """The age of a TCP connection that we never wrote to, with its time in the listener's queue."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
     return float(_LAST_DATA_SENT.unpack(info)[0] / 1000)
