@@ -15,7 +15,9 @@ from headrace.trainer.batch import Batch
 from headrace.trainer.cuda.gpu import Gpu
 from headrace.trainer.cuda.gradients import DeviceGradients
 from headrace.trainer.cuda.pinning import TRACT_BYTES, Pinning
+from headrace.trainer.cuda.writer import DeviceWriter
 from headrace.trainer.gradients import Gradients
+from headrace.trainer.writer import HostWriter
 from headrace.wire.memory import Arena, ArenaView
 from tests.trainer.test_batch import OTHER, SCHEMA, SEED, dealt
 
@@ -31,6 +33,20 @@ def with_gradients(device, widest):
     return parameters
 
 
+def write(gradients, vector):
+    """Returns whether the gradient is finite."""
+    writer = (DeviceWriter if isinstance(gradients, DeviceGradients) else HostWriter)(gradients)
+    list(writer.finish(vector, 7))
+    gradients.write_flags(vector, 7)
+    return writer.finite
+
+
+def download(pinning, source, target):
+    pinning.pin(target)
+    _, done = pinning.start_download([(source, target)], source[0])
+    done.synchronize()
+
+
 @pytest.mark.parametrize("clip_norm", [None, 3.0])
 @pytest.mark.parametrize(
     ("widest", "halved"), [(torch.float32, False), (torch.float32, True), (torch.float64, False)]
@@ -39,7 +55,7 @@ def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm
     ours = DeviceGradients(with_gradients(device, widest), set(), halved, Pinning(device))
     plain = Gradients(with_gradients("cpu", widest), set(), halved)
     vector, expected = np.full((2, plain.elements), np.nan, plain.dtype)
-    assert ours.write(vector, 7) == pytest.approx(plain.write(expected, 7), rel=1e-4)
+    assert write(ours, vector) and write(plain, expected)
     assert vector.tobytes() == expected.tobytes()
     for gradients in (ours, plain):
         gradients.install(vector, clip_norm)
@@ -54,13 +70,13 @@ def test_the_vector_is_the_same_as_on_the_host(device, widest, halved, clip_norm
 def test_a_gradient_that_could_spoil_a_sum_is_noticed(device, bad):
     gradients = DeviceGradients(with_gradients(device, torch.float32), set(), False, Pinning(device))
     gradients.parameters[0].grad[3, 3] = bad
-    assert not math.isfinite(gradients.write(np.empty(gradients.elements, np.float32), 7))
+    assert not write(gradients, np.empty(gradients.elements, np.float32))
 
 
 def test_a_vector_of_several_tracts_is_copied_whole_and_nothing_beside_it(device):
     sent, pinning = torch.randn(TRACT_BYTES // 2 + 3, device=device), Pinning(device)
     room = np.zeros(len(sent) + 2, np.float32)
-    pinning.download(sent, room[1:-1])
+    download(pinning, sent, room[1:-1])
     pinning.upload(room[1:-1], back := torch.empty_like(sent))
     assert torch.equal(back, sent) and np.array_equal(room, np.pad(sent.cpu(), 1))
 
@@ -71,7 +87,7 @@ def test_vectors_cross_tracts_of_a_stagers_memory_which_is_pinned_until_it_is_le
     pinning.share(memory)
     for start, nbytes in ((TRACT_BYTES - 64, 128), (192, 2 * TRACT_BYTES), (TRACT_BYTES - 64, 128)):
         vector, sent = memory[start : start + nbytes].view(np.float32), torch.randn(nbytes // 4, device=gpu)
-        pinning.download(sent, vector)
+        download(pinning, sent, vector)
         pinning.upload(vector, back := torch.empty_like(sent))
         assert torch.equal(back, sent) and np.array_equal(vector, sent.cpu())
     tracts = [torch.from_numpy(memory[number * TRACT_BYTES :][:8]) for number in range(4)]
@@ -86,7 +102,7 @@ def test_memory_that_cannot_be_pinned_is_still_copied(gpu, caplog):
     vector = memory[: sent.nbytes].view(np.float32)
     for pinning in (first, second):  # CUDA refuses to register the same memory twice
         pinning.share(memory)
-        pinning.download(sent.neg_(), vector)
+        download(pinning, sent.neg_(), vector)
         assert np.array_equal(vector, (sent * 1).cpu())
     first.share(NOTHING)
     assert "cannot pin" in caplog.text

@@ -11,6 +11,7 @@ from headrace.core.columns import Bytes
 from headrace.trainer.batch import Placement
 from headrace.trainer.digest import digest
 from headrace.trainer.gradients import Gradients
+from headrace.trainer.writer import HostWriter, Writer
 
 
 class Device:
@@ -18,6 +19,10 @@ class Device:
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
         return Gradients(parameters, sparse, halved)
+
+    def writer(self, gradients: Gradients) -> Writer:
+        """For one gradient of those that `gradients` made."""
+        return HostWriter(gradients)
 
     def digest(self, state: Any) -> int:
         return digest(state)

@@ -2,11 +2,17 @@
 
 A flag is the number of samples that gave the parameter a gradient. If its mean is 0, no trainer used
 the parameter, and the optimizer sees None, as it would on one machine. On a bfloat16 wire the gradients
-are packed two to an element; the flags never are.
+are packed two to an element; the flags never are. So a *value* is one number of a gradient, and an
+*element* is one entry of the vector, which holds one value or two.
+
+This module has the layout, and hands a mean to the optimizer. `writer.py` fills the vector.
 """
 
 import math
+import threading
+import warnings
 import weakref
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -14,7 +20,11 @@ import torch
 from numpy.typing import NDArray
 from torch import Tensor
 
-NORM_CHUNK, WRITE_CHUNK = 1 << 15, 1 << 16
+from headrace.core import sums
+from headrace.trainer.hashing import usable_threads
+
+NORM_CHUNK = 1 << 15
+VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
 HOST = torch.device("cpu")
 
 
@@ -29,73 +39,85 @@ class Gradients:
         """For those in `sparse`, the optimizer is handed only the rows that are not zero."""
         self.parameters, self._sparse = parameters, sparse
         reals = [as_real(parameter.detach()) for parameter in parameters]
-        self._dtype = torch.float64 if any(real.dtype == torch.float64 for real in reals) else torch.float32
-        self._slots: list[tuple[int, int, tuple[int, ...]]] = []
-        count = 0
+        double = any(real.dtype == torch.float64 for real in reals)
+        self._dtype = torch.float64 if double else torch.float32
+        self.dtype = np.dtype(np.float64 if double else np.float32)
+        self.places: list[range] = []  # each parameter's values
+        self._placings = []
+        self.count = 0
         for real in reals:
-            self._slots.append((count, count + real.numel(), tuple(real.shape)))
-            count += real.numel()
-        self._placings = [(lo, s, torch.empty(s, device="meta").stride()) for lo, _, s in self._slots]
-        self.pairs = -(-count // 2) if halved and self._dtype == torch.float32 else 0
-        self._flags_at = self.pairs or count
+            self.places.append(range(self.count, self.count + real.numel()))
+            self._placings.append((real.shape, torch.empty(real.shape, device="meta").stride(), self.count))
+            self.count += real.numel()
+        self.pairs = -(-self.count // 2) if halved and not double else 0
+        self.value_bytes = 2 if self.pairs else self.dtype.itemsize
+        self._flags_at = self.pairs or self.count
         self.elements = self._flags_at + len(parameters)
 
-        self._flat = torch.zeros(2 * self.pairs or count, dtype=self._dtype, device=device)
-        self.dtype = np.dtype(np.float64 if self._dtype == torch.float64 else np.float32)
+        self._copy: NDArray[Any] | None = None  # room for a private copy of the mean
         self._lent: weakref.ref[NDArray[Any]] | None = None
         # A gradient needs its parameter's dtype, device and strides. Most can be views of the mean.
         self._viewable = [
-            p.dtype == self._dtype and p.device == device and p.stride() == view.stride()
-            for p, view in zip(parameters, self._views_of(self._flat), strict=True)
+            p.dtype == self._dtype and p.device == device and p.stride() == strides
+            for p, (_, strides, _) in zip(parameters, self._placings, strict=True)
         ]
 
-    def write(self, out: NDArray[Any], samples: int) -> float:
-        """Returns the sum of the squares of what was written, which is taken while each chunk is in cache."""
-        flags = out[self._flags_at : self.elements]
-        flags[:] = samples
-        values = out[: self._flags_at].view(np.uint16) if self.pairs else out[: self._flags_at]
-        values[self._slots[-1][1] :] = 0  # the last pair may have a spare half
-        squares, scratch = 0.0, self._room() if self.pairs else None
-        for number, (parameter, (lo, hi, _)) in enumerate(zip(self.parameters, self._slots, strict=True)):
-            grad = parameter.grad
-            if grad is None:
-                values[lo:hi] = flags[number] = 0
-                continue
-            if grad.dtype != self._dtype or grad.layout is not torch.strided:
-                # Widen first: half precision would overflow in the product.
-                grad = as_real(grad.detach().to_dense()).to(self._dtype)
-            source, target = grad.numpy(force=True).reshape(-1), values[lo:hi]
-            for at in range(0, hi - lo, WRITE_CHUNK):
-                place = target[at : at + WRITE_CHUNK]
-                scaled = place if scratch is None else scratch[: len(place)]
-                np.multiply(source[at : at + WRITE_CHUNK], samples, out=scaled)
-                squares += float(np.einsum("i,i->", scaled, scaled))
-                if scratch is not None:
-                    _as_bfloat16(place).copy_(torch.from_numpy(scaled))
-        return squares
+    def values_in(self, vector: NDArray[Any]) -> NDArray[Any]:
+        """A view with an entry for each value. A bfloat16 is shown as its bits."""
+        return vector[: self.pairs].view(np.uint16)[: self.count] if self.pairs else vector[: self.count]
 
-    def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
-        """Make a copy of the mean the parameters' gradients."""
-        values, room = mean[: self._flags_at], self._room()
+    def dense(self, number: int) -> Tensor | None:
+        """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
+        grad = self.parameters[number].grad
+        if grad is None or (grad.dtype == self._dtype and grad.layout is torch.strided):
+            return grad
+        # Widened before it is weighted: half precision would overflow in the product.
+        return as_real(grad.detach().to_dense()).to(self._dtype)
+
+    def write_flags(self, vector: NDArray[Any], samples: int) -> None:
+        """Also clears the spare half of the last pair, if there is one."""
+        vector[self._flags_at : self.elements] = [0 if p.grad is None else samples for p in self.parameters]
+        vector[: self.pairs].view(np.uint16)[self.count :] = 0
+
+    def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
+        """Make the mean the parameters' gradients.
+
+        With `read_only` the caller vouches that nobody will write to those gradients or keep them. They are
+        then views of `mean` itself, unless it has to be widened or clipped. Otherwise they are a copy.
+        """
+        values = self.values_in(mean)
         if self.pairs:
-            self._flat.copy_(_as_bfloat16(values))
-            values = room
+            values = self._into_copy(sums.widen, values)
         scale = 1.0 if clip_norm is None else clip_norm / (_norm(values) + 1e-6)
         if scale < 1:
-            np.multiply(values, scale, out=room)
-        elif not self.pairs:
-            np.copyto(room, values)
-        self._lent = weakref.ref(room)
-        self._hand_out(mean, torch.from_numpy(room))
+            room = values if self.pairs else self._room()
+            _in_parts(lambda part: np.multiply(values[part], scale, out=room[part]), self.count)
+            values = room
+        elif not self.pairs and not read_only:
+            values = self._into_copy(lambda source, target: np.copyto(target, source), values)
+        self._hand_out(mean, _as_tensor(values))
+
+    def release_copy(self) -> None:
+        """Free the room for a private copy. It is allocated again when it is next needed."""
+        self._copy = self._lent = None
+
+    def _into_copy(
+        self, convert: Callable[[NDArray[Any], NDArray[Any]], object], values: NDArray[Any]
+    ) -> NDArray[Any]:
+        room = self._room()
+        _in_parts(lambda part: convert(values[part], room[part]), self.count)
+        return room
 
     def _room(self) -> NDArray[Any]:
         """The same memory every time, unless an optimizer or a hook has kept some of the last gradients."""
-        if self._lent and self._lent() is not None:
-            self._flat, self._lent = torch.empty_like(self._flat), None
-        return self._flat.numpy()
+        if self._copy is None or (self._lent and self._lent() is not None):
+            self._copy = torch.empty(self.count, dtype=self._dtype, device=HOST).numpy()
+        room = self._copy[:]  # a new view, which lives for as long as a gradient that was made from it
+        self._lent = weakref.ref(room)
+        return room
 
     def _views_of(self, flat: Tensor) -> list[Tensor]:
-        return [flat.as_strided(shape, strides, lo) for lo, shape, strides in self._placings]
+        return [flat.as_strided(*placing) for placing in self._placings]
 
     def _hand_out(self, mean: NDArray[Any], flat: Tensor) -> None:
         """The views are made anew each time: if we kept them, we could not tell when others do."""
@@ -110,8 +132,39 @@ class Gradients:
                 parameter.grad = grad.to_sparse(1) if parameter in self._sparse else grad
 
 
-def _as_bfloat16(packed: NDArray[Any]) -> Tensor:
-    return torch.from_numpy(packed).view(torch.bfloat16)
+def _as_tensor(values: NDArray[Any]) -> Tensor:
+    if values.flags.writeable:
+        return torch.from_numpy(values)
+    with warnings.catch_warnings():  # PyTorch warns that it has no read-only tensors
+        warnings.simplefilter("ignore", UserWarning)
+        return torch.from_numpy(values)
+
+
+def _in_parts(work: Callable[[slice], object], count: int) -> None:
+    """Call `work` on slices that cover `range(count)`, on a few threads if that is long."""
+    parts = max(1, min(usable_threads(), count // VALUES_PER_THREAD))
+    first, *others = (slice(count * part // parts, count * (part + 1) // parts) for part in range(parts))
+    helpers, errors = [], []
+
+    def help_with(part: slice) -> None:
+        try:
+            work(part)
+        except Exception as error:
+            errors.append(error)
+
+    try:
+        for part in others:
+            try:
+                (helper := threading.Thread(target=help_with, args=(part,), name="headrace-copy")).start()
+                helpers.append(helper)
+            except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
+                work(part)
+        work(first)
+    finally:
+        for helper in helpers:
+            helper.join()
+    if errors:
+        raise errors[0]
 
 
 def _norm(values: NDArray[Any]) -> float:

@@ -8,6 +8,19 @@ from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 
 
+class GradientSink(Protocol):
+    """Where autograd's hooks send one gradient. They may call it on any thread, but on one at a time."""
+
+    def slot(self) -> tuple[NDArray[Any], int] | None:
+        """The vector to write to and the samples to weight by, which are the same throughout one gradient.
+
+        It never blocks. None means that the slot is not there yet, or has gone, so nothing is written now.
+        """
+
+    def written(self, ranges: list[tuple[int, int]]) -> None:
+        """These ranges of the vector's elements are final: they are not written again in this gradient."""
+
+
 class Replica(Protocol):
     """Weights, buffers, optimizer and scheduler: all that a version is."""
 
@@ -16,8 +29,20 @@ class Replica(Protocol):
     def digest(self) -> int:
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""
 
+    def begin_gradient(self, sink: GradientSink | None) -> None:
+        """Forget what was written. From now on hooks write to this sink's slot; with None they do nothing."""
+
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
-        """Fill the vector with this batch's gradient times `samples`. False if it is not finite."""
+        """Write what hooks have not of this batch's gradient, times `samples`. False if it is not finite.
+
+        It may announce ranges to the sink as it goes. The caller announces the rest.
+        """
+
+    def gradient_stands(self) -> bool:
+        """After `write_gradient`: whether all that hooks wrote is still what the parameters' `.grad` holds.
+
+        If not, the vector is wrong. Call `begin_gradient` again, and `write_gradient` with a fresh slot.
+        """
 
     def discard(self) -> None:
         """Clear the gradients, and undo what forward passes have done to the buffers."""
@@ -30,3 +55,6 @@ class Replica(Protocol):
 
     def load(self, data: Bytes) -> None:
         """Become a saved state. Raises ValueError if the data is not one of this model's."""
+
+    def close(self) -> None:
+        """Remove the hooks."""

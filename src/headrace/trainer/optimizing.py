@@ -8,11 +8,26 @@ from typing import Any
 
 import torch
 from torch import Tensor
-from torch.optim import SGD, Adam, AdamW, Optimizer, SparseAdam
+from torch.optim import (
+    SGD,
+    Adadelta,
+    Adagrad,
+    Adam,
+    Adamax,
+    AdamW,
+    NAdam,
+    Optimizer,
+    RAdam,
+    RMSprop,
+    SparseAdam,
+)
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.trainer.gradients import as_real
 from headrace.wire import snapshot
+
+# A test runs each of these, with each of its options, to see that it neither changes nor keeps a gradient.
+READ_ONLY_OPTIMIZERS = (SGD, Adam, AdamW, Adadelta, Adagrad, Adamax, NAdam, RAdam, RMSprop)
 
 
 def parameters_of(optimizer: Optimizer) -> list[Tensor]:
@@ -61,6 +76,40 @@ def is_thread_proof(optimizer: Optimizer) -> bool:
     )
     fused = any(group.get("fused") for group in optimizer.param_groups)
     return type(optimizer) in (SGD, Adam, AdamW) and plain and not fused
+
+
+def only_reads_gradients(optimizer: Optimizer) -> bool:
+    """Whether the next step is known neither to write to the gradients nor to keep them.
+
+    Ask before each step: a hook can be registered, and `step` replaced, at any time.
+    """
+    return (
+        type(optimizer) in READ_ONLY_OPTIMIZERS
+        # Nesterov's momentum is added into the gradient, and a fused step unscales it in place.
+        and not any(group.get("nesterov") or group.get("differentiable") for group in optimizer.param_groups)
+        and getattr(optimizer, "grad_scale", None) is None
+        and not any(_step_hook_tables(optimizer))
+        and _is_stock(optimizer.step)
+    )
+
+
+def _is_stock(step: Any) -> bool:
+    """Whether it is PyTorch's own function, inside none but PyTorch's own wrappers, such as a scheduler's."""
+    while step is not None:
+        module = getattr(step, "__globals__", {}).get("__name__", "")  # `wraps` copies `__module__`, not this
+        if not module.startswith(("torch.optim.", "torch.utils._contextlib")):
+            return False
+        step = getattr(step, "__wrapped__", None)
+    return True
+
+
+def _step_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
+    """The global ones, the optimizer's own, and those of the optimizers that it wraps."""
+    module = import_module("torch.optim.optimizer")
+    tables = [module._global_optimizer_pre_hooks, module._global_optimizer_post_hooks]
+    for each in optimizers_in(optimizer):
+        tables += [getattr(each, f"_optimizer_step_{when}_hooks", {}) for when in ("pre", "post")]
+    return tables
 
 
 def wake_vector_math() -> None:
@@ -153,10 +202,7 @@ def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:
 @contextmanager
 def hooks_suspended(optimizer: Optimizer) -> Iterator[None]:
     """Step hooks, the optimizer's own and the global ones, see nothing of what happens in here."""
-    module = import_module("torch.optim.optimizer")
-    tables = [module._global_optimizer_pre_hooks, module._global_optimizer_post_hooks]
-    for each in optimizers_in(optimizer):
-        tables += [getattr(each, f"_optimizer_step_{when}_hooks", {}) for when in ("pre", "post")]
+    tables = _step_hook_tables(optimizer)
     kept = [OrderedDict(table) for table in tables]
     for table in tables:
         table.clear()

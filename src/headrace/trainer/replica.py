@@ -6,11 +6,12 @@ the gradient alone: a few known steps must give the same bits twice, once throug
 """
 
 import copy
-import math
+import ctypes
 import threading
 import warnings
 import weakref
 from contextlib import suppress
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,8 @@ from headrace.trainer import optimizing
 from headrace.trainer.buffers import Buffer, persistent_buffers
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
+from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.streaming import GradientStream
 from headrace.wire import snapshot
 
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
@@ -58,6 +61,7 @@ class TorchReplica:
         self.device = device_of(self._parameters)
         sparse, halved = optimizing.wanting_sparse(optimizer), wire_dtype == "bfloat16"
         self._gradients = self.device.gradients(trained, sparse, halved)
+        self._stream = GradientStream(self._gradients, partial(self.device.writer, self._gradients))
         self._constants = [buffer for buffer in model.buffers() if buffer.layout is not torch.strided]
 
         self._buffers: list[tuple[Buffer, slice]] = []
@@ -88,6 +92,8 @@ class TorchReplica:
         self.spec = ModelSpec(
             elements, "float64" if double else "float32", self._fingerprint(), self._gradients.pairs
         )
+        self._gradients.release_copy()
+        _return_freed_memory()
 
     def digest(self) -> int:
         settled = [buffer.settled for buffer, _ in self._buffers]
@@ -112,17 +118,33 @@ class TorchReplica:
     def _has_gradient(self) -> bool:
         return any(parameter.grad is not None for parameter in self._gradients.parameters)
 
+    def begin_gradient(self, sink: GradientSink | None) -> None:
+        self._stream.begin(sink)
+
+    def drain_hooks(self) -> None:
+        """On a GPU, hooks run long before their gradients exist. Announce each as it reaches the host.
+
+        Call it before anything else that waits for the backward pass, or nothing is sent until that ends.
+        """
+        self._stream.drain()
+
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         self._check_trained()
         if not self._has_offered:  # most such changes are made by the first forward pass
             self._check_entries()
             self._has_offered = True
         with np.errstate(all="ignore"):
-            # If even the squares have a finite sum, no sum of such gradients can overflow.
-            finite = math.isfinite(self._gradients.write(vector, samples))
+            finite = self._stream.finish(vector, samples)
             return finite and all(buffer.write(vector[place], samples) for buffer, place in self._buffers)
 
+    def gradient_stands(self) -> bool:
+        return self._stream.stands()
+
+    def close(self) -> None:
+        self._stream.close()
+
     def discard(self) -> None:
+        self._stream.discard()
         self._clear_gradients()
         for buffer, _ in self._buffers:
             buffer.revert()
@@ -151,6 +173,10 @@ class TorchReplica:
         return snapshot.dumps(self._state())
 
     def load(self, data: Bytes | bytes) -> None:
+        self._load(data)
+        _return_freed_memory()
+
+    def _load(self, data: Bytes | bytes) -> None:
         self._check_trained()
         own = self._state()
         # Weights are copied into place, so a GPU need not hold them twice.
@@ -229,13 +255,15 @@ class TorchReplica:
         self._cleared_at = _autograd_position()
 
     def _step_optimizer(self, vector: NDArray[Any]) -> None:
-        self._gradients.install(vector, self._clip_norm)
-        with optimizing.as_written():
-            if self._thread_proof:
-                self._optimizer.step()
-            else:
-                optimizing.step_on_one_thread(self._optimizer)
-        self._clear_gradients()
+        try:
+            self._gradients.install(vector, self._clip_norm, optimizing.only_reads_gradients(self._optimizer))
+            with optimizing.as_written():
+                if self._thread_proof:
+                    self._optimizer.step()
+                else:
+                    optimizing.step_on_one_thread(self._optimizer)
+        finally:
+            self._clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
     def _fingerprint(self) -> int:
         """Run the trial, and leave everything as it was found."""
@@ -298,6 +326,12 @@ class TorchReplica:
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
         return self.device.digest([*self._setting(), trained, self._optimizing_state()])
+
+
+def _return_freed_memory() -> None:
+    """A load frees tensors of several times the model's size, whose pages glibc's malloc would keep."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
 
 
 def _fill(tensor: Tensor, values: NDArray[Any]) -> None:

@@ -90,7 +90,9 @@ def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list
         tensors.append(value)
         return ["tensor", len(tensors) - 1]
 
-    return msgspec.json.encode(tree.encode(state, node, canonical=canonical)), tensors
+    text, found = msgspec.json.encode(tree.encode(state, node, canonical=canonical)), tensors.copy()
+    tensors.clear()  # `node` refers to itself, so until a collection it would keep a replaced state alive
+    return text, found
 
 
 def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:

@@ -13,8 +13,10 @@ from headrace.trainer.cuda.digest import Digester
 from headrace.trainer.cuda.gradients import DeviceGradients
 from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.cuda.upload import Upload
+from headrace.trainer.cuda.writer import DeviceWriter
 from headrace.trainer.device import Device
 from headrace.trainer.gradients import Gradients
+from headrace.trainer.writer import Writer
 
 
 class Gpu(Device):
@@ -29,6 +31,10 @@ class Gpu(Device):
 
     def gradients(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool) -> Gradients:
         return DeviceGradients(parameters, sparse, halved, self._pinning)
+
+    def writer(self, gradients: Gradients) -> Writer:
+        assert isinstance(gradients, DeviceGradients)
+        return DeviceWriter(gradients)
 
     def digest(self, state: Any) -> int:
         return self._digester.digest(state)

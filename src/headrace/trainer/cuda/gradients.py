@@ -1,4 +1,4 @@
-"""`Gradients` on a GPU: the vector is laid out, weighted, checked and rounded there, then copied once."""
+"""`Gradients` on a GPU: the vector has a copy there, in which it is weighted, checked and rounded."""
 
 import math
 from typing import Any
@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.trainer.cuda.pinning import Pinning
-from headrace.trainer.gradients import Gradients, as_real
+from headrace.trainer.gradients import Gradients
 
 NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 
@@ -16,31 +16,18 @@ NORM_LANES, FOLDED_LANES = 1 << 22, 1 << 8
 class DeviceGradients(Gradients):
     def __init__(self, parameters: list[Tensor], sparse: set[Tensor], halved: bool, pinning: Pinning) -> None:
         super().__init__(parameters, sparse, halved, pinning.device)
-        self._pinning, self._views = pinning, self._views_of(self._flat)
-        self._wire = torch.empty_like(self._flat, dtype=torch.bfloat16) if self.pairs else self._flat
+        self.pinning = pinning
+        self.flat = torch.zeros(self.count, dtype=self._dtype, device=pinning.device)
+        self.views = self._views_of(self.flat)
+        self.wire = torch.empty_like(self.flat, dtype=torch.bfloat16) if self.pairs else self.flat
 
-    @torch.no_grad()
-    def write(self, out: NDArray[Any], samples: int) -> float:
-        grads = [parameter.grad for parameter in self.parameters]
-        out[self._flags_at : self.elements] = [0 if grad is None else samples for grad in grads]
-        self._flat.zero_()
-        if given := [(v, g) for v, g in zip(self._views, grads, strict=True) if g is not None]:
-            sources = [as_real(grad.to_dense()).to(self._dtype) for _, grad in given]
-            torch._foreach_copy_([view for view, _ in given], sources)
-        self._flat.mul_(samples)
+    def install(self, mean: NDArray[Any], clip_norm: float | None, read_only: bool = False) -> None:
+        self.pinning.upload(self.values_in(mean), self.wire)
         if self.pairs:
-            self._wire.copy_(self._flat)
-        squares = float(torch.linalg.vector_norm(self._flat).square())
-        self._pinning.download(self._wire, out[: self._flags_at])
-        return squares
-
-    def install(self, mean: NDArray[Any], clip_norm: float | None) -> None:
-        self._pinning.upload(mean[: self._flags_at], self._wire)
-        if self.pairs:
-            self._flat.copy_(self._wire)
-        if clip_norm is not None and (scale := clip_norm / (_norm(self._flat) + 1e-6)) < 1:
-            self._flat.mul_(scale)
-        self._hand_out(mean, self._flat.clone())  # an optimizer or a hook may keep them
+            self.flat.copy_(self.wire)
+        if clip_norm is not None and (scale := clip_norm / (_norm(self.flat) + 1e-6)) < 1:
+            self.flat.mul_(scale)
+        self._hand_out(mean, self.flat if read_only else self.flat.clone())
 
 
 def _norm(values: Tensor) -> float:

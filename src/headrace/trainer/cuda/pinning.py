@@ -2,12 +2,14 @@
 
 That memory is a sparse file as large as RAM, and vectors turn up anywhere in the part that is in use.
 So it is registered with CUDA a tract at a time, when a vector first lies there. One copy must not span
-two registrations. Each is over when the call returns, since the stager may then reuse the memory.
+two registrations. An upload is over when its call returns, since the stager may then reuse the memory.
+A download runs on a side stream, and whoever starts one must wait for its event before giving the memory up.
 """
 
 import logging
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 import numpy as np
@@ -21,7 +23,7 @@ from headrace.core.host import NOTHING
 log = logging.getLogger(__name__)
 
 TRACT_BYTES = 16 << 20
-LEAST_BYTES = 256 << 10  # a smaller copy would never repay the pinning of its tract
+LEAST_BYTES = 256 << 10  # a smaller vector would never repay the pinning of its tract
 
 
 class Pinning:
@@ -30,30 +32,57 @@ class Pinning:
         self._memory = NOTHING  # held, so that it stays mapped for as long as it is registered
         self._pinned: set[int] = set()  # the tracts' addresses
         self._refused = False
+        self._api: Any = torch.get_device_module(device)  # a CPU has stand-ins for streams and events
+        self._last_download: Any = None
+
+    @cached_property
+    def _side_stream(self) -> Any:
+        return self._api.Stream(self.device)
 
     def share(self, memory: Bytes) -> None:
+        if self._last_download:
+            self._last_download.synchronize()
         while self._pinned:
             self._call("cudaHostUnregister", self._pinned.pop())
         self._memory = memory
 
-    def download(self, source: Tensor, target: NDArray[Any]) -> None:
-        for on_device, on_host in self._pieces(source, target):
-            on_host.copy_(on_device)
+    def pin(self, array: NDArray[Any]) -> None:
+        """Register the tracts in which it lies, unless that has been done or it is not the stager's."""
+        base, size = self._memory.ctypes.data, len(self._memory)
+        start = array.ctypes.data - base
+        if 0 <= start < size and array.nbytes >= LEAST_BYTES:
+            for tract in range(start // TRACT_BYTES * TRACT_BYTES, start + array.nbytes, TRACT_BYTES):
+                self._pin(base + tract, min(TRACT_BYTES, size - tract))
+
+    def start_download(self, pairs: list[tuple[Tensor, NDArray[Any]]], extra: Tensor) -> tuple[Tensor, Any]:
+        """Queue a copy of each tensor to its array, behind the work that the current stream has now.
+
+        Returns a copy of `extra` on the host, and an event. Nothing may be read before that event is done.
+        """
+        stream, done = self._side_stream, self._api.Event()
+        stream.wait_stream(self._api.current_stream(self.device))
+        with self._api.stream(stream):
+            for source, target in pairs:
+                for on_device, on_host in self._pieces(source, target):
+                    on_host.copy_(on_device, non_blocking=True)
+            copy = extra.to("cpu", non_blocking=True)
+            done.record(stream)
+        if extra.is_cuda:  # or its memory could be handed out again before the side stream has read it
+            extra.record_stream(stream)
+        self._last_download = done
+        return copy, done
 
     def upload(self, source: NDArray[Any], target: Tensor) -> None:
+        self.pin(source)
         for on_device, on_host in self._pieces(target, source):
             on_device.copy_(on_host)
 
     def _pieces(self, tensor: Tensor, array: NDArray[Any]) -> Iterator[tuple[Tensor, Tensor]]:
         """The same bytes of each, in pieces that lie within one tract."""
         on_device, on_host = tensor.view(torch.uint8), torch.from_numpy(array.view(np.uint8))
-        base, size = self._memory.ctypes.data, len(self._memory)
-        start, at = on_host.data_ptr() - base, 0
+        start, at = on_host.data_ptr() - self._memory.ctypes.data, 0
         while at < len(on_host):
-            tract = (start + at) // TRACT_BYTES * TRACT_BYTES
-            if 0 <= start < size and len(on_host) >= LEAST_BYTES:
-                self._pin(base + tract, min(TRACT_BYTES, size - tract))
-            stop = tract + TRACT_BYTES - start
+            stop = ((start + at) // TRACT_BYTES + 1) * TRACT_BYTES - start
             yield on_device[at:stop], on_host[at:stop]
             at = stop
 

@@ -1,0 +1,145 @@
+"""A `Writer` for a GPU, whose hooks only queue work and never wait for it.
+
+A gradient is weighted into the device's own copy of the vector, on the stream that computed it. A side stream
+then copies it to the stager's pinned memory while the backward pass goes on. A range is yielded only once
+that copy's event is done. The device's copy stays as it was sent, so the check at `step` needs no hash: it
+compares the gradients with that copy, and one number comes back to the host.
+"""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from numpy.typing import NDArray
+from torch import Tensor
+
+from headrace.trainer.cuda.gradients import DeviceGradients
+
+GROUP_VALUES = 4 << 20  # gradients are handled in groups of about this size, which bounds the temporaries
+
+
+@dataclass
+class _Copy:
+    """A group of gradients on its way to the host."""
+
+    remembered: dict[int, int | None]  # see `DeviceWriter._remembered`
+    numbers: list[int]
+    squares: Tensor  # their sum of squares, on the host once the copy is done
+    done: Any  # an event
+
+
+class DeviceWriter:
+    def __init__(self, gradients: DeviceGradients) -> None:
+        self._gradients = gradients
+        self._copies: deque[_Copy] = deque()
+        self._done = {number for number, place in enumerate(gradients.places) if not place}
+        # What each one's gradient was multiplied by in the device's vector, or None if it had no gradient.
+        self._remembered: dict[int, int | None] = {}
+        self._probed = False
+        self._probe_passed: bool | None = None
+        self.finite = True
+
+    def probe(self, number: int) -> None:
+        if number not in self._done:
+            self._probed = True
+            self._remembered.update(self._weigh([number], 1))
+
+    def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
+        for group in self._grouped(numbers):
+            self._start(group, vector, samples, remember=True)
+        return self._landed(wait=False)
+
+    def settle(self) -> Iterator[range]:
+        return self._landed(wait=True)
+
+    def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
+        yield from self.settle()
+        if self._probed and self._probe_passed is None:  # what a probe remembered is about to be overwritten
+            self._probe_passed = self.is_unchanged()
+        self.finite = True
+        for group in self._grouped(reversed(range(len(self._gradients.places)))):
+            self._start(group, vector, samples, remember=False)
+        yield from self.settle()
+
+    def has_remembered(self) -> bool:
+        return bool(self._remembered)
+
+    @torch.no_grad()
+    def is_unchanged(self) -> bool:
+        if self._probe_passed is not None:
+            return self._probe_passed
+        gradients, factors = self._gradients, self._remembered
+        if any((factor is None) != (gradients.parameters[n].grad is None) for n, factor in factors.items()):
+            return False
+        given = {number: factor for number, factor in factors.items() if factor is not None}
+        differences: list[Tensor] = []
+        for group in _groups(gradients, list(given)):
+            grads = [grad for grad in map(gradients.dense, group) if grad is not None]
+            now = torch._foreach_mul(grads, [given[n] for n in group])
+            torch._foreach_sub_(now, [gradients.views[n] for n in group])
+            differences += torch._foreach_norm(now, 1)  # unlike squares, these cannot underflow to zero
+        return not differences or float(torch.stack(differences).sum()) == 0
+
+    def _grouped(self, numbers: Iterable[int]) -> Iterator[list[int]]:
+        return _groups(self._gradients, [number for number in numbers if number not in self._done])
+
+    @torch.no_grad()
+    def _weigh(self, numbers: list[int], factor: int) -> dict[int, int | None]:
+        """Put these gradients, times the factor, into the device's vector."""
+        views, grads = self._gradients.views, {number: self._gradients.dense(number) for number in numbers}
+        if missing := [views[number] for number, grad in grads.items() if grad is None]:
+            torch._foreach_zero_(missing)
+        if given := {number: grad for number, grad in grads.items() if grad is not None}:
+            targets = [views[number] for number in given]
+            torch._foreach_copy_(targets, list(given.values()))
+            torch._foreach_mul_(targets, factor)
+        return {number: factor if number in given else None for number in numbers}
+
+    @torch.no_grad()
+    def _start(self, numbers: list[int], vector: NDArray[Any], samples: int, remember: bool) -> None:
+        gradients, factors = self._gradients, self._weigh(numbers, samples)
+        values, runs = gradients.values_in(vector), _runs([gradients.places[number] for number in numbers])
+        squares = torch.stack(torch._foreach_norm([gradients.flat[run] for run in runs])).square().sum()
+        if gradients.pairs:
+            for run in runs:
+                gradients.wire[run].copy_(gradients.flat[run])
+        gradients.pinning.pin(values)  # a copy into memory that is not pinned would hold up the host
+        pieces = [(gradients.wire[run], values[run]) for run in runs]
+        squares, done = gradients.pinning.start_download(pieces, squares)
+        self._copies.append(_Copy(factors if remember else {}, numbers, squares, done))
+
+    def _landed(self, wait: bool) -> Iterator[range]:
+        """A group that is not finite is not yielded, nor are later ones, so `finish` writes them again."""
+        while self._copies and (wait or self._copies[0].done.query()):
+            self._copies[0].done.synchronize()
+            copy = self._copies.popleft()
+            self.finite = self.finite and math.isfinite(float(copy.squares))
+            if self.finite:
+                self._done.update(copy.numbers)
+                self._remembered.update(copy.remembered)
+                yield from (self._gradients.places[number] for number in copy.numbers)
+
+
+def _groups(gradients: DeviceGradients, numbers: list[int]) -> Iterator[list[int]]:
+    group: list[int] = []
+    size = 0
+    for number in numbers:
+        group.append(number)
+        size += len(gradients.places[number])
+        if size >= GROUP_VALUES:
+            yield group
+            group, size = [], 0
+    if group:
+        yield group
+
+
+def _runs(places: list[range]) -> list[slice]:
+    """Neighbours are joined, so that they need only one copy."""
+    runs: list[slice] = []
+    for place in sorted(places, key=lambda place: place.start):
+        start = runs.pop().start if runs and runs[-1].stop == place.start else place.start
+        runs.append(slice(start, place.stop))
+    return runs
