@@ -49,8 +49,18 @@ def is_gone(process):
 def test_every_library_gets_the_users_thread_count_or_else_its_share(tmp_path, monkeypatch, given, threads):
     for variable in THREAD_VARIABLES:
         monkeypatch.delenv(variable, raising=False)
-    env = Children(tmp_path, 5, given).trainer("trainer-0", SLEEP, "node").env
+    env = Children(tmp_path, 5, given).trainer("trainer-0", SLEEP, "node", 0).env
     assert "".join(env[variable] for variable in THREAD_VARIABLES) == threads
+
+
+def test_trainers_have_a_local_rank_each_and_a_newcomer_takes_one_that_is_free(tmp_path, monkeypatch):
+    monkeypatch.setenv("LOCAL_RANK", "9")
+    show = ["sh", "-c", "echo GPU $LOCAL_RANK; test $HEADRACE_NAME = trainer-1 || exec sleep 300"]
+    with headrace.LocalRun(tmp_path, training=show, trainers=3, stagers=2, wrap=asleep) as run:
+        until(lambda: run.exit_codes().get("trainer-1") == 0)
+        names = [*(f"trainer-{index}" for index in range(3)), run.add_trainer(), run.add_trainer()]
+        until(lambda: all("GPU" in run.log_tail(name) for name in names))
+        assert [int(run.log_tail(name).split()[-1]) for name in names] == [0, 1, 2, 1, 3]
 
 
 def test_each_process_is_told_who_and_where_it_is(tmp_path):

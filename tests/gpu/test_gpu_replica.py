@@ -5,7 +5,7 @@ import pytest
 import torch
 from torch import optim
 
-from headrace.trainer.cuda.gpu import Gpu
+from headrace.trainer.cuda.gpu import Gpu, warn_of_a_shared_gpu
 from headrace.trainer.evaluation import score
 from headrace.trainer.replica import TorchReplica
 from tests.trainer.test_replica import Zoo, make, mlp
@@ -105,6 +105,17 @@ def test_a_model_that_is_partly_on_the_host_trains_too(gpu):
     before = pairs[0][1].digest()
     train(pairs, gpu)
     assert before != pairs[0][1].digest() == pairs[1][1].digest()
+
+
+@pytest.mark.parametrize(
+    ("local_rank", "index", "gpus", "warns"),
+    [(1, 0, 2, True), (1, 1, 2, False), (0, 0, 2, False), (1, 0, 1, False)],
+)
+def test_a_trainer_that_ignores_its_local_rank_is_warned(monkeypatch, caplog, local_rank, index, gpus, warns):
+    monkeypatch.setenv("LOCAL_RANK", str(local_rank))
+    monkeypatch.setattr(torch.cuda, "device_count", lambda: gpus)
+    warn_of_a_shared_gpu(torch.device("cuda", index))
+    assert ("set_device" in caplog.text) == warns
 
 
 def test_a_loop_inside_autocast_uses_the_new_weights(device):

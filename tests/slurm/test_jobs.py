@@ -147,10 +147,10 @@ def test_a_check_that_no_node_ran_has_not_passed(site, tmp_path):
 def test_trainers_share_out_the_gpus_and_fail_the_job_if_all_keep_failing(site, tmp_path):
     user = User(site, tmp_path, nodes=1)
     user.edit("job.sbatch", "\npython=", "\nexport CUDA_VISIBLE_DEVICES=4,7\npython=")
-    broken = "sh -c 'echo $HEADRACE_NAME had GPU $CUDA_VISIBLE_DEVICES; exit 3'"
+    broken = "sh -c 'echo $HEADRACE_NAME had GPU $LOCAL_RANK of $CUDA_VISIBLE_DEVICES; exit 3'"
     state, said = user.await_end(user.submit(1, "--training", broken, "--trainers-per-node=2"))
     assert state == "FAILED"
-    assert "trainer-node1-0 had GPU 4\n" in said and "trainer-node1-1 had GPU 7\n" in said
+    assert "trainer-node1-0 had GPU 0 of 4,7\n" in said and "trainer-node1-1 had GPU 1 of 4,7\n" in said
     assert "Every trainer keeps failing" in said
 
 

@@ -18,6 +18,7 @@ from torch import nn, optim
 
 from headrace.trainer import streaming
 from headrace.trainer.cuda.gpu import Gpu
+from headrace.trainer.cuda.pinning import Pinning
 from headrace.trainer.forecast import WINDOW_STEPS
 from headrace.trainer.gradients import as_real
 from headrace.trainer.replica import TorchReplica
@@ -75,12 +76,17 @@ class Loop:
     def backward(self):
         self.loss().backward()
 
+    def drain(self):
+        """Announce what the hooks began, as `Trainer.step` does while a GPU is busy."""
+        while self.replica.poll_hooks() and self.device.type == "cuda":
+            pass
+
     def step(self, *parts):
         """Returns whether the gradient was finite."""
         self.begin()
         for part in parts or [self.backward]:
             part()
-        self.replica.drain_hooks()
+        self.drain()
         self.early.append(self.sink.announced.mean())
         finite = self.replica.write_gradient(self.sink.vector, SAMPLES)
         if finite and not self.replica.gradient_stands():
@@ -172,7 +178,7 @@ def test_a_layer_is_on_its_way_before_the_one_below_it_is_computed(loop_of):
     loop, seen = loop_of(), []
 
     def look(_):
-        loop.replica.drain_hooks()
+        loop.drain()
         seen.append(loop.sink.announced.mean())
 
     loop.model[0].weight.register_hook(look)
@@ -323,7 +329,7 @@ def test_a_slot_that_comes_late_is_caught_up_with_and_one_that_goes_is_left_alon
     loop.begin()
     loop.sink.is_open = not opens
     loop.backward()
-    loop.replica.drain_hooks()
+    loop.drain()
     assert loop.sink.announced.mean() == pytest.approx(early, abs=0.01)
     assert loop.replica.write_gradient(loop.sink.vector, SAMPLES) and loop.replica.gradient_stands()
     assert loop.sink.whole().tobytes() == loop.expected().tobytes()
@@ -378,7 +384,7 @@ def test_copies_of_the_model_have_no_hooks(loop_of):
     loop.begin()
     for twin in (copy.deepcopy(loop.model), pickle.loads(pickle.dumps(loop.model)), saved):
         loop.loss(twin).backward()
-    loop.replica.drain_hooks()
+    loop.drain()
     assert not loop.sink.calls
 
 
@@ -391,6 +397,56 @@ def test_with_no_sink_hooks_do_nothing_and_all_is_written_at_step(loop_of):
     assert (loop.sink.vector.view(np.uint8) == 0xFF).all()
     assert loop.replica.write_gradient(loop.sink.vector, SAMPLES) and loop.replica.gradient_stands()
     assert not loop.sink.calls and loop.sink.vector.tobytes() == loop.expected().tobytes()
+
+
+def test_on_a_gpu_a_hook_does_not_wait_and_nothing_is_announced_before_its_copy_is_done():
+    if not torch.cuda.is_available():
+        pytest.skip("PyTorch finds no CUDA GPU here")
+    loop = Loop(layers(), torch.device("cuda:0"))
+    loop.run(3)  # the slot is pinned, and every kernel has been loaded
+    weight(loop).register_hook(lambda _: torch.cuda._sleep(1 << 30))  # about half a second
+
+    def look():
+        assert loop.replica.device.busy() and loop.sink.announced.mean() < 0.51
+
+    loop.run(2, loop.backward, look)
+    loop.replica.device.share(np.empty(0, np.uint8))
+    assert loop.resends == 0 and loop.early[-1] > 0.99
+
+
+def test_a_copy_that_is_under_way_is_not_announced_and_ends_before_its_slot_is_given_up(monkeypatch):
+    """With a CPU's copies made to happen only when they are waited for, as a busy GPU's do."""
+    device, start_download, queue = torch.device("cpu"), Pinning.start_download, []
+
+    class Late:
+        def __init__(self, *arguments):
+            self.arguments = arguments
+            queue.append(self)
+
+        def query(self):
+            return self not in queue
+
+        def synchronize(self):
+            while self in queue:
+                start_download(*queue.pop(0).arguments)
+
+    monkeypatch.setattr("headrace.trainer.replica.device_of", lambda _: Gpu(device))
+    monkeypatch.setattr(Pinning, "_pin", lambda *_: None)
+    monkeypatch.setattr(Pinning, "start_download", lambda *arguments: (arguments[-1], Late(*arguments)))
+    loop = Loop(layers(), device)
+
+    def look():
+        assert len(queue) == 4 and not loop.sink.calls
+        queue[1].synchronize()
+        loop.replica.poll_hooks()
+        assert loop.sink.announced.mean() == pytest.approx(0.5, abs=0.01)
+
+    loop.run(1)
+    loop.run(1, loop.backward, look)
+    loop.begin()
+    loop.backward()
+    loop.replica.begin_gradient(None)
+    assert not queue and not loop.sink.calls and loop.resends == 0
 
 
 def test_a_large_tensor_is_announced_in_parts():

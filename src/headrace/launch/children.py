@@ -37,9 +37,10 @@ class Children:
         """A feeder or a stager."""
         return self.process(name, self._verb(role, "--node", node), node, is_role=True)
 
-    def trainer(self, name: str, argv: list[str], node: str) -> Child:
+    def trainer(self, name: str, argv: list[str], node: str, local_rank: int) -> Child:
+        """`local_rank` numbers the trainers of one machine. As under torchrun, each picks its GPU by it."""
         child = self.process(name, argv, node)
-        child.env["HEADRACE_NAME"] = name
+        child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank)}
         return child
 
     def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:

@@ -102,7 +102,7 @@ class LocalRun:
                 *(self._make.keeper(index, to_reopen) for index in range(self._keepers)),
                 *(self._make.role("stager", f"stager-{i}", f"stager-{i}") for i in range(self._stagers)),
                 *(self._make.role("feeder", f"feeder-{i}", f"feeder-{i}") for i in range(self._feeders)),
-                *(self._trainer(i, i * self._stagers // self._trainers) for i in range(self._trainers)),
+                *(self._trainer(i, i * self._stagers // self._trainers, i) for i in range(self._trainers)),
             )
             if self._ranks:
                 self._await_roles(opened, to_reopen)
@@ -138,7 +138,9 @@ class LocalRun:
         """`name` is its HEADRACE_NAME, which may be taken already; the process is always trainer-N."""
         if not self._training or not 0 <= stager < self._stagers:
             raise ValueError(f"Give LocalRun a training command, and a stager below {self._stagers}.")
-        child = self._trainer(len(self._all("trainer")), stager, name)
+        trainers = self._all("trainer")
+        taken = {int(trainer.env["LOCAL_RANK"]) for trainer in trainers if not trainer.done}
+        child = self._trainer(len(trainers), stager, min(set(range(len(taken) + 1)) - taken), name)
         self._supervisor.add(child)
         return child.name
 
@@ -232,8 +234,8 @@ class LocalRun:
         except OSError:  # it is down
             return False
 
-    def _trainer(self, index: int, stager: int, name: str | None = None) -> Child:
-        child = self._make.trainer(f"trainer-{index}", self._training, f"stager-{stager}")
+    def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
+        child = self._make.trainer(f"trainer-{index}", self._training, f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
         return child
 

@@ -121,12 +121,13 @@ class TorchReplica:
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._stream.begin(sink)
 
-    def drain_hooks(self) -> None:
-        """On a GPU, hooks run long before their gradients exist. Announce each as it reaches the host.
+    def poll_hooks(self) -> bool:
+        """Announce the hooks' copies that have reached the host. Returns whether any is still under way.
 
-        Call it before anything else that waits for the backward pass, or nothing is sent until that ends.
+        On a GPU, hooks run long before their gradients exist. So call this in a loop before anything else
+        waits for the backward pass, or nothing is sent until that ends.
         """
-        self._stream.drain()
+        return self._stream.poll()
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         self._check_trained()

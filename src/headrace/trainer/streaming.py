@@ -109,16 +109,18 @@ class GradientStream:
         with self._lock:
             last, self._pending = self._pending, None
             if last:
-                for _ in last.writer.settle():
+                for _ in last.writer.landed(wait=True):
                     pass
             if sink is not None:
                 self._pending = _Pending(self._gradients, self._new_writer(), sink, self._backoff.mode)
 
-    def drain(self) -> None:
-        """Announce each copy that a hook began as soon as it ends, and return after the last."""
+    def poll(self) -> bool:
+        """Announce the copies that hooks began and that have ended. Returns whether any has not."""
         with self._lock:
-            if (pending := self._pending) and pending.slot and not pending.discarded:
-                pending.announcer.announce(pending.writer.settle())
+            if (pending := self._pending) is None or pending.discarded:
+                return False
+            pending.announcer.announce(pending.writer.landed(wait=False))
+            return pending.writer.is_copying()
 
     def finish(self, vector: NDArray[Any], samples: int) -> bool:
         """Write all that the hooks have not. False if some of that is not finite."""

@@ -34,8 +34,10 @@ class Writer(Protocol):
     def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
         """Write these gradients times `samples`, and remember them. It stops at one that is not finite."""
 
-    def settle(self) -> Iterator[range]:
-        """Wait for the copies that `stream` began and did not see to their end."""
+    def landed(self, wait: bool) -> Iterator[range]:
+        """Of the copies that `stream` left under way, those that have ended; with `wait`, all."""
+
+    def is_copying(self) -> bool: ...
 
     def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
         """Write all the values that have not been yielded yet."""
@@ -60,8 +62,11 @@ class HostWriter:
     def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
         return self._write(numbers, vector, samples, remember=True)
 
-    def settle(self) -> Iterator[range]:
+    def landed(self, wait: bool) -> Iterator[range]:
         return iter(())
+
+    def is_copying(self) -> bool:
+        return False
 
     def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
         # Last first, as a backward pass goes: the other trainers' hooks have sent those pieces already.

@@ -106,9 +106,6 @@ def _children(run: Run, brief: Brief, node: str) -> list[Child]:
         children.append(make.role("feeder", f"feeder-{label}", socket.gethostname()))
     if node in placement.trainers:
         children.append(make.role("stager", f"stager-{label}", label))
-        gpus = os.environ.get("CUDA_VISIBLE_DEVICES", "")
         for index in range(brief.trainers_per_node):
-            children.append(trainer := make.trainer(f"trainer-{label}-{index}", brief.training, label))
-            if gpus:
-                trainer.env["CUDA_VISIBLE_DEVICES"] = gpus.split(",")[index % len(gpus.split(","))]
+            children.append(make.trainer(f"trainer-{label}-{index}", brief.training, label, index))
     return children

@@ -1,5 +1,7 @@
 """The `Device` of a model whose parameters are all on one CUDA device."""
 
+import logging
+import os
 from collections.abc import Iterable
 from functools import cached_property
 from typing import Any
@@ -17,6 +19,8 @@ from headrace.trainer.cuda.writer import DeviceWriter
 from headrace.trainer.device import Device
 from headrace.trainer.gradients import Gradients
 from headrace.trainer.writer import Writer
+
+log = logging.getLogger(__name__)
 
 
 class Gpu(Device):
@@ -51,4 +55,18 @@ class Gpu(Device):
 
 def device_of(parameters: Iterable[Tensor]) -> Device:
     places = {parameter.device for parameter in parameters}
-    return Gpu(*places) if [place.type for place in places] == ["cuda"] else Device()
+    if [place.type for place in places] != ["cuda"]:
+        return Device()
+    warn_of_a_shared_gpu(*places)
+    return Gpu(*places)
+
+
+def warn_of_a_shared_gpu(device: torch.device) -> None:
+    """A script that only calls `.cuda()` puts every trainer of a node on its first GPU, and still runs."""
+    local_rank = os.environ.get("LOCAL_RANK", "")
+    if device.index == 0 and local_rank.isdecimal() and int(local_rank) % torch.cuda.device_count():
+        log.warning(
+            "This trainer has LOCAL_RANK=%s but its model is on GPU 0, which it probably shares: call "
+            'torch.cuda.set_device(int(os.environ["LOCAL_RANK"])) before moving the model.',
+            local_rank,
+        )

@@ -50,19 +50,30 @@ class DeviceWriter:
     def stream(self, numbers: Iterable[int], vector: NDArray[Any], samples: int) -> Iterator[range]:
         for group in self._grouped(numbers):
             self._start(group, vector, samples, remember=True)
-        return self._landed(wait=False)
+        return self.landed(wait=False)
 
-    def settle(self) -> Iterator[range]:
-        return self._landed(wait=True)
+    def landed(self, wait: bool) -> Iterator[range]:
+        """A group that is not finite is not yielded, nor are later ones, so `finish` writes them again."""
+        while self._copies and (wait or self._copies[0].done.query()):
+            self._copies[0].done.synchronize()
+            copy = self._copies.popleft()
+            self.finite = self.finite and math.isfinite(float(copy.squares))
+            if self.finite:
+                self._done.update(copy.numbers)
+                self._remembered.update(copy.remembered)
+                yield from (self._gradients.places[number] for number in copy.numbers)
+
+    def is_copying(self) -> bool:
+        return bool(self._copies)
 
     def finish(self, vector: NDArray[Any], samples: int) -> Iterator[range]:
-        yield from self.settle()
+        yield from self.landed(wait=True)
         if self._probed and self._probe_passed is None:  # what a probe remembered is about to be overwritten
             self._probe_passed = self.is_unchanged()
         self.finite = True
         for group in self._grouped(reversed(range(len(self._gradients.places)))):
             self._start(group, vector, samples, remember=False)
-        yield from self.settle()
+        yield from self.landed(wait=True)
 
     def has_remembered(self) -> bool:
         return bool(self._remembered)
@@ -110,17 +121,6 @@ class DeviceWriter:
         pieces = [(gradients.wire[run], values[run]) for run in runs]
         squares, done = gradients.pinning.start_download(pieces, squares)
         self._copies.append(_Copy(factors if remember else {}, numbers, squares, done))
-
-    def _landed(self, wait: bool) -> Iterator[range]:
-        """A group that is not finite is not yielded, nor are later ones, so `finish` writes them again."""
-        while self._copies and (wait or self._copies[0].done.query()):
-            self._copies[0].done.synchronize()
-            copy = self._copies.popleft()
-            self.finite = self.finite and math.isfinite(float(copy.squares))
-            if self.finite:
-                self._done.update(copy.numbers)
-                self._remembered.update(copy.remembered)
-                yield from (self._gradients.places[number] for number in copy.numbers)
 
 
 def _groups(gradients: DeviceGradients, numbers: list[int]) -> Iterator[list[int]]:
