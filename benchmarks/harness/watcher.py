@@ -64,7 +64,7 @@ class Watcher(Sweeper):
         total = 0
         for _, pid in self._processes():
             with suppress(FileNotFoundError, ProcessLookupError):
-                total += _sum_bytes(f"/proc/{pid}/smaps_rollup", ("Pss_Anon:", "Pss_Shmem:"))
+                total += pss_bytes(pid)
         return total
 
     def _watch(self) -> None:
@@ -103,6 +103,11 @@ class Watcher(Sweeper):
         for role, pid in found:  # grows as it goes
             found += [("etcd" if role == "keeper" else role, child) for child in children[pid]]
         return found
+
+
+def pss_bytes(pid: int) -> int:
+    """A process's anonymous memory, and its share of the shared memory that it has touched."""
+    return _sum_bytes(f"/proc/{pid}/smaps_rollup", ("Pss_Anon:", "Pss_Shmem:"))
 
 
 def _read_descriptors(pid: int, shared: dict[tuple[int, int], int]) -> int:
