@@ -169,6 +169,8 @@ while time.monotonic() < rest_at: pass
 print("done"), time.sleep(300)
 """
     with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", script], stagers=0) as run:
+        wait_until(lambda: run.status().get("live") and headrace.Ledger.open(tmp_path).endings())
+        headrace.stop(tmp_path, patience_s=0)  # the stream stays open for as long as the rank lives
         wait_until(lambda: run.closed)
         (tmp_path / "closed").touch()
         run.wait()

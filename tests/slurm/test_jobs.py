@@ -12,6 +12,7 @@ import pytest
 
 import headrace
 from headrace.launch.ports import free_keepers
+from tests.cli.programs import SAMPLES, simulation, training
 from tests.system.rig import HEADRACE, Rig, until
 
 needs_mpi = pytest.mark.skipif(not ctypes.util.find_library("mpi"), reason="needs Open MPI")
@@ -109,8 +110,18 @@ def test_the_script_runs_on_one_node_and_a_failing_simulation_fails_the_job(site
     state, said = user.await_end(user.submit(1, "--simulation", broken, "--restarts=1"))
     assert state == "FAILED"
     assert "simulation keeps exiting with 3" in said and "broken at start 2" in said
+    assert user.status()["verdict"]["headline"] == "The simulation failed"
     second = user.bring_home(keepers=1)
     assert second.closed and second.audit() == [] and second.committed >= first.committed
+
+
+def test_the_stream_stays_open_between_one_producer_and_the_next(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# ranks = 0", "ranks = 1")
+    programs = "--simulation", shlex.join(simulation(producers=2)), "--training", shlex.join(training())
+    state, said = user.await_end(user.submit(1, *programs))
+    assert state == "COMPLETED", said
+    assert user.bring_home(keepers=1).totals()["used"] == 2 * SAMPLES
 
 
 @needs_mpi
@@ -129,8 +140,8 @@ def test_a_simulation_has_finished_only_if_its_tasks_ran(site, tmp_path):
 
     options = shlex.join(["--task-epilog", str(epilog), "--ntasks=3", "--ntasks-per-node=3"])
     state, said = user.await_end(user.submit(1, "--simulation=true", f"--srun={options}"))
-    assert state == "COMPLETED", said
-    assert said.count("Starting the simulation") == 1
+    assert "The simulation has finished" in said and said.count("Starting the simulation") == 1
+    assert state == "FAILED" and "Nothing was trained on" in said  # as it put no sample
     assert sorted(epilog.with_suffix(".ran").read_text().split()) == ["0", "1", "2"]
 
 

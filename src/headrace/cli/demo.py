@@ -32,7 +32,7 @@ MARK = ".demo"  # a file that shows a directory to be the demo's own, and so saf
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:
-    """Whether the promises held."""
+    """Whether the run succeeded and the promises held."""
     if not all(map(find_spec, ("torch", "safetensors", "matplotlib"))):
         raise HeadraceError("The demo needs PyTorch and Matplotlib: run `pip install 'headrace[demo]'`.")
     _clear(directory)
@@ -64,6 +64,9 @@ def demo(directory: Path, seconds: float, console: Console) -> bool:
     console.rule("Audit")
     ledger = headrace.Ledger.open(directory)
     held = report.audit(ledger, console)
+    if not (seen := headrace.overview(directory))["succeeded"]:
+        console.print(seen["verdict"]["sentence"], style="bold red")
+        return False
     console.rule("Result")
     _show_result(ledger, directory, console)
     return held

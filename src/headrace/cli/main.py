@@ -108,7 +108,10 @@ def run(
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
 ) -> None:
-    """Run everything on this machine. In a directory that has a run already, resume it."""
+    """Run everything on this machine. In a directory that has a run already, resume it.
+
+    Exits with 0 only if the simulation ended normally or was stopped on request, and a gradient was applied.
+    """
     from headrace.cli.follow import follow
     from headrace.watch.terminal import render
 
@@ -132,12 +135,12 @@ def run(
     with local:
         for _ in follow(local, console):
             pass
-    console.print(render(headrace.overview(run_dir), console.width))
-    for name, code in local.exit_codes().items():
-        # Those that the launcher ended itself, after the run had closed, went by a signal.
-        if name.startswith(("rank", "trainer")) and 0 < code <= 128:
-            console.print(f"{name} exited with {code}:\n{local.log_tail(name)}", style="red")
-            raise typer.Exit(1)
+    seen, failures = headrace.overview(run_dir), local.failures()
+    console.print(render(seen, console.width))
+    for name, how in list(failures.items())[:1]:
+        console.print(f"{how}:\n{local.log_tail(name)}", style="red")
+    if failures or not seen["succeeded"]:
+        raise typer.Exit(1)
 
 
 app.command()(slurm)
@@ -223,7 +226,7 @@ def tensorboard(
 def stop(
     run_dir: RunDir,
     patience_s: Annotated[
-        float, Option(min=0, help="Give up draining after this long with no new version.")
+        float, Option(min=0, help="Drain for at most this long. What is left is reported as dropped.")
     ] = 30,
     wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
 ) -> None:
@@ -246,6 +249,11 @@ def export(
 
     source, output = Source.with_records(Run.open(run_dir)), output or run_dir / "model.pt"
     commit = source.head.commit if source.head else None
+    if commit and commit.file.number == 0:
+        raise HeadraceError(
+            "The only checkpoint holds the untrained weights of version 0: wait for the next if the run is "
+            "training, or else see `headrace status` for why it did not."
+        )
     write_weights(weights_of(commit, source.checkpoint), output)
     assert commit is not None
     print(f"Wrote version {commit.file.number} to {output}.")
@@ -273,6 +281,9 @@ def keeper(
     run_dir: RunDir,
     index: Annotated[int, Option(min=0, help="Which of run.keepers this is.")] = 0,
     resume: Annotated[bool, Option("--resume", help="Open the run again, if it has closed.")] = False,
+    hold: Annotated[
+        Path | None, Option(metavar="FILE", help="While it exists, finished ranks do not end the stream.")
+    ] = None,
 ) -> None:
     """Decide versions, and keep the ledger and checkpoints."""
     from headrace.keeper.service import run_keeper
@@ -281,7 +292,7 @@ def keeper(
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
     _allow_descriptors()
-    run_keeper(run, index, resume)
+    run_keeper(run, index, resume, hold)
 
 
 @app.command(rich_help_panel=ROLES)

@@ -68,6 +68,7 @@ class Books(Struct):
     phase: Phase = Phase.RUNNING  # as entered; the head has it once it is durable
     keep_rate: float = 1.0
     stop_patience_s: float | None = None
+    stop_deadline: float | None = None  # a time of day
     scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
 
@@ -149,7 +150,7 @@ class Books(Struct):
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
-                    self.keep_rate, self.stop_patience_s = 1.0, None
+                    self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS

@@ -13,6 +13,7 @@ from typing import Literal
 
 import msgspec
 from msgspec import Struct, field
+from pyroaring import BitMap
 
 from headrace.core.records import Entry, Page, Phase, PhaseChange, Remembered, Version, inflate
 from headrace.core.vitals import Activity, TrainerVitals, Vitals
@@ -167,6 +168,31 @@ class Scene(Struct):
     sockets: dict[str, tuple[int, int]] = field(default_factory=dict)  # a role's busiest: now, and ever
 
 
+class SinceOpened(Struct, array_like=True):
+    """What decides whether a run has succeeded, counted from when it was begun or last resumed."""
+
+    offered: bool = False
+    updated: bool = False  # a gradient was applied
+    stopping: bool = False  # the stream has ended, so a rank that is killed now has not failed
+    failed: bytes = BitMap().serialize()
+
+    @property
+    def failed_ranks(self) -> list[int]:
+        """Those that died or aborted, and have not started again."""
+        return list(BitMap.deserialize(self.failed))
+
+    def enter(self, entry: Entry) -> None:
+        if isinstance(entry, Page):
+            self.offered |= entry.counts.get("offered", 0) > 0
+            if entry.opened_ranks or entry.finished_ranks or entry.failed_ranks:
+                failed = BitMap.deserialize(self.failed) - BitMap(entry.opened_ranks + entry.finished_ranks)
+                self.failed = (failed | BitMap(() if self.stopping else entry.failed_ranks)).serialize()
+        elif isinstance(entry, Version):
+            self.updated |= entry.decision.restores is None
+        elif isinstance(entry, PhaseChange):
+            self.stopping = entry.phase is not Phase.RUNNING
+
+
 class Chronicle(Struct):
     blocks: Blocks = field(default_factory=Blocks)
     coverage: Coverage = field(default_factory=Coverage)
@@ -175,8 +201,12 @@ class Chronicle(Struct):
     pace: Pace = field(default_factory=Pace)
     restores: list[int] = field(default_factory=list)
     scene: Scene = field(default_factory=Scene)
+    since_opened: SinceOpened = field(default_factory=SinceOpened)
 
     def enter(self, entry: Entry) -> None:
+        if isinstance(entry, PhaseChange) and entry.phase is Phase.RUNNING:
+            self.since_opened = SinceOpened()
+        self.since_opened.enter(entry)
         if isinstance(entry, Page):
             for rank, step, offered, kept, blocked_ms in entry.puts:
                 self.blocks.add(blocked_ms, step, rank)

@@ -94,6 +94,7 @@ class Diary:
     def _close_page(self) -> None:
         # A rank that finished and opened again on one page is open.
         finished: dict[int, bool] = {}
+        failed: set[int] = set()
         scores = []
         relayed = []
         for row in self._rows:
@@ -101,8 +102,11 @@ class Diary:
                 continue
             if isinstance(row, RankOpened):
                 finished[row.rank] = False
+                failed.discard(row.rank)
             elif isinstance(row, RankClosed) and row.how == "finished":
                 finished[row.rank] = True
+            elif isinstance(row, RankClosed) and row.how != "rewound":
+                failed.add(row.rank)
             elif isinstance(row, Evaluated):
                 scores.append(row)
             elif isinstance(row, Relayed):
@@ -119,6 +123,7 @@ class Diary:
             relayed=tuple(relayed),
             puts=tuple(self._puts.values()),
             complete_to=self.complete_to,
+            failed_ranks=tuple(sorted(failed)),
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES

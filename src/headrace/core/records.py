@@ -206,6 +206,7 @@ class Page(Record):
     puts: tuple[Put, ...] = ()  # for the chronicle
     # A feeder's pages, up to this one, name every rank that had come to it when this segment was filed.
     complete_to: Natural = 0
+    failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again on this page
 
 
 # Entries, written by the active keeper.

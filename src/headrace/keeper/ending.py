@@ -1,10 +1,12 @@
 """How a run ends: drain the stream, commit, let everybody sign off, close the ledger."""
 
 import logging
+import math
 from collections.abc import Callable
 
 from headrace.core.config import Config
 from headrace.core.host import Host
+from headrace.core.messages import Stop
 from headrace.core.records import Phase, PhaseChange
 from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.feeders import Feeders
@@ -29,7 +31,10 @@ class Ending:
         checkpoints: Checkpoints,
         config: Config,
         clock: Callable[[], float],
+        held_open: Callable[[], bool],
     ) -> None:
+        """`held_open` is true while the simulation's processes live, as a finished rank may open again."""
+        self._held_open = held_open
         self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
         self._feeders, self._checkpoints, self._config, self._clock = feeders, checkpoints, config, clock
         self.last_samples = False
@@ -46,15 +51,23 @@ class Ending:
     def out_of_patience(self) -> bool:
         patience_s = self._scribe.books.stop_patience_s
         still_since = max(self._rounds.decided_at, self._asked_at)
-        return patience_s is not None and self._clock() - still_since > patience_s
+        return self._past_deadline or (patience_s is not None and self._clock() - still_since > patience_s)
 
-    def stop(self, patience_s: float, drain: bool) -> None:
-        books = self._scribe.books
+    @property
+    def _past_deadline(self) -> bool:
+        """By the time of day, so that a keeper that takes over keeps to the same deadline."""
+        deadline = self._scribe.books.stop_deadline
+        return deadline is not None and self._host.wall() >= deadline
+
+    def stop(self, request: Stop) -> None:
+        books, patience_s = self._scribe.books, request.patience_s
+        if request.deadline_s is not None:
+            books.stop_deadline = min(self._host.wall() + request.deadline_s, books.stop_deadline or math.inf)
         if books.stop_patience_s is None or patience_s < books.stop_patience_s:
             books.stop_patience_s, self._asked_at = patience_s, self._clock()
         if books.phase is Phase.RUNNING:
             self.change_phase(Phase.DRAINING)
-        self._drain &= drain
+        self._drain &= request.drain
 
     def change_phase(self, phase: Phase) -> None:
         log.info("The run is %s", phase)
@@ -68,7 +81,8 @@ class Ending:
             return
         if books.phase is Phase.RUNNING:
             ranks = self._config.simulation.ranks
-            if ranks and books.count_ranks().finished >= ranks and not self._feeders.open_ranks:
+            finished = ranks and books.count_ranks().finished >= ranks and not self._feeders.open_ranks
+            if finished and not self._held_open():
                 self.change_phase(Phase.DRAINING)
         elif books.phase is Phase.DRAINING:
             self._rounds.frozen |= self._has_drained() or self.out_of_patience or not self._drain

@@ -34,8 +34,9 @@ class Keeper(Receiver):
         resume: bool,
         on_closed: Callable[[], None],
         store_error: Callable[[], str] = lambda: "",
+        held_open: Callable[[], bool] = lambda: False,
     ) -> None:
-        self._store_error = store_error
+        self._store_error, self._held_open = store_error, held_open
         self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
         self._peers = Peers(host, disk, config.run.keepers, index)
         self._peers.resume = resume
@@ -85,6 +86,7 @@ class Keeper(Receiver):
             self._config,
             contents,
             self._term_reopens,
+            self._held_open,
         )
 
     def _tick(self) -> None:

@@ -1,7 +1,9 @@
 """The keeper's process, with its etcd member beside it."""
 
 import contextlib
+import os
 import sys
+from collections.abc import Callable
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
@@ -23,7 +25,8 @@ MAX_LINKS = FANOUT + 24
 LOOK_EVERY_S = 1.0
 
 
-def run_keeper(run: Run, index: int, resume: bool) -> None:
+def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> None:
+    """While the file `hold` exists, the stream does not end just because every rank has finished."""
     keepers = run.config.run.keepers
     if not 0 <= index < len(keepers):
         raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
@@ -32,15 +35,17 @@ def run_keeper(run: Run, index: int, resume: bool) -> None:
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
         settle(run, index)
-        _serve(run, index, resume)
+        _serve(run, index, resume, lambda: hold is not None and os.path.exists(hold))
 
 
-def _serve(run: Run, index: int, resume: bool) -> None:
+def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
     world, member = RealHost(run), Member(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
     store = Gateway(run, index, world)
-    keeper = Keeper(world, store, disk, run.config, index, resume, world.stop, lambda: member.error)
+    keeper = Keeper(
+        world, store, disk, run.config, index, resume, world.stop, lambda: member.error, held_open
+    )
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     Tidying(world, lambda: keeper.term.scribe.head.term if keeper.term else None)
     _exit_without(run.keeper_lock(index), world, keeper)

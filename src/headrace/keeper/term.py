@@ -62,6 +62,7 @@ class Term:
         config: Config,
         contents: Contents,
         reopen: bool,
+        held_open: Callable[[], bool],
     ) -> None:
         self._host = host = TermHost(world)
         self._store, self._reopen = store, reopen
@@ -73,7 +74,9 @@ class Term:
         self._monitor = Monitor(host, scribe, vault, roster, rounds, self._feeders, clock)
         self._orders = Orders(host, scribe, roster, rounds, clock, self._monitor.hear)
         self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
-        self._ending = Ending(host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock)
+        self._ending = Ending(
+            host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock, held_open
+        )
         self._pace = Pace(roster, rounds)
         self._serving = False
         self._phase = scribe.head.phase
@@ -104,7 +107,7 @@ class Term:
         else:
             link.receiver = Receiver()  # each answer costs a swap in etcd, so a link gets only one
             if isinstance(message, Stop):
-                self._ending.stop(message.patience_s, message.drain)
+                self._ending.stop(message)
             # A keeper that has been replaced without knowing it must not answer from the past.
             self.scribe.confirm(lambda: self._answer(link, isinstance(message, Ask) and message.chronicle))
 

@@ -15,6 +15,10 @@ from headrace.ledger.vigil import last_close
 from headrace.wire.run import Run
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
+# A launcher keeps this file in the run directory until the simulation's processes have exited. Until then
+# its keepers leave the stream open, as a rank that has closed one Producer may open another. It is a file
+# because a launcher may have no route to the keepers, and because a keeper that takes over must know too.
+HOLD_FILE = "simulating"
 
 
 @dataclass
@@ -26,7 +30,8 @@ class Children:
 
     def keeper(self, index: int, to_reopen: FileRef | None, node: str = "") -> Child:
         """`to_reopen` is the close that the run had come to before this launch, if any."""
-        name, argv = f"keeper-{index}", self._verb("keeper", "--index", str(index))
+        name = f"keeper-{index}"
+        argv = self._verb("keeper", "--index", str(index), "--hold", str(self.directory / HOLD_FILE))
         child = self.process(name, [*argv, "--resume"], node or name, is_role=True)
         plain, run = list(self.wrap(name, argv)), Run.open(self.directory)
         # Only until that close is undone: a keeper restarted as the run closes anew must not open it again.

@@ -15,14 +15,15 @@ from pathlib import Path
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import Ask
+from headrace.core.messages import Ask, Stop
 from headrace.core.records import FileRef, Phase
 from headrace.launch.aftermath import see_out
-from headrace.launch.children import Children, command_of
+from headrace.launch.children import HOLD_FILE, Children, command_of
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger import client
+from headrace.ledger.exits import record_exits
 from headrace.ledger.keepers import ask
 from headrace.ledger.vigil import last_close, phase_on_disk
 from headrace.wire.run import Run
@@ -31,6 +32,7 @@ from headrace.wire.settled import check_settled
 log = logging.getLogger(__name__)
 
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
+STOP_PATIENCE_S = 30.0  # with no new version, before what an ended simulation left is given up
 ROLES_START_S = 20.0  # the longest that ranks are held back
 NO_KEEPER_S = 5.0  # for so long, keepers with none in charge are not worth a word
 ETCD_MB = 130  # it sets aside two log files of 64 MB
@@ -95,6 +97,8 @@ class LocalRun:
             threads = len(os.sched_getaffinity(0)) // everybody
             self._make = Children(self.directory, threads, self._env, self._wrap)
             to_reopen = last_close(opened := Run.open(self.directory))
+            self._hold_stream(bool(self._ranks))
+            exits.callback(self._hold_stream, False)
             self._supervisor = Supervisor()
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
@@ -124,6 +128,14 @@ class LocalRun:
     def exit_codes(self) -> dict[str, int]:
         """The latest exit of each process that has had one; negative for a signal."""
         return {name: c.code for name, c in self._supervisor.children.items() if c.code is not None}
+
+    def failures(self) -> dict[str, str]:
+        """How each rank or trainer failed, if its latest exit was a failure.
+
+        A trainer that a signal killed is left out: the run is made to go on without it.
+        """
+        trainers = [child for child in self._all("trainer") if 0 < (child.code or 0) <= 128]
+        return {child.name: how for child in self._all("rank") + trainers if (how := child.failure())}
 
     def log_tail(self, name: str) -> str:
         return self._child(name).tail()
@@ -167,6 +179,12 @@ class LocalRun:
                     raise HeadraceError(status["error"])
             time.sleep(0.05)
         see_out(self._supervisor, self.directory)
+        ranks, trainers = (
+            next((how for name, how in self.failures().items() if name.startswith(role)), "")
+            for role in ("rank", "trainer")
+        )
+        if self._ranks or trainers:
+            record_exits(Run.open(self.directory), simulation=ranks, training=trainers)
 
     def status(self) -> dict[str, Any]:
         """As `headrace.status`, but empty while there is nothing to tell."""
@@ -256,22 +274,30 @@ class LocalRun:
     def _all(self, role: str) -> list[Child]:
         return [child for name, child in self._supervisor.children.items() if name.startswith(role)]
 
+    def _hold_stream(self, held: bool) -> None:
+        if held:
+            (self.directory / HOLD_FILE).touch()
+        else:
+            (self.directory / HOLD_FILE).unlink(missing_ok=True)
+
     def _keeper_finished(self) -> bool:
         return any(keeper.code == 0 for keeper in self._all("keeper"))
 
     def _follow(self) -> None:
-        """Stops a run whose ranks are gone, if it does not end by itself."""
+        """Lets the stream end once the ranks are gone, and stops the run if it does not end by itself."""
         stuck_since = None
         while not self._leaving.wait(0.25) and not self._keeper_finished():
             if not self._ranks or not all(rank.done for rank in self._all("rank")):
                 continue
+            self._hold_stream(False)
             status = self.status()
             unattended = all(trainer.done for trainer in self._all("trainer"))
             if not status.get("live") or not (status["phase"] == "running" or unattended):
                 stuck_since = None
             elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:
                 with contextlib.suppress(HeadraceError, OSError):
-                    client.stop(self.directory, wait=False)
+                    # With no deadline: trainers may take as long as they need over what is staged.
+                    ask(Run.open(self.directory), Stop(STOP_PATIENCE_S), client.REPLY_S)
                 stuck_since = None
         if self._keeper_finished():
             self._supervisor.stop_restarting()

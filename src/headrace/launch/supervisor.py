@@ -40,6 +40,7 @@ class Child:
     code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
     held: bool = field(default=False, init=False)
     done: bool = field(default=False, init=False)  # down, and never to be started again
+    ended: bool = field(default=False, init=False)  # the launcher killed it, so its exit says nothing
     starts: int = field(default=0, init=False)
     started_at: float = field(default=0.0, init=False)
     due_at: float = field(default=0.0, init=False)
@@ -47,6 +48,14 @@ class Child:
 
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
+
+    def failure(self) -> str:
+        """How it last exited, if that was by itself and not with 0."""
+        if not self.code or self.ended:
+            return ""
+        if self.code < 0:
+            return f"{self.name} was killed by signal {-self.code} ({signal.strsignal(-self.code)})"
+        return f"{self.name} exited with {self.code}"
 
     def complaint(self) -> str:
         return f"{self.name} keeps exiting with {self.code}: fix what {self.log} says.\n{self.tail()}"
@@ -82,7 +91,7 @@ class Supervisor:
 
     def end(self, child: Child) -> None:
         with self._changed:
-            child.restart = False
+            child.restart, child.ended = False, self.pid(child) is not None
             _signal(child, signal.SIGKILL)
 
     def close(self) -> None:

@@ -27,17 +27,21 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 
 
 def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, wait: bool = True) -> None:
-    """Drain, commit and close. Without `wait`, returns once the keepers have agreed to."""
+    """Drain for at most `patience_s`, then commit and close. What is left is dropped as `run_ended`.
+
+    Without `wait`, returns once the keepers have agreed to.
+    """
     if not patience_s >= 0:
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     heard: Head | None = None
     told_in_term: int | None = None
-    heard_at = time.monotonic()
+    heard_at = began_at = time.monotonic()
     while True:
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
-        answer, alive, error, _, refusal = ask(run, Stop(float(patience_s)) if tell else Ask(), REPLY_S)
+        request = Stop(float(patience_s), deadline_s=max(0.0, began_at + patience_s - time.monotonic()))
+        answer, alive, error, _, refusal = ask(run, request if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.head, time.monotonic()
             told_in_term = heard.term if tell else told_in_term

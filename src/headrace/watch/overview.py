@@ -15,12 +15,13 @@ from headrace.core.chronicle import Chronicle, Coverage
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
 from headrace.core.records import FileRef, Head, Phase
+from headrace.ledger.exits import recorded_exits
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, heads_on_disk
 from headrace.watch import panels
 from headrace.watch.situation import Situation
-from headrace.watch.verdict import judge, out_of_touch, unreadable
+from headrace.watch.verdict import judge, out_of_touch, succeeded, unreadable
 from headrace.wire.run import Run
 
 Overview = dict[str, Any]
@@ -133,7 +134,8 @@ def _compose_reading(run: Run, reading: Reading) -> Overview:
 def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float) -> Overview:
     scene, live, closed = chronicle.scene, status["live"], status["phase"] == "closed"
     grid = panels.grid(scene, finished=closed)
-    situation = Situation(status, scene, grid, run.config)
+    exits = recorded_exits(run) if closed else None
+    situation = Situation(status, scene, grid, run.config, chronicle.since_opened, exits)
     rates = panels.rates(scene.lately)
     if closed or not live:
         rates |= panels.average_rates(chronicle.pace, status["samples"]["used"])
@@ -143,6 +145,7 @@ def compose(run: Run, status: dict[str, Any], chronicle: Chronicle, as_of: float
         "age_s": 0.0,
         "stale": not live and not closed,
         "verdict": judge(situation),
+        "succeeded": succeeded(situation) if closed else None,
         "blocks": panels.blocks(chronicle.blocks),
         "curves": panels.curves(chronicle),
         "grid": grid,

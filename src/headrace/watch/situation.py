@@ -4,10 +4,11 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, NamedTuple, get_args
 
-from headrace.core.chronicle import Scene
+from headrace.core.chronicle import Scene, SinceOpened
 from headrace.core.config import Config
 from headrace.core.records import Reason
 from headrace.core.vitals import Activity
+from headrace.ledger.exits import Exits
 from headrace.watch.panels import Cell
 
 
@@ -26,6 +27,8 @@ class Situation:
     scene: Scene
     grid: list[list[Cell]]
     config: Config
+    since_opened: SinceOpened
+    exits: Exits | None  # if the run has closed under a launcher
 
     @property
     def finished(self) -> bool:

@@ -49,6 +49,11 @@ def judge(run: Situation) -> Verdict:
     return _verdict("warning" if wasteful or incidents else "ok", found, incidents, limit)
 
 
+def succeeded(run: Situation) -> bool:
+    """Whether the simulation ended normally or was stopped on request, and a gradient was applied."""
+    return not any(_bad_endings(run))
+
+
 def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """For a run that has not closed, and has no keeper in charge."""
     keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
@@ -115,6 +120,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
     if missing := status["samples"].get("unaccounted"):
         evidence = f"{plural(missing, 'sample')} neither used nor reported dropped"
         yield Finding("unaccounted", "Samples are unaccounted for", evidence, "run `headrace audit`")
+    if run.finished:
+        yield from _bad_endings(run)
     if scene.lately.blocked[0] > BLOCK_LIMIT_MS:
         blocked_ms, step, rank = scene.lately.blocked
         yield Finding(
@@ -125,10 +132,27 @@ def _failures(run: Situation) -> Iterator[Finding]:
         )
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
-    if run.finished and status["samples"]["offered"] and not status["samples"]["used"]:
-        yield Finding("no_trainers", "Nothing was trained on", "no sample is in a version", "see the logs")
     if status["phase"] in ("running", "draining") and status["samples"]["offered"]:
         yield from _stoppages(run)
+
+
+def _bad_endings(run: Situation) -> Iterator[Finding]:
+    # Where a launcher saw the simulation exit, that decides: a rank may end well with its Producer open.
+    if simulation := run.exits.simulation if run.exits else _unclosed_ranks(run):
+        yield Finding("simulation_failed", "The simulation failed", simulation, "see its log")
+    if run.exits and run.exits.training:
+        yield Finding("trainer_failed", "A trainer failed", run.exits.training, "see its log")
+    never = not run.status["samples"]["used"]
+    if never and (refused := _refused(run)):
+        yield refused._replace(what="Not learning")
+    if never or (run.since_opened.offered and not run.since_opened.updated):
+        evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
+        yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
+
+
+def _unclosed_ranks(run: Situation) -> str:
+    ranks = [f"rank {rank}" for rank in run.since_opened.failed_ranks]
+    return f"{few(ranks)} ended without closing a Producer" if ranks else ""
 
 
 def _stoppages(run: Situation) -> Iterator[Finding]:
@@ -213,6 +237,9 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         advice = "raise its QueueLimit, or give the bridge more processes"
         yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
     if run.finished:
+        if run.exits and (evidence := _unclosed_ranks(run)):
+            what = f"{plural(len(run.since_opened.failed_ranks), 'rank')} not closed"
+            yield Finding("ranks", what, evidence, "see in their logs that they ran to the end")
         return
     if scene.missing_ranks and status.get("ranks"):
         evidence = "they died or were cut off, so their regions are not being trained on"

@@ -23,11 +23,14 @@ from headrace.cli.slurm.placement import place
 from headrace.cli.slurm.steps import TICK_S, Nodes, Simulation
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
+from headrace.launch.children import HOLD_FILE
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory
 from headrace.launch.supervisor import Supervisor
+from headrace.ledger.exits import record_exits
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import heads_on_disk
+from headrace.watch.overview import overview
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
@@ -86,13 +89,12 @@ def run_job(directory: Path, options: Options) -> None:
                 log.warning("%s", why)
                 job.wind_up()
                 if not job.is_over:
-                    _requeue(allocation, options.requeues)
-                return
+                    return _requeue(allocation, options.requeues)
             except HeadraceError:
                 job.wind_up()
                 raise
             if job.is_over:
-                return
+                return job.check_succeeded()
             log.info("That was the end of an earlier job's pause; going on")
 
 
@@ -132,11 +134,13 @@ class Job:
         (run.directory / "logs").mkdir(exist_ok=True)
         may_requeue = allocation.requeues < options.requeues
         brief = Brief.of(run, placement, options.training, options.trainers_per_node, "", may_requeue)
+        (run.directory / HOLD_FILE).touch()
         self._nodes = Nodes(supervisor, allocation, run, brief)
         self._simulation: Simulation | None = None
         self._status: dict[str, Any] = {}
         self._ask_slurm_at = 0.0
         self._pause_mark = run.directory / PAUSE_FILE
+        self._failure = ""  # of a simulation that has been given up on
         self._opened = self._finished = False  # the run has been seen running; the simulation has finished
 
     @property
@@ -173,6 +177,12 @@ class Job:
             closing.end_simulation(self._simulation, self._options.warning)
         closing.close(self._run, self._nodes, self._options.drain_s)
         self._report()
+
+    def check_succeeded(self) -> None:
+        """For a run that is over. Raises if its simulation failed, or no gradient was applied."""
+        seen = overview(self._run.directory)
+        if not seen["succeeded"]:
+            raise HeadraceError(seen["verdict"]["sentence"])
 
     @property
     def _closed(self) -> bool:
@@ -221,8 +231,10 @@ class Job:
                     if ended.has_finished():
                         log.info("The simulation has finished")
                         self._finished = True
+                        (self._run.directory / HOLD_FILE).unlink(missing_ok=True)
                         return
                     if (failures := failures + 1) > self._options.restarts:
+                        self._failure = ended.child.failure() or "its tasks did not all run"
                         raise HeadraceError(ended.complaint())
                     log.warning("The simulation did not finish: its srun exited with %d", ended.code)
                 due = True
@@ -278,6 +290,8 @@ class Job:
             raise Interrupted(shortage)
 
     def _report(self) -> None:
+        if self._finished or self._failure:
+            record_exits(self._run, simulation=self._failure)
         heads = heads_on_disk(self._run)
         version = max((head.commit.file.number for head in heads if head.commit), default=None)
         saved = "no checkpoint" if version is None else f"version {version} committed"

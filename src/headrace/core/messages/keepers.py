@@ -45,6 +45,7 @@ class Stop(Message):
 
     patience_s: Annotated[float, Meta(ge=0)]
     drain: bool = True  # if not, training ends now, and the patience is only for a busy trainer's snapshot
+    deadline_s: Annotated[float, Meta(ge=0)] | None = None  # give up this long from now, still or not
 
 
 class Answer(Message):
