@@ -104,9 +104,10 @@ def test_no_port_lets_a_stranger_in_or_is_harmed_by_one(tmp_path):
                     crowd.enter_context(raw(address))
                 target.see_it_train()
                 until(lambda: target.local.status().get("live"))
-                if name == "etcd":  # it accepts every one of them, and its keeper then hangs up
-                    until(lambda: "kept etcd waiting" in target.log("keeper-0"))
-                    until(lambda: target.processes["etcd"].num_fds() < CROWD)
-                assert target.processes[name].num_fds() < CROWD * len(found)
+                if name == "etcd":  # it accepts every one of them, which only a firewall can prevent
+                    until(lambda: "firewall TCP ports" in target.log("keeper-0"))
+                else:
+                    assert "firewall" not in target.log(name)
+                    assert target.processes[name].num_fds() < CROWD * len(found)
         assert target.local.status()["phase"] == "running"
         target.check_unharmed()

@@ -80,6 +80,13 @@ class Child:
                     os.truncate(self.log_path, 0)
                     self._log_start = 0
 
+    def descriptors(self) -> int:
+        """How many it has open, or 0 if that cannot be seen."""
+        try:
+            return len(os.listdir(f"/proc/{self.process.pid}/fd"))
+        except OSError:
+            return 0
+
     def rejected_its_data(self) -> bool:
         """Whether it ended by itself, for a reason that a fresh copy of the data might cure."""
         code = self.process.wait()

@@ -16,7 +16,6 @@ import time
 from headrace.keeper.etcd.addresses import client_addresses, peer_addresses
 from headrace.keeper.etcd.binary import find_etcd
 from headrace.keeper.etcd.child import Child
-from headrace.keeper.etcd.doorman import Doorman
 from headrace.keeper.etcd.membership import NoAnswer, Peer, Seat
 from headrace.keeper.etcd.roll_call import RollCall, Standing, learner_mark, standing_on_disk, starters
 from headrace.keeper.etcd.settings import data_directory
@@ -29,6 +28,7 @@ logger = logging.getLogger(__name__)
 POLL_S = 0.05
 WAIT_FOR_ALL_S = 2.0
 WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which it is taken to be unable: one may be damaged
+CROWD_DESCRIPTORS = 128  # a member of five has fewer than half as many
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
 HOPELESS_AFTER_S = 3.0
@@ -157,11 +157,10 @@ class Member:
             shutil.rmtree(self._data)
         self._child = child = Child(self._binary, self._run, self._index, joining)
         self._running, self.error, votes = True, "", not self._others
-        doorman = Doorman(child.process.pid, *self._ports)
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 child.trim_log()
-                doorman.look()
+                self._report_crowd(child)
                 votes = votes or self._become_voter()
         finally:
             child.kill()
@@ -171,6 +170,15 @@ class Member:
             why = child.hindrance() or f"status {child.process.returncode}"
             logger.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
+
+    def _report_crowd(self, child: Child) -> None:
+        """etcd waits for ever for a TLS handshake on its client port, and has no setting that ends this."""
+        if (count := child.descriptors()) > CROWD_DESCRIPTORS:
+            self._complain(
+                f"etcd has {count} files and connections open, so strangers may be holding on to it. "
+                f"They can read nothing, but enough of them would lock the keepers out: firewall TCP ports "
+                f"{self._ports[0]} and {self._ports[1]} so that only the keepers' machines reach them."
+            )
 
     def _become_voter(self) -> bool:
         if not (peer := self._find_quorum()):

@@ -14,7 +14,7 @@ from headrace.keeper.etcd.channel import Channel
 from headrace.wire.host import RealHost
 
 MAX_BUSY, MAX_IDLE = 4, 2
-MAX_IDLE_S = 3.0  # well before the member's doorman would take it for a stranger's
+MAX_IDLE_S = 3.0  # one that has lain idle for longer may have been cut without a word, so it is not used
 
 Answer = dict[str, Any]
 
