@@ -92,14 +92,16 @@ def time_gloo(megabytes: int, trainers: int, rounds: int) -> Series:
             return conduct(conductor, rounds, [], lambda: None)
 
 
-def time_headrace(megabytes: int, trainers: int, rounds: int, dtype: str) -> tuple[Series, list[str]]:
+def time_headrace(
+    megabytes: int, trainers: int, rounds: int, dtype: str, tls: str
+) -> tuple[Series, list[str]]:
     settings: dict[str, Any] = {"grace_ms": GRACE_MS, "update_log_mb": min(256, 4 * megabytes)}
     if dtype != "float32":
         settings["wire_dtype"] = dtype
     with site.scratch("allreduce") as directory:
         conductor = Conductor(directory, trainers)
         command = [lockstep.__name__, str(directory), str(megabytes * MB), str(trainers)]
-        with site.start_run(directory, command, trainers, 100 * trainers, settings) as run:
+        with site.start_run(directory, command, trainers, 100 * trainers, settings, tls) as run:
             nodes = [[run.pid(f"stager-{i}"), run.pid(f"trainer-{i}")] for i in range(trainers)]
             cpu = Cpu(run)
             series = conduct(conductor, rounds, nodes if megabytes >= 64 else [], cpu.start)
@@ -141,6 +143,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--trainers", type=int, help="another number, for a quick look")
     parser.add_argument("--rounds", type=int, help="another number of timed rounds")
     parser.add_argument("--dtype", choices=list(TOLERANCE), help="only this one on the wire")
+    parser.add_argument("--tls", choices=["control", "all"], default="control", help="for run.toml")
     options = parser.parse_args(argv)
 
     result: dict[str, Any] = {}
@@ -154,7 +157,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         if gloo.error > TOLERANCE["float32"]:
             failures.append(f"Gloo's mean is off by {gloo.error:.3g}")
         for dtype in [options.dtype] if options.dtype else dtypes:
-            series, failed = time_headrace(megabytes, trainers, rounds, dtype)
+            series, failed = time_headrace(megabytes, trainers, rounds, dtype, options.tls)
             print(f"  {dtype}: {series}; {len(series.versions)} of {rounds} rounds had all", flush=True)
             failures += failed
             shares.append(len(series.versions) / rounds)

@@ -39,7 +39,12 @@ def number_trainers(name: str, argv: list[str]) -> list[str]:
 
 
 def start_run(
-    directory: Path, training: Sequence[str], trainers: int, samples_per_s: int, settings: dict[str, Any]
+    directory: Path,
+    training: Sequence[str],
+    trainers: int,
+    samples_per_s: int,
+    settings: dict[str, Any],
+    tls: str = "control",
 ) -> "headrace.LocalRun":
     """Each trainer has its own stager. `training` is a module and its arguments; its index is added."""
     return headrace.LocalRun(
@@ -49,7 +54,7 @@ def start_run(
         trainers=trainers,
         stagers=trainers,
         keepers=3,
-        settings={"staging": {"unseen_mb": 4, "reservoir_mb": 4}, "training": settings},
+        settings={"run": {"tls": tls}, "staging": {"unseen_mb": 4, "reservoir_mb": 4}, "training": settings},
         env=ENVIRONMENT,
         wrap=number_trainers,
     )

@@ -49,7 +49,10 @@ def plan(size: str, options: argparse.Namespace) -> Workload:
         simulation=Simulation(ranks, nodes, step_s=1, step_mb=nodes * step_bytes / MB, **uneven),
         kinds=(kind,),
         training=Training(nodes, nodes, 256, batch, compute_ms=0, replay_share=0, checkpoint_every_s=20),
-        settings={"staging": staging | tomllib.loads("\n".join(options.staging))},
+        settings={
+            "run": {"tls": options.tls},
+            "staging": staging | tomllib.loads("\n".join(options.staging)),
+        },
     )
 
 
@@ -156,6 +159,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--batch-mb", type=float, default=128, help="large, so that rounds are not the limit")
     parser.add_argument("--uneven", action="store_true", help="four ranks a feeder, two of all 8x as heavy")
     parser.add_argument("--staging", nargs="+", default=[], metavar="KEY=VALUE", help="for run.toml")
+    parser.add_argument("--tls", choices=["control", "all"], default="control", help="for run.toml")
     parser.add_argument("--no-peer", action="store_true", help="leave out SST")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="for runs' files")
