@@ -86,8 +86,8 @@ The simulator had missed the cuts because it asked for progress only after heali
 | Bug | Found by | Fix |
 |---|---|---|
 | No version for 7.3 s when a keeper was killed while another rejoined from an empty disk. The roll call counted the running learner towards its bare majority, so the voter that was needed waited 6 s. | The observer (chaos seed 7) | Learners rank last in the roll call; see [etcd.md](etcd.md) |
-| etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hangs up on them; see [hostile-input.md](hostile-input.md) |
-| One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection must match; `tests/etcd/test_doorman.py` |
+| etcd's client port kept silent connections for ever, unlogged. Either port kept one that trickled bytes. | Attacking every port; reading | The keeper hung up on them, and now only reports them; see [hostile-input.md](hostile-input.md) |
+| One stranger in 200 was never hung up on. The kernel gives one source port to calls to different places, so it passed for etcd's own gateway. | That test, failing once in many runs | Both ends of the connection had to match. That code is gone. |
 | A feeder that started late got a ring only at the rank's next call, up to a whole step later | Reading | The rank also listens, and the feeder takes the ring through `/proc` |
 | Such a feeder then kept two sockets for each rank: the one by which it found the ring, and the rank's own | Counting a restarted feeder's sockets: 46 for 20 ranks, against 26 | It closes the first when the second comes |
 | With a slow disk, a keeper logged "No keeper has a good copy" of a checkpoint that the others had deleted because a later one was committed | A run with a slow disk | It is an error only if that checkpoint is still the latest when the answers are in |

@@ -38,17 +38,19 @@ Of 150 silent connections on each of etcd's ports, the peer port had dropped all
 | A flag | Its keep-alive flags apply only after the handshake. |
 | Clients on a Unix socket | Keepers must reach each other's members, to follow the leader and to rejoin. |
 | A gate in the keeper | One more hop on every swap, and a paused keeper would take its member with it. Not tried. |
-| The keeper borrows etcd's sockets, and shuts those that etcd has not written to for long | Chosen: it is on no path. |
+| The keeper borrows etcd's sockets, and shuts those that etcd has not written to for long | Chosen at first, as it is on no path. Since removed: see below. |
+| Restart etcd when it has too many | Any stranger could then force elections at will. Not tried. |
+| The keeper counts etcd's descriptors, logs a crowd, and advises a firewall | Chosen. |
 
-It looks twice a second. A caller gets 6 s on the client port and 12 s on the peer port, or 0.5 s if it has had no answer
-at all and over 64 are there. So a flood holds about a second's worth of connections. The first try gave the peer port 6 s
-too, and cut idle links between members; the test caught it, as it checks who is named in the log.
+Borrowing the sockets worked, but took a raw `pidfd_getfd` call that many containers forbid, and the offsets of `struct tcp_info`.
+It also guessed from counters which connections were strangers', and twice guessed wrong: it cut idle links between members,
+and it took a stranger for etcd's own gateway. That was too much risk to the store, for an attack that reads nothing.
 
 ## What is not defended
 
 - **Plausible lies.** Whoever has the secret may stop the run, forge a block, or speak as a keeper. Telling those from
   the truth takes Byzantine agreement. A page of senseless rows is filed unopened, and then fails the audit.
-- **etcd's ports, where `pidfd_getfd` is forbidden**, as in many containers. The keeper then warns once, and silent
+- **etcd's ports, without a firewall.** The keeper logs a crowd, but silent
   connections to the client port stay. They can read nothing, but enough would use up etcd's descriptors.
 - **Squatting delays a node.** An abstract socket's name is public, and another user can take it while its owner is
   down. Ranks and trainers send such a listener not one byte, but the feeder or stager cannot start until it has gone.
