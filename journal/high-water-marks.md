@@ -78,7 +78,7 @@ So kills in the middle third alone could fail a soak.
 
 ### The cure
 
-Both parts are in `keeper/etcd/settings.py`, and neither touches etcd from outside.
+**The first of these two parts has since been removed: see [the rule that replaced it](#the-padding-is-gone-and-the-rule-counts-what-go-holds).** The second is in `keeper/etcd/settings.py`.
 
 - **The queues are resident from the start.** Go zeroes a new object only if its memory has been used before. etcd reads its settings file twice, so that file is
   padded by 10 MiB a peer, and the queues land where the first copy was. Go gives the spare back. Nothing is held in reserve for a leak to hide in: the heap's goal is unchanged by it.
@@ -102,3 +102,37 @@ three of five lost 2 s on nearly every start. The settings are read before that.
 `GOMEMLIMIT` was not tried. It counts untouched pages as used, and large swaps, which need a heap above any small limit, would keep the collector running.
 
 Both parts lean on how etcd is written. They work on 3.4.23, and a look at 3.5.1 showed the same; later releases were not tried. One that differs may grow as before, or refuse the file, and `tests/etcd/test_settings.py` shows either.
+
+### The padding is gone, and the rule counts what Go holds
+
+The padding saved no memory. It made a member take 16 MiB at its start so that a check would pass, which is moving what the check measures from.
+The check was what was wrong: resident memory cannot tell a leak from the first use of a queue that was allocated long before.
+
+The soak now counts an etcd member's heap for what Go's runtime holds of it (`heap_sys - heap_released + stack_sys`, touched or not), or for what is
+resident if that is more. Everything outside the heap still counts for what is resident. The allowance is as it was, 5% and 4 MiB, and so is the rule for
+every other process. The code is `observer/etcd_memory.py`.
+
+**Faults.** Ten members that were never killed, with no padding, after 4,000 swaps and then eight rounds of faults as above. The machine was shared.
+
+| MiB | Median at first | Median rise in 8 rounds | The largest, in any round | Members over the rule |
+|---|---|---|---|---|
+| Resident | 45.5 | 13.0 | 15.0 | 10 |
+| **Held** | 62.2 | 3.5 | 5.3 | 0 |
+
+In an earlier run five members were restarted by accident, and two of them rose by 6.9 and 7.7 MiB from their first reading, over the 6.8 allowed. They had seen
+only a few hundred swaps, and were still collecting their 1,000 entries. A soak gives them that many within a minute, and compares medians of ten minutes.
+
+**A planted leak:** keys of 16 KiB that nobody deletes, which etcd keeps in its index, its log and its database. Each cell is the rise in MiB in three
+runs, and a bold one broke the rule. The first row is the code and the rule as they were. `tests/etcd/test_growth_rule.py` repeats 0 and 2 MiB.
+
+| MiB of keys | 0 | 0.5 | 1 | 1.5 | 2 |
+|---|---|---|---|---|---|
+| Resident, padded | 0.7, -1.7, -0.8 | 5.6, 6.7, 6.9 | **7.5, 7.6, 8.2** | **9.6, 11.6, 11.1** | **11.8, 15.9, 14.3** |
+| **Held, not padded** | 1.0, 0.7, 0.0 | 6.1, 5.7, 6.7 | **11.7, 9.5, 8.2** | **13.3, 13.2, 12.1** | **14.3, 14.8, 13.9** |
+| The collector's goal, not padded | 0.4, -0.3, -0.9 | 2.1, 3.4, 4.6 | 2.4, 5.9, 4.8 | 6.6, **7.4, 7.7** | **8.5, 9.7, 8.0** |
+
+**The first guess was the collector's goal for the heap.** It was steadier under faults (3.7 MiB at most), but the last row shows that it is less strict: a leak also leaves
+the heap with more free pages between the used ones, which the goal does not count. The first leak that was planted, watches with long keys, turned out to raise nothing under any rule.
+
+What Go holds is etcd's own report, and not the kernel's. If a member never answers, the soak falls back on resident memory. Wider allowances for etcd, or a slope fitted to the
+last third, were not tried: the first would hide a leak of that size, and the queues are first used in steps, at faults, which can come at any time.

@@ -4,6 +4,9 @@ The first third of a run is for buffers to fill. The last third's median is held
 since faults make spikes. Checkpoints must also never take twice their usual room, nor reach a new peak
 beyond a third file, which passes through too rarely to be sure of seeing it early. Other directories go by
 their peaks, since etcd's log is a slow sawtooth.
+
+A process's memory is what is resident, together with what it has set aside and not yet touched: a feeder's
+rings, and etcd's heap. Otherwise a fixed buffer that is first used late in the run would look like a leak.
 """
 
 import contextlib
@@ -15,6 +18,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
+
+from observer.etcd_memory import EtcdMemory
 
 MIB = 1 << 20
 GROWTH = 0.05  # allowed from one third to the next, on top of each gauge's slack
@@ -42,6 +47,7 @@ class Levels:
         self._run = run
         self.series: dict[tuple[str, str], list[tuple[float, float]]] = defaultdict(list)
         self._glimpsed: dict[Path, float] = {}  # peaks since the last sample
+        self._etcd = EtcdMemory(run)
 
     def glance(self) -> None:
         """Call it often: a new checkpoint lies beside the old one so briefly that samples see it by luck."""
@@ -52,17 +58,21 @@ class Levels:
         for name, pid in pids.items():
             with contextlib.suppress(psutil.Error):
                 if pid is not None:
-                    self._process(name, psutil.Process(pid), at_s)
-                    for child in psutil.Process(pid).children() if name.startswith("keeper") else ():
-                        self._process(f"{name}'s etcd", child, at_s)
+                    process = psutil.Process(pid)
+                    memory = _with_rings(process) if name.startswith("feeder") else process.memory_info().rss
+                    self._process(name, process, memory, at_s)
+                    for child in process.children() if name.startswith("keeper") else ():
+                        self.sample_etcd(name, child, at_s)
         for directory in filter(Path.is_dir, self._run.glob("keeper-*/*")):
             size = max(_size(directory), self._glimpsed.pop(directory, 0.0))
             self.series[str(directory.relative_to(self._run)), "disk MiB"].append((at_s, size))
 
-    def _process(self, name: str, process: psutil.Process, at_s: float) -> None:
+    def sample_etcd(self, keeper: str, member: psutil.Process, at_s: float) -> None:
+        self._process(f"{keeper}'s etcd", member, self._etcd.read(keeper, member), at_s)
+
+    def _process(self, name: str, process: psutil.Process, memory_bytes: int, at_s: float) -> None:
         readings = {
-            "memory MiB": (_with_rings(process) if name.startswith("feeder") else process.memory_info().rss)
-            / MIB,
+            "memory MiB": memory_bytes / MIB,
             "descriptors": process.num_fds(),
             "threads": process.num_threads(),
         }

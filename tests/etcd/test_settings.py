@@ -1,8 +1,5 @@
 import re
 import urllib.request
-from pathlib import Path
-
-import pytest
 
 from headrace.keeper.etcd.addresses import client_addresses
 from headrace.keeper.etcd.settings import KEPT_ENTRIES, SETTINGS
@@ -14,19 +11,6 @@ def metric(cluster, index, name):
     url = f"{client_addresses(cluster.run)[index].url}/metrics"
     with urllib.request.build_opener(*handlers).open(url) as reply:
         return sum(map(float, re.findall(rf"^{name}\b\S* (\S+)$", reply.read().decode(), re.MULTILINE)))
-
-
-def own_resident_bytes(pid):
-    return int(re.search(r"RssAnon:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) << 10
-
-
-@pytest.mark.parametrize("size", [3, 5])
-def test_a_young_member_has_touched_the_heap_that_it_will_use(new_cluster, size):
-    cluster = new_cluster(size)
-    cluster.start(*range(size))
-    cluster.voters()
-    for index, member in cluster.members.items():
-        assert own_resident_bytes(member.pid) > metric(cluster, index, "go_memstats_heap_alloc_bytes")
 
 
 def test_a_member_that_missed_more_entries_than_are_kept_is_sent_the_database(trio):

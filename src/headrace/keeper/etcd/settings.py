@@ -1,9 +1,4 @@
-"""What an etcd member is told, and the two things in it that keep its memory level.
-
-Left alone, a member grows for minutes as it keeps its last 5,000 entries, and for hours as elections and
-new links first use queues that it allocated at its start. So it keeps fewer entries, and its queues are
-made resident at once. journal/high-water-marks.md has the measurements.
-"""
+"""What an etcd member is told."""
 
 import json
 import os
@@ -15,13 +10,9 @@ from headrace.keeper.etcd.addresses import Address, client_addresses, peer_addre
 from headrace.keeper.etcd.tls import write_credentials
 from headrace.wire.run import Run
 
-# A member that is further behind is sent the database, which is about as large as these are.
+# By default a member keeps its last 5,000 entries, in some 7 MiB more. One that is further behind than this
+# is sent the database, which is about as large as these entries are.
 KEPT_ENTRIES = 1000
-
-# Go zeroes, and so touches, only memory that it has used before. etcd reads this file whole, twice, and has
-# let go of the first copy when it makes its peers' queues. So padding puts them on used memory.
-PADDING_BYTES_A_PEER = 10 << 20
-END = b"\n---" + b"\n" * 8192  # etcd parses one YAML document, and looks a little beyond it
 
 SETTINGS = {
     "heartbeat-interval": 20,
@@ -53,7 +44,7 @@ def data_directory(run: Run, index: int) -> Path:
 
 
 def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]) -> BinaryIO:
-    """It is in memory, since the disk may be full. Its padding is a hole, which takes no room."""
+    """It is in memory, since the disk may be full."""
     credentials = write_credentials(run, index, aliases)
     security = {
         "client-cert-auth": True,
@@ -68,8 +59,8 @@ def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequ
         "peer-transport-security": security | {"skip-client-san-verification": True},  # its name from 3.6 on
     }
     file = os.fdopen(os.memfd_create("etcd-settings"), "wb")
-    length = file.write(json.dumps(settings, ensure_ascii=False).encode() + END)
-    file.truncate(length + PADDING_BYTES_A_PEER * (len(run.config.run.keepers) - 1))
+    file.write(json.dumps(settings, ensure_ascii=False).encode())
+    file.flush()
     return file
 
 
