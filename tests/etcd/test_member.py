@@ -4,7 +4,7 @@ import signal
 import socket
 import subprocess
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 import psutil
 import pytest
@@ -17,7 +17,6 @@ from headrace.keeper.etcd.membership import NoAnswer, Peer
 from headrace.keeper.etcd.roll_call import Standing, starters
 from headrace.keeper.etcd.settings import data_directory
 from headrace.keeper.etcd.wal import Log, read_log
-from headrace.wire import logs
 
 
 def wipe(cluster, index):
@@ -155,32 +154,17 @@ def test_a_voter_that_returns_does_not_wait_for_a_learner_to_make_the_quorum(tri
     assert len(trio.voters()) == 3
 
 
-@pytest.mark.parametrize("each", [2, 100])
-def test_strangers_that_keep_etcd_waiting_are_hung_up_on_and_nobody_else_is(trio, caplog, monkeypatch, each):
-    def hung_up(sock):
-        try:
-            return not sock.recv(4096, socket.MSG_DONTWAIT)
-        except OSError as error:
-            return not isinstance(error, BlockingIOError)
-
-    def all_gone():
-        for sock in trickling:
-            with suppress(OSError):
-                sock.send(b"\1")
-        trio.put(b"meanwhile")
-        return all(map(hung_up, strangers))
-
-    monkeypatch.setattr(logs, "QUIET_S", 0)  # so that every refusal is named
+def test_a_crowd_of_strangers_is_reported_and_holds_up_no_swap(trio, caplog):
     addresses = [client_addresses(trio.run)[0], peer_addresses(trio.run)[0]]
     with ExitStack() as stack:
-        strangers = [stack.enter_context(socket.create_connection(address)) for address in addresses * each]
-        names, trickling = ["{}:{}".format(*sock.getsockname()) for sock in strangers], strangers[:2]
-        for sock in trickling:
-            sock.send(b"\x16\x03\x01\x3f\xff")  # a long TLS record begins
-        trio.until(all_gone)
-    trio.idle(0.1)
-    refused = {record.args[0] for record in caplog.records if "kept etcd waiting" in record.getMessage()}
-    assert set(names[::2]) <= refused <= set(names)  # etcd itself may be first, on the peer port
+        for each in (2, 100):
+            assert "firewall" not in caplog.text
+            for address in addresses * each:
+                stranger = stack.enter_context(socket.create_connection(address))
+                stranger.send(b"\x16\x03\x01\x3f\xff")  # a long TLS record begins
+            trio.idle(0.5)
+            trio.put(b"meanwhile")
+        trio.until(lambda: f"firewall TCP ports {addresses[0].port} and {addresses[1].port}" in caplog.text)
 
 
 def test_empty_members_do_not_found_a_cluster_beside_a_survivor(trio, caplog):
