@@ -21,6 +21,7 @@ WORST_MOMENTS = (
     *("Block", "Taken", "Offer", "Slice", "Slice", "Update", "Verdict", "Reached", "Committed", "Deal"),
     *("Snapshot", "WantSnapshot", "LoggedUpdate", "FileChunk", "Stored", "Pages", "NewLayout", "Knock"),
     *("Attach", "Keep", "Expelled", "GroupReport", "FeederReports"),
+    *("Begin", "Slot", "Written", "Written", "MeanArrived", "StartBy", "Withdrawn", "WantSlices"),
 )
 KINDS: list[Callable[["Faults"], None]] = []
 

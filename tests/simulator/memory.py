@@ -33,6 +33,8 @@ class Memory:
         self._loans[offset] = weakref.ref(array, lambda _: self._free(offset, nbytes))
         return array
 
+    slot = scratch = take
+
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = array.ctypes.data - self._start
         if not 0 <= offset < CAPACITY_BYTES:
@@ -45,7 +47,7 @@ class Memory:
     def age(self) -> None:
         """The poison already stands for whatever may become of a free page."""
 
-    shed = keep_pages = age
+    shed = trim = keep_pages = age
 
     def abandon(self) -> None:
         """The stager has died, and its trainers may go on reading what it left."""

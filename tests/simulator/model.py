@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 from headrace.core.columns import Bytes, checksum
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
+from headrace.trainer.interfaces import GradientSink
+from tests.simulator.world import Broken
 
 if TYPE_CHECKING:
     from tests.simulator.truth import Truth
@@ -30,6 +32,7 @@ class Gradient:
     samples: int
     vector: Vector  # times `samples`
     told: int | None = None  # the version that its trainer was told, or 0 for none
+    superseded: bool = False  # it was begun, but is not what its trainer had at the step
 
 
 def model_spec(witnesses: int, dtype: Any) -> ModelSpec:
@@ -49,24 +52,68 @@ class Replica:
         self.state = np.random.default_rng(seed).random((2, self.spec.elements))
         self.batch: tuple[int, list[Part]] = (0, [])  # the number of the next offer, and its samples
         self.non_finite = self.glitch = False  # each spoils the next gradient, or step
+        self.steps_ahead = trainer % 2 == 0
+        self._sink: GradientSink | None = None
+        self._pattern: Vector | None = None  # the gradient, once any of it has been written
+        self._written_from = self.spec.elements  # as in a backward pass, the end comes first
+        self._changed = False
+        self._early_mean: tuple[int, Vector, list[tuple[int, int]]] = (0, self.state[0].copy(), [])
         truth.initial.add(self.digest())
 
     def digest(self) -> int:
         return digest_of(self.state)
 
+    check_digest = digest
+
+    def begin_gradient(self, sink: GradientSink | None) -> None:
+        self._sink, self._pattern, self._written_from, self._changed = sink, None, self.spec.elements, False
+
+    def backward(self, share: float) -> None:
+        """The hooks of that share of the layers have fired."""
+        sink, lo, hi = self._sink, round(self.spec.elements * (1 - share)), self._written_from
+        if sink and lo < hi and (slot := sink.slot()):
+            self._write(*slot, lo)
+            sink.written([(lo, hi)])
+
+    def change_gradient(self) -> None:
+        """As clipping by hand does, after the backward pass."""
+        if self._pattern is not None:
+            self._changed = self._truth.gradients[self._trainer, self.batch[0]].superseded = True
+
     def write_gradient(self, vector: Vector, samples: int) -> bool:
-        number, parts = self.batch
-        if self.non_finite:
-            self.non_finite, vector[:] = False, np.nan
-            self._truth.excuse("non_finite", parts)
+        if self.non_finite and not self._changed:
+            self.non_finite, vector[: self._written_from] = False, np.nan
+            self._truth.excuse("non_finite", self.batch[1])
             return False
-        vector[:] = samples * self._truth.new_gradient(self._trainer, number, self.digest(), parts)
+        self._write(vector, samples, 0)
         return True
+
+    def gradient_stands(self) -> bool:
+        return not self._changed
+
+    def mean_ready(self, token: int, vector: Vector, ranges: list[tuple[int, int]]) -> None:
+        if token != self._early_mean[0]:
+            self._early_mean = token, np.zeros_like(vector), []
+        _, early, known = self._early_mean
+        known += ranges
+        for lo, hi in ranges:
+            early[lo:hi] = vector[lo:hi]
+
+    def _write(self, vector: Vector, samples: int, lo: int) -> None:
+        if self._pattern is None:
+            self._pattern = self._truth.new_gradient(
+                self._trainer, self.batch[0], self.digest(), self.batch[1]
+            )
+        vector[lo : self._written_from] = samples * self._pattern[lo : self._written_from]
+        self._written_from = lo
 
     def discard(self) -> None:
         """A forward pass leaves nothing behind here."""
 
-    def apply(self, vector: Vector, loss: float) -> None:
+    def apply(self, vector: Vector, loss: float, token: int = 0) -> None:
+        early_token, early, known = self._early_mean
+        if token == early_token and any(not np.array_equal(early[lo:hi], vector[lo:hi]) for lo, hi in known):
+            raise Broken("P3", "a trainer stepped ahead with other bits than those of the decided mean")
         before, (weights, momentum) = self.digest(), self.state
         momentum *= 0.9
         momentum += vector

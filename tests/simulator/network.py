@@ -132,6 +132,20 @@ class End:
             turns, self._held_turns = self._held_turns, 0
             self.expect(turns)
 
+    def use_threads(self) -> None:
+        """Time passes between `place` and `on_message` in any case."""
+
+    def cancel(self, keep: Callable[[Message], bool]) -> None:
+        """The first few frames may be with the kernel already."""
+        frames, random = self.peer.frames, self._network.world.random
+        if len(frames) > 1 and not self.peer._ended:
+            queued = [frames.pop() for _ in range(random.randrange(len(frames)))]
+            for frame in reversed(queued):
+                if keep(decode(frame[0])):
+                    frames.append(frame)
+                else:
+                    self.peer._nbytes -= frame[2]
+
     def close(self) -> None:
         network = self._network
         self._hang_up(not self.up or (network.lossy and network.world.random.random() < 0.5))

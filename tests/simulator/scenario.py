@@ -25,7 +25,7 @@ from headrace.core.config import (
 from headrace.feeder import custody, sender, shares, uplink
 from headrace.keeper import feeders, pace, scribe
 from headrace.producer import rank
-from headrace.stager import dealer
+from headrace.stager import dealer, view
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
@@ -59,6 +59,9 @@ class Scenario:
     ending: str  # "stop", "finish" (of the ranks) or "amid_faults"
     resumed: bool  # once it has closed, the run is opened again and all of this happens once more
     target_after: int | None = None  # if ranks put whole arrays; 0 for no pairs
+    layers: int = 0  # in which the backward pass hands a gradient over; with 0 it all goes at the step
+    rewrite_share: float = 0.0  # of the gradients: these change after their hooks
+    threads: bool = False  # sums are done on other threads
 
     @property
     def witnesses(self) -> int:
@@ -69,6 +72,7 @@ class Scenario:
         for module, name, value in (
             (layout, "MIN_SLICE_BYTES", slice_bytes),
             (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
+            (view, "THREADS_FROM_BYTES", 0 if self.threads else model_bytes + 1),
             (files, "CHUNK_BYTES", 4096),
             (custody, "MIN_BLOCK_BYTES", 1),
             (custody, "FEW_SAMPLES", self.block_samples),
@@ -157,6 +161,13 @@ def draw(seed: int) -> Scenario:
         fault_gap_s=pick((0.25, 0.6, 1.5)),
         ending=ending,
         resumed=ending != "amid_faults" and not large and random.random() < 0.12,
+    )
+    streaming = Random(f"streaming {seed}").choice  # drawn apart, so that a seed keeps its other sizes
+    scenario = dataclasses.replace(
+        scenario,
+        layers=streaming((0, 2, 3, 5)),
+        rewrite_share=streaming((0.0, 0.0, 0.05, 0.5)),
+        threads=streaming((False, True)),
     )
     if seed < CUTTING_FROM:
         return scenario

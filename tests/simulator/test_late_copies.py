@@ -21,10 +21,10 @@ def test_a_dead_trainers_vectors_lie_unused_for_two_seconds_and_are_then_freed(s
         _await(world, 20, lambda: "" if len(site.truth.updates) > 3 else "nothing is trained")
         stager = site.posts["stager-0"].program
         (seat,) = (seat for seat in stager.trainers.seats.values() if seat.trainer == doomed.program.id)
-        while seat.base < 0 or doomed.program.follower.outcome is None:  # until it is amid a batch
+        while seat.slot is None or doomed.program.follower.outcome is None:  # until it is amid a batch
             world.run(0.001)
         memory = stager.view.memory
-        offsets = [memory.locate(dealt.gradient) for dealt in seat.batches.values()]
+        offsets = [memory.locate(seat.slot)]
         vectors = [memory.data[offset : offset + nbytes] for offset in offsets]
         del seat  # which would itself keep them from being freed
         doomed.process.exit()

@@ -15,7 +15,7 @@ from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Swap
 from headrace.ledger import fates
 from headrace.producer.budget import Budget
-from headrace.stager import attempt
+from headrace.stager import reducer
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.offers import Offers
 from headrace.stager.trainers import Trainers
@@ -100,7 +100,7 @@ def a_batch_is_freed_while_its_trainer_may_read_it(patch):
 
 @plant("P3", "tampered")
 def a_replica_is_not_checked_after_user_code(patch):
-    patch.setattr(Follower, "_check", lambda self: self._sound)
+    patch.setattr(Follower, "_check", lambda self, to_save=False: self._sound)
 
 
 @plant("P3", "not decided")
@@ -129,7 +129,7 @@ def a_checkpoint_gets_the_number_of_the_version_before(patch):
 
 @plant("P5", "weighted mean")
 def one_slice_counts_a_gradient_twice(patch):
-    wrap(patch, attempt, "add", lambda add, terms, *rest: add(terms + terms[2:3], *rest))
+    wrap(patch, reducer, "add", lambda add, terms, *rest: add(terms + terms[2:3], *rest))
 
 
 @plant("P5", "told 0")

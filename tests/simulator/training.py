@@ -9,7 +9,7 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
-from headrace.core.messages import Deal, Message, Part
+from headrace.core.messages import Deal, MeanArrived, Message, Part, Slot
 from headrace.core.records import Phase
 from headrace.stager.trainers import NO_VERDICT
 from headrace.trainer.examiner import Examiner
@@ -38,7 +38,7 @@ class TrainingLoop(Receiver):
         training = scenario.config.training
         examiner = Examiner(training.evaluate_every, self._evaluate) if training.held_out_share else None
         self.follower = Follower(
-            self.id, name, self.replica, process.now, self._copy, self._on_version, examiner
+            self.id, name, self.replica, process.now, self._copy, self._on_version, examiner, self._poll
         )
         self._link: Link | None = None
         self._inbox: deque[tuple[Message, Bytes] | None] = deque()
@@ -126,21 +126,39 @@ class TrainingLoop(Receiver):
             process.exit()
             return True
         if (parts := follower.begin()) is None:
-            if follower.sit_out_until > process.now():
-                self._wake(follower.sit_out_until)
             return False
         size = sum(len(part.span) for part in parts) / self._scenario.batch
-        self._compute(
-            parts, self._scenario.compute_s * (0.2 + 0.8 * size) * process.random.uniform(0.95, 1.05)
-        )
+        work_s = self._scenario.compute_s * (0.2 + 0.8 * size) * process.random.uniform(0.95, 1.05)
+        self.replica.batch = self._offers + 1, parts
+        self._layer(parts, work_s, 1)
         return True
 
-    def _compute(self, parts: list[Part], work_s: float) -> None:
+    def _layer(self, parts: list[Part], work_s: float, number: int) -> None:
+        """The last layer's gradient is left for the step to write."""
+        layers = self._scenario.layers or 1
+
+        def done() -> None:
+            if number == layers:
+                return self._step(parts)
+            self.replica.backward(number / layers)
+            self._layer(parts, work_s, number + 1)
+
+        self._compute(work_s / layers, done)
+
+    def _compute(self, work_s: float, done: Callable[[], None]) -> None:
         """A second at a time, so that a spell of slowness ends when its fault does."""
         if (left_s := work_s - 1 / self.slowness) > 0:
-            self._process.after(1, lambda: self._compute(parts, left_s))
+            self._process.after(1, lambda: self._compute(left_s, done))
         else:
-            self._process.after(work_s * self.slowness, lambda: self._step(parts))
+            self._process.after(work_s * self.slowness, done)
+
+    def _poll(self) -> None:
+        inbox, self._inbox = self._inbox, deque()
+        for arrived in inbox:
+            if arrived and isinstance(arrived[0], Slot | MeanArrived):
+                self._handle(*arrived)
+            else:
+                self._inbox.append(arrived)
 
     def _step(self, parts: list[Part]) -> None:
         self._meddle("during")
@@ -150,7 +168,8 @@ class TrainingLoop(Receiver):
             self.follower.abandon(parts, "skipped")
             return self._next_batch()
         self._offers += 1
-        self.replica.batch = self._offers, parts
+        if self._process.random.random() < self._scenario.rewrite_share:
+            self.replica.change_gradient()
         try:
             self.follower.offer(parts, 1.0)
         except HeadraceError as error:

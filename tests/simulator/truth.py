@@ -97,6 +97,8 @@ class Truth:
             self.excuses[reason, part.span.lot].update(range(part.span.lo, part.span.hi))
 
     def new_gradient(self, trainer: int, number: int, state: int, parts: list[Part]) -> Vector:
+        if earlier := self.gradients.get((trainer, number)):
+            earlier.told, earlier.superseded = 0, True
         rivals, pattern = self._witnesses[state], np.zeros(self.spec.elements, self.spec.dtype)
         witness = len(rivals)
         if 2 * witness == len(pattern):
@@ -123,7 +125,7 @@ class Truth:
     def _solve(self, before: int, update: Vector) -> list[Gradient]:
         rivals = self._witnesses[before]
         found = [rivals[n] for n in np.flatnonzero(update[::2]).tolist() if n in rivals]
-        if found:
+        if found and not any(gradient.superseded for gradient in found):
             mean = np.sum([gradient.vector for gradient in found], axis=0)
             mean /= sum(gradient.samples for gradient in found)
             if np.array_equal(mean, update):

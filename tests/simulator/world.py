@@ -2,9 +2,10 @@
 
 import heapq
 from collections.abc import Callable
+from functools import partial
 from itertools import count
 from random import Random
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from headrace.core.host import Link, Receiver
 
@@ -13,6 +14,7 @@ if TYPE_CHECKING:
 
 Action = Callable[[], None]
 TURN_S = 2e-6  # even `after(0)` takes time, so that a machine that spins is seen to
+THREAD_S = 2e-4
 MAX_EVENTS_AT_ONCE = 2_000_000
 
 
@@ -82,6 +84,14 @@ class Process:
         world = self.world
         late_s = 1e-3 * world.random.random() if delay_s > 0 else 0.0
         world.at(world.now + max(delay_s, TURN_S) + late_s, self, action)
+
+    def in_thread(self, work: Callable[[], Any], done: Callable[[Any], None]) -> None:
+        """The work is done at some moment of its own, so it may be overtaken, and finish out of turn."""
+
+        def run() -> None:
+            self.after(THREAD_S * self.world.random.random(), partial(done, work()))
+
+        self.after(THREAD_S * self.world.random.random(), run)
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._network.dial(self, address, receiver)

@@ -38,7 +38,7 @@ def dealt(schemas, place=None):
         parts.append(Part(Span(lot, lo, hi), fresh, extents))
         memory += columns.data.tobytes()
     shared = np.frombuffer(memory, np.uint8)
-    batch = Batch(Deal(1, parts, schemas, 0), shared, SEED, place)
+    batch = Batch(Deal(1, parts, schemas), shared, SEED, place)
     shared[:] = 255  # the stager reuses its memory
     return batch
 

@@ -34,7 +34,7 @@ def sit(model, evaluate, version=20):
     follower.connected(sent.append, NOTHING, pins=False)
     follower.want(4)
     follower.on_message(Keep(20, replica.digest()), NOTHING)
-    follower.on_message(Exam(version, Deal(0, [], {}, 0)), NOTHING)
+    follower.on_message(Exam(version, Deal(0, [], {})), NOTHING)
     return [message for message in sent if isinstance(message, Score)]
 
 

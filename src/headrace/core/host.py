@@ -7,12 +7,14 @@ blocks, and none calls back before it has returned.
 
 from collections.abc import Callable
 from random import Random
-from typing import Any, Protocol
+from typing import Any, Protocol, TypeVar
 
 import numpy as np
 
 from headrace.core.columns import Bytes
 from headrace.core.messages import Message
+
+T = TypeVar("T")
 
 NOTHING: Bytes = np.empty(0, np.uint8)
 IDLE_AGES = 4  # see Memory.shed
@@ -37,6 +39,12 @@ class Link(Protocol):
 
     def hold(self, held: bool) -> None:
         """While held, a link that is up is not read, though what was read before may still be delivered."""
+
+    def use_threads(self) -> None:
+        """Have threads of its own move this link's bytes. The receiver's `place` is then called on one."""
+
+    def cancel(self, keep: Callable[[Message], bool]) -> None:
+        """Messages that are still queued whole, and that `keep` does not want, need not be sent."""
 
     def close(self) -> None:
         """Drop the link and whatever is queued. The receiver hears nothing more, not even `on_down`."""
@@ -71,6 +79,9 @@ class Host(Protocol):
     def after(self, delay_s: float, action: Callable[[], None]) -> None:
         """With a delay of 0, runs once the messages that have already arrived are handled."""
 
+    def in_thread(self, work: Callable[[], T], done: Callable[[T], None]) -> None:
+        """Runs `work` on another thread, and then `done` with its result on this one."""
+
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         """A link is under TLS. A `bulk` one, for samples or gradients, is so only if run.toml asks for it."""
 
@@ -83,6 +94,15 @@ class Memory(Protocol):
 
     def take(self, nbytes: int) -> Bytes:
         """Uninitialised and 64-byte aligned. It is free again once no array or view refers to it."""
+
+    def slot(self, nbytes: int) -> Bytes:
+        """As `take`, for vectors of the model's size. The same few are lent in turn, round after round."""
+
+    def scratch(self, nbytes: int) -> Bytes:
+        """As `slot`, for slices. Trainers cannot see it, and any thread may ask for it."""
+
+    def trim(self) -> None:
+        """Give back the slots and the scratch memory that have been free since before the last call."""
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         """The offset at which a trainer finds the start of this array."""

@@ -16,7 +16,7 @@ from msgspec import Struct
 from headrace.core.bounds import Name, Process
 
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
-MAX_SLICE_BYTES = 2 << 20  # above this, the stages of the sum no longer overlap
+MAX_SLICE_BYTES = 1 << 20  # above this, the stages of the sum no longer overlap
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
@@ -91,7 +91,7 @@ class Routes:
     def __init__(self, layout: Layout, quiet: Iterable[int]) -> None:
         assert layout.model is not None
         absent = set(quiet)
-        self.model = layout.model
+        self.model, self._layout = layout.model, layout
         self._rows = [[0 if m.id in absent else m.id for m in group] for group in layout.groups]
         self.present = [[member for member in row if member] for row in self._rows]
         self.groups = [g for g, row in enumerate(self.present) if row]
@@ -120,6 +120,19 @@ class Routes:
         if member not in self.present[group]:
             return []
         return [piece for piece in range(self.slices) if self.owner(group, piece) == member]
+
+    def column_of(self, member: int) -> list[int]:
+        """Those present in its column, nearest first; or if there are none, the others in its row."""
+        group, column = self._places[member]
+        below = self._rows[group + 1 :] + self._rows[:group]
+        others = [row[column] for row in below if column < len(row) and row[column]]
+        return others or [other for other in self.present[group] if other != member]
+
+    @cached_property
+    def _places(self) -> dict[int, tuple[int, int]]:
+        return {
+            m.id: (g, column) for g, row in enumerate(self._layout.groups) for column, m in enumerate(row)
+        }
 
     @cached_property
     def owners_by_group(self) -> dict[int, set[int]]:

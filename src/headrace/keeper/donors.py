@@ -22,9 +22,7 @@ class Donors:
     def of_update(self, asker: Status, mates: list[Status]) -> int | None:
         """0 if nobody has it; None if those that do are busy."""
         lacks = asker.lacks
-        return self._pick(
-            lacks, lambda s: s.log[0] <= lacks <= s.log[1] and s.lacks != lacks, mates, self._too_old(asker)
-        )
+        return self._pick(lacks, lambda s: _has(s, lacks) and s.lacks != lacks, mates, self._too_old(asker))
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
@@ -57,3 +55,8 @@ class Donors:
         if donor := next(mates, free[0] if free else None):
             self._load[donor] += 1
         return donor
+
+
+def _has(status: Status, version: int) -> bool:
+    first, last = status.log
+    return first <= version <= last or version in status.older

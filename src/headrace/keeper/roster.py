@@ -7,7 +7,7 @@ the ledger writes off its samples, and it can come back only under a new id.
 
 import logging
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 
 from headrace.core.config import Config
@@ -94,6 +94,10 @@ class Roster:
         """The update that this stager needs before any of its trainers can go on, or 0."""
         status = self.seen[stager].status
         return status.lacks if status and not status.replicas else 0
+
+    @property
+    def members(self) -> Container[int]:
+        return self._members
 
     def is_member(self, stager: int) -> bool:
         return stager in self._members

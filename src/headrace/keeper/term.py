@@ -5,7 +5,7 @@ from random import Random
 from typing import Any
 
 from headrace.core.config import Config
-from headrace.core.host import AwakeClock, Host, Link, Receiver
+from headrace.core.host import AwakeClock, Host, Link, Receiver, T
 from headrace.core.messages import Adopt, Answer, Ask, Dismiss, Expelled, Knock, Redirect, Stop, Unavailable
 from headrace.core.records import Phase
 from headrace.keeper.checkpoints import Checkpoints
@@ -43,6 +43,9 @@ class TermHost:
 
     def after(self, delay_s: float, action: Callable[[], None]) -> None:
         self._host.after(delay_s, lambda: None if self.ended else action())
+
+    def in_thread(self, work: Callable[[], T], done: Callable[[T], None]) -> None:
+        self._host.in_thread(work, lambda result: None if self.ended else done(result))
 
     def dial(self, address: str, receiver: Receiver, *, bulk: bool = False) -> Link:
         return self._host.dial(address, receiver, bulk=bulk)

@@ -32,7 +32,7 @@ class Exams:
             if draws := self._pool.draw(seat.fitted(min(message.size, MAX_COUNT))):
                 seat.exam = message.version, draws
                 parts, schemas = lay_out(draws, view.memory, self._buffer.schemas)
-                seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas, gradient=0)))
+                seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas)))
         elif sat:
             version, draws = sat
             if version == message.version and math.isfinite(message.loss):

@@ -9,7 +9,7 @@ from typing import Any
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import Bye, Message, Slice
+from headrace.core.messages import Bye, Message, Slice, WantSlices, Withdrawn
 from headrace.stager.view import View
 
 IDLE_S, CROWDED_IDLE_S = 30.0, 1.0
@@ -22,10 +22,10 @@ class GradientLinks(Receiver):
         self,
         view: View,
         place: Callable[[Slice, int], Bytes],
-        on_slice: Callable[[Slice, Bytes], None],
+        on_message: Callable[[int, Message, Bytes], None],
         on_broken: Callable[[int], None],
     ) -> None:
-        self._view, self._place, self._on_slice, self._on_broken = view, place, on_slice, on_broken
+        self._view, self._place, self._on_message, self._on_broken = view, place, on_message, on_broken
         self._current: dict[int, Link] = {}
         self._peers: dict[Link, int] = {}  # retired links too
         self._dialled: set[Link] = set()
@@ -33,19 +33,23 @@ class GradientLinks(Receiver):
         self._quiet_since: dict[int, float] = {}
         self._swept_at = 0.0
 
-    def send(self, peer: int, message: Slice, payload: Any) -> None:
+    def send(self, peer: int, message: Message, payload: Any | None) -> None:
         if peer not in self._current:
             if peer not in self._view.members:
                 return
             link = self._current[peer] = self._view.dial(peer, "gradients", self)
-            self._peers[link] = peer
+            self._adopt(link, peer)
             self._dialled.add(link)
         self._busy.add(peer)
-        self._current[peer].send(message, payload)
+        self._current[peer].send(message, *(() if payload is None else (payload,)))
+
+    def cancel(self, keep: Callable[[Message], bool]) -> None:
+        for link in self._peers:
+            link.cancel(keep)
 
     def accept(self, link: Link, peer: int) -> None:
         link.receiver = self
-        self._peers[link] = peer
+        self._adopt(link, peer)
         rival = self._current.get(peer)
         if rival in self._dialled and self._view.me < peer:  # both dialled at once: the lower id's stays
             return link.send(Bye())
@@ -84,9 +88,9 @@ class GradientLinks(Receiver):
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         peer = self._peers[link]
-        if isinstance(message, Slice):
+        if isinstance(message, Slice | WantSlices | Withdrawn):
             self._busy.add(peer)
-            return self._on_slice(message, payload)
+            return self._on_message(peer, message, payload)
         if self._current.get(peer) is link:
             link.send(Bye())
         link.finish()
@@ -94,6 +98,11 @@ class GradientLinks(Receiver):
 
     def on_down(self, link: Link) -> None:
         self._on_broken(self._forget(link))
+
+    def _adopt(self, link: Link, peer: int) -> None:
+        self._peers[link] = peer
+        if self._view.uses_threads:
+            link.use_threads()
 
     def _forget(self, link: Link) -> int:
         peer = self._peers.pop(link)

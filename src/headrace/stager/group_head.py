@@ -84,7 +84,7 @@ class GroupHead(Receiver):
         finished = len(status.bundles) > len(before.bundles) or (
             status.bundles and status.version > before.version
         )
-        # Those who were in the last round say nothing until they offer in this one.
+        # Those who were in the last round say nothing until they begin on this one.
         awaited = (other.working or (other.bundles and other.version < status.version) for other in statuses)
         return bool(finished) and not any(awaited)
 
@@ -138,4 +138,5 @@ class GroupHead(Receiver):
 
 def _gist(order: Order) -> tuple[object, ...]:
     """What cannot wait for the next beat, a plan aside."""
-    return order.term, order.beat, order.epoch, order.phase, order.decision, order.quiet, order.first_head
+    place = order.epoch, order.quiet, order.first_head
+    return order.term, order.beat, order.phase, order.decision, order.cutoff, place

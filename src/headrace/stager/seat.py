@@ -18,9 +18,12 @@ PLEA_AFTER_MISSES = 3
 @dataclass(slots=True)
 class Dealt:
     draws: list[Draw]
-    gradient: Bytes
     dealt_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
+
+    @property
+    def samples(self) -> int:
+        return sum(draw.hi - draw.lo for draw in self.draws)
 
 
 def lay_out(
@@ -49,6 +52,7 @@ class Seat:
     heard_at: float
     orphaned_offer: int
     furthest: int  # the latest version that it has held: no snapshot may take it back
+    steps_ahead: bool = False
     owed: deque[Vector | None] = field(default_factory=deque)  # an update, or None for a snapshot, unanswered
     saving: bool = False
     leaving: int = -1
@@ -59,6 +63,10 @@ class Seat:
     batches: dict[int, Dealt] = field(default_factory=dict)
     exam: tuple[int, list[Draw]] | None = None  # the version, and held-out samples that it may be reading
     base: int = -1  # the version that it is computing a gradient on; -1 if it is not
+    draft: int = 0  # the number of that gradient
+    slot: Bytes | None = None  # where it is writing that gradient
+    start_by: tuple[int, float] = (-1, 0.0)  # the last StartBy that it was sent
+    told_of_mean: tuple[int, int] = (0, 0)  # the last MeanArrived: its token, and the slices so far
     offered_on: int = -1
     began_on_time: bool = False
 
@@ -76,6 +84,14 @@ class Seat:
     def supplied(self) -> bool:
         """It has every batch that it asked for. A loop that fetches ahead holds some while it waits."""
         return bool(self.batches) and not self.wants
+
+    @property
+    def usual_s(self) -> float:
+        """What its next gradient should take. It errs low, since one expected late is not planned for."""
+        return min(self.compute_s, self.turnaround_s)
+
+    def is_too_late(self, version: int, now: float) -> bool:
+        return self.start_by[0] == version and now > self.start_by[1]
 
     @property
     def batch_size(self) -> int:

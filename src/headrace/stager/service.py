@@ -18,10 +18,12 @@ log = logging.getLogger(__name__)
 MAX_FEEDER_LINKS = 20
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 MAX_TRAINERS = 256
+SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
 
 
 def serve(run: Run, node: str | None, host: str | None) -> bool:
     """One incarnation of a stager. True if it ended by being declared lost."""
+    sys.setswitchinterval(SWITCH_S)
     world, arena, endings = RealHost(run), Arena(), []
 
     def end(expelled: bool) -> None:

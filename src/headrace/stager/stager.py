@@ -23,7 +23,7 @@ from headrace.stager.view import TICK_S, View
 
 PAGE_EVERY_S = 0.25
 FAREWELL_S = 0.3  # for a head to pass the last order on
-WARM_STEPS, VECTORS_IN_A_ROUND = 4, 4
+WARM_STEPS = 4
 SLACK = 1.1  # for blocks on their way through, and the gaps between blocks
 
 
@@ -38,9 +38,9 @@ class Stager(Receiver):
         self.view = view = View(host, memory, config, new_id(host.random), self._changed)
         self._on_end = on_end
         self._dealer = Dealer(view, lambda: self.trainers.deal())
-        self._log = UpdateLog(view, self._on_update)
-        self._reducer = Reducer(view, self._log.add, self._send_status)
-        self._offers = Offers(view, self._dealer.buffer, self._on_bundle)
+        self._log = UpdateLog(view, self._on_update, lambda: self.trainers.lacks())
+        self._reducer = Reducer(view, self._log.add, self._on_mean, self._send_status)
+        self._offers = Offers(view, self._dealer.buffer, self._reducer.step, self._send_status)
         self.trainers: Trainers = Trainers(
             view,
             self._dealer.buffer,
@@ -55,7 +55,7 @@ class Stager(Receiver):
         self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate)
         self._ebb = Ebb(view)
         self._statuses = 0
-        self._status_due = self._ended = False
+        self._status_due = self._mean_due = self._ended = False
         self._page_at = 0.0
         self._peak_fill = self._overflow = 0.0
 
@@ -105,9 +105,15 @@ class Stager(Receiver):
         self.trainers.send_updates()
         self.trainers.deal()
 
-    def _on_bundle(self, bundle: int, vector: Bytes) -> None:
-        self._send_status()  # first, so that the plan is made while the slices travel
-        self._reducer.add_bundle(bundle, vector)
+    def _on_mean(self) -> None:
+        def tell() -> None:
+            self._mean_due = False
+            if result := self._reducer.newest:
+                self.trainers.tell_of_mean(result)
+
+        if not self._mean_due and any(seat.steps_ahead for seat in self.trainers.seats.values()):
+            self._mean_due = True
+            self.view.host.after(0, tell)
 
     def _tick(self) -> None:
         view, buffer = self.view, self._dealer.buffer
@@ -133,13 +139,14 @@ class Stager(Receiver):
             room = (staging.unseen_mb + staging.reservoir_mb) * MB
             nbytes = min(SLACK * room, WARM_STEPS * view.order.burst_bytes)
             if model := view.layout.model:
-                nbytes += (self._log.capacity + VECTORS_IN_A_ROUND) * model.nbytes
+                nbytes += (self._log.capacity + 1 + len(self.trainers.seats)) * model.nbytes
             view.memory.warm(int(nbytes))
 
     def _lacks(self) -> int:
         """The newest update is not lacking while its slices are still arriving."""
         lacks = self.trainers.lacks()
-        return 0 if lacks == self.view.version and not self._reducer.stalled else lacks
+        arriving = lacks == self.view.version and self._reducer.machine.expects_update(self.view.clock())
+        return 0 if arriving else lacks
 
     def _changed(self) -> None:
         if not self._status_due:
@@ -155,7 +162,8 @@ class Stager(Receiver):
         fill = self._dealer.buffer.fill
         self._peak_fill = max(self._peak_fill, fill)
         room = max(0.0, 1 - fill)
-        attempt, update, share = self._reducer.holding
+        allreduce = self._reducer.machine
+        attempt, update, share = allreduce.holding()
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -173,14 +181,16 @@ class Stager(Receiver):
             working=len(working) + len(self._offers.loose),
             compute_s=max((seat.turnaround_s for seat in active), default=0.0),
             plea_s=max((1.5 * seat.compute_s for seat in working if seat.pleads), default=0.0),
+            announced=self._offers.announcements(),
             bundles=self._offers.bundles.copy(),
             orphans={seat.trainer: seat.orphaned_offer for seat in active if seat.orphaned_offer},
             attempt=attempt,
             update=update,
             share=share,
-            pieces=self._reducer.pieces,
-            waiting=self._reducer.waiting(),
+            pieces=allreduce.received,
+            waiting=allreduce.waiting(view.clock()),
             log=self._log.newest_run,
+            older=self._log.older,
             lacks=self._lacks(),
             unseen=self._dealer.in_custody if order.phase is Phase.DRAINING else self._dealer.buffer.ready,
             fill=self._peak_fill + self._overflow,

@@ -4,6 +4,7 @@ Nothing here waits for a trainer. One that is paused holds only its own few batc
 updates, and is left out of the counts that the keeper waits on.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -19,15 +20,18 @@ from headrace.core.messages import (
     Exhausted,
     Keep,
     Leave,
+    MeanArrived,
     Message,
     Offer,
     Reached,
     Score,
     Snapshot,
+    StartBy,
     Update,
     Verdict,
     WantBatch,
     WantExam,
+    Written,
 )
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
@@ -35,6 +39,7 @@ from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.exams import Exams
 from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
+from headrace.stager.reducer import Result
 from headrace.stager.seat import Dealt, Seat, lay_out
 from headrace.stager.updates import JOINING_UPDATES, UpdateLog
 from headrace.stager.view import View
@@ -82,7 +87,7 @@ class Trainers(Receiver):
 
     def working(self) -> list[Seat]:
         """The trainers that this round has reason to wait for."""
-        version = self._view.version
+        version, now = self._view.version, self._view.host.now()
         return [
             seat
             for seat in self.active()
@@ -93,6 +98,7 @@ class Trainers(Receiver):
                     seat.base < 0
                     and seat.supplied
                     and not seat.misses
+                    and not seat.is_too_late(version, now)
                     and seat.version >= max(0, version - 1)
                 )
             )
@@ -143,6 +149,7 @@ class Trainers(Receiver):
                 seat.link.send(Verdict(*order.verdicts[seat.trainer]))
                 seat.orphaned_offer = 0
             self._examine(seat)
+            self._set_deadline(seat)
         self.send_updates()
         self.deal()
         if view.closing:
@@ -165,14 +172,23 @@ class Trainers(Receiver):
 
     def send_updates(self) -> None:
         view = self._view
-        decided_at = view.host.now() - (view.clock() - view.opened_at)
         for seat in self.seats.values():
             while self._can_take_update(seat) and seat.sent + 1 in self._log.entries:
-                decision, vector = self._log.entries[seat.sent + 1]
+                decision, vector, token = self._log.entries[seat.sent + 1]
                 self.oblige(seat)
                 seat.sent += 1
                 seat.owed.append(vector)
-                seat.link.send(Update(decision, view.memory.locate(vector), view.version, decided_at))
+                seat.link.send(Update(decision, view.memory.locate(vector), view.version, token))
+
+    def tell_of_mean(self, result: Result) -> None:
+        """A trainer that steps ahead hears of each slice of the newest mean, decided or not."""
+        for seat in self.seats.values():
+            token, told = seat.told_of_mean
+            ranges = result.stored[told if token == result.token else 0 :]
+            if seat.steps_ahead and seat.version == seat.sent == result.base and ranges:
+                seat.told_of_mean = result.token, len(result.stored)
+                offset = self._view.memory.locate(result.vector)
+                seat.link.send(MeanArrived(result.base, result.token, offset, ranges))
 
     def deal(self) -> None:
         view, buffer = self._view, self._buffer
@@ -198,12 +214,12 @@ class Trainers(Receiver):
 
     def _deal_to(self, seat: Seat) -> None:
         view = self._view
-        dealt = Dealt(self._buffer.draw(seat.batch_size), view.memory.take(seat.model.nbytes), view.clock())
+        dealt = Dealt(self._buffer.draw(seat.batch_size), view.clock())
         parts, schemas = lay_out(dealt.draws, view.memory, self._buffer.schemas)
         self._batches += 1
         seat.batches[self._batches], seat.wants = dealt, 0
-        seat.link.send(Deal(self._batches, parts, schemas, view.memory.locate(dealt.gradient)))
-        if seat.offered_on < view.version:
+        seat.link.send(Deal(self._batches, parts, schemas))
+        if seat.offered_on < view.version and seat.base < 0:
             view.changed()
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -225,6 +241,11 @@ class Trainers(Receiver):
                 self._gate.open()
                 late_s = seat.heard_at - view.opened_at
                 seat.began_on_time = base == view.version and late_s < 0.5 * seat.turnaround_s
+                self._offers.begin(seat, message, any(other.base < 0 for other in self.working()))
+            case Written(ranges=ranges):
+                if ranges == [(0, seat.model.elements)]:  # only the end of the round is left
+                    self._give_way_to_gradients(seat)
+                return self._offers.on_written(seat, message)
             case Offer(batch=batch) if batch in seat.batches:
                 self._on_offer(seat, message)
                 if seat.offered_on == view.version and not self._offers.loose:
@@ -242,7 +263,7 @@ class Trainers(Receiver):
                 self._dismiss(seat)
             case Leave():
                 seat.leaving, seat.wants = seat.version, 0
-        if not (isinstance(message, Begin | Reached) and self._is_expected(seat)):
+        if not (isinstance(message, Reached) and self._is_expected(seat)):
             view.changed()
 
     def _is_expected(self, seat: Seat) -> bool:
@@ -255,8 +276,9 @@ class Trainers(Receiver):
 
     def on_down(self, link: Link) -> None:
         if seat := self.seats.pop(link, None):
-            until = self._view.clock() + QUARANTINE_S
-            self._quarantine.extend((until, dealt.gradient) for dealt in seat.batches.values())
+            if seat.slot is not None:
+                self._quarantine.append((self._view.clock() + QUARANTINE_S, seat.slot))
+            self._offers.drop_draft(seat)
             self._revoke(seat)
             self._write(seat, "left", seat.version)
             self._view.changed()
@@ -278,6 +300,7 @@ class Trainers(Receiver):
             heard_at=self._view.clock(),
             orphaned_offer=message.orphaned_offer,
             furthest=message.furthest,
+            steps_ahead=message.steps_ahead,
         )
         self._offers.reseat(seat)
         self._write(seat, "attached", seat.version)
@@ -295,12 +318,30 @@ class Trainers(Receiver):
         usual_s = seat.turnaround_s or took_s
         seat.turnaround_s = min(took_s, 1.25 * usual_s) if took_s > usual_s else (usual_s + took_s) / 2
         seat.base, seat.offered_on, seat.compute_s = -1, offer.base, offer.compute_s
-        if self._buffer.ready >= 2 * sum(draw.hi - draw.lo for draw in dealt.draws):
-            self._gate.shut_for(offer.compute_s)
-        self._offers.add(seat, dealt, offer, more_expected=bool(self.working()))
+        self._offers.add(seat, dealt, offer)
+
+    def _give_way_to_gradients(self, seat: Seat) -> None:
+        if self._buffer.ready >= 2 * max((dealt.samples for dealt in seat.batches.values()), default=0):
+            self._gate.shut_for(seat.compute_s)
+
+    def _set_deadline(self, seat: Seat) -> None:
+        """Tell a trainer that has not begun on this version how late it may. See `Follower._is_too_late`."""
+        view, order = self._view, self._view.order
+        if order is None or seat.base == view.version or seat.offered_on >= view.version or seat.dismissed:
+            return
+        now, time = view.host.now(), math.inf
+        if order.closes_in_s is not None:
+            time = -math.inf if view.me in order.quiet else now + order.closes_in_s - seat.usual_s
+        version, before = seat.start_by
+        before = before if version == view.version else math.inf
+        # A trainer that is paused reads nothing, so it is sent only what would change its mind.
+        if max(time, before) > now and time != before and not abs(time - before) < order.beat_s:
+            seat.start_by = view.version, time
+            seat.link.send(StartBy(*seat.start_by))
 
     def _on_abandon(self, seat: Seat, dealt: Dealt, why: str) -> None:
         seat.base = -1
+        self._offers.drop_draft(seat)
         if why == "non_finite":
             self._write(seat, "non_finite", seat.version)
         if dealt.revoked:

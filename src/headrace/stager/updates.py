@@ -1,4 +1,10 @@
-"""The log of recent updates, for trainers that fall behind, and fetching the ones that it lacks."""
+"""The log of recent updates, for trainers that fall behind, and fetching the ones that it lacks.
+
+A log has room for only a couple of a large model's updates, yet a node that pauses for seconds misses
+several, and a snapshot costs far more than they would. So every stager keeps the newest, and they take turns
+at keeping the older ones: between them they reach back `JOINING_UPDATES` versions, if there are enough
+stagers.
+"""
 
 from collections.abc import Callable
 
@@ -17,10 +23,13 @@ FETCH_BYTES = 32 * MB
 
 
 class UpdateLog(Receiver):
-    def __init__(self, view: View, on_update: Callable[[], None]) -> None:
-        self._view, self._on_update = view, on_update
-        self.entries: dict[int, tuple[Decision, Vector]] = {}
+    def __init__(self, view: View, on_update: Callable[[], None], lacks: Callable[[], int]) -> None:
+        """`lacks` is the oldest update that one of this node's trainers waits for, or 0."""
+        self._view, self._on_update, self._lacks = view, on_update, lacks
+        self._our_turns: set[int] = set()  # the versions in the log that it is our turn to keep
+        self.entries: dict[int, tuple[Decision, Vector, int]] = {}  # with the token of MeanArrived
         self.newest_run = (1, 0)
+        self.older: list[int] = []  # the recent versions that it has from before that run
         self.joining = False
         self._fetch: Link | None = None
         self._donor = 0
@@ -31,28 +40,42 @@ class UpdateLog(Receiver):
     def capacity(self) -> int:
         model = self._view.layout.model
         affordable = int(self._view.config.training.update_log_mb * MB / model.nbytes) if model else 0
-        return min(MAX_UPDATES, max(affordable, JOINING_UPDATES if self.joining else 2))
+        return min(MAX_UPDATES, max(affordable, 2))
 
-    def add(self, decision: Decision, vector: Vector) -> None:
-        self.entries.setdefault(decision.version, (decision, vector))
+    def add(self, decision: Decision, vector: Vector, token: int = 0) -> None:
+        self.entries.setdefault(decision.version, (decision, vector, token))
+        if self._is_our_turn(decision.version):
+            self._our_turns.add(decision.version)
         self._on_update()  # first, so that a trainer gets an old update before it is trimmed
-        while len(self.entries) > self.capacity:
-            del self.entries[min(self.entries)]
-        first, last = self.newest_run
-        if decision.version > last:
-            first, last = (first if decision.version == last + 1 else decision.version), decision.version
-        first = max(first, min(self.entries))
+        # Our own trainers will need whatever follows the update, or the snapshot, that they are waiting for.
+        waited_for = 1 if self.joining else self._lacks()
+        newest = sorted(self.entries)[-JOINING_UPDATES:]
+        needed = {newest[-1], *(version for version in newest if 0 < waited_for <= version)}
+        spare = sorted(
+            self.entries.keys() - needed, key=lambda version: (version in self._our_turns, version)
+        )
+        for version in spare[: max(0, len(self.entries) - self.capacity)]:
+            del self.entries[version]
+            self._our_turns.discard(version)
+        first = last = newest[-1]
         while first - 1 in self.entries:
             first -= 1
         self.newest_run = first, last
+        self.older = [version for version in newest if version < first and version in self.entries]
 
     def clear(self) -> None:
-        self.entries, self.newest_run = {}, (1, 0)
+        self.entries, self._our_turns, self.newest_run, self.older = {}, set(), (1, 0), []
+
+    def _is_our_turn(self, version: int) -> bool:
+        view = self._view
+        present = [member for row in view.routes.present for member in row] if view.routes else []
+        turns = min(len(present), -(-(JOINING_UPDATES - 1) // (self.capacity - 1)))
+        return view.me in present and (version - present.index(view.me)) % turns == 0
 
     def serve(self, link: Link, wanted: WantUpdates) -> None:
         version, nbytes = wanted.first, 0
         while version in self.entries and version <= wanted.last and nbytes < FETCH_BYTES:
-            decision, vector = self.entries[version]
+            decision, vector, _ = self.entries[version]
             link.send(LoggedUpdate(checksum(vector), decision), vector)
             version, nbytes = version + 1, nbytes + vector.nbytes
         link.send(Unavailable())
@@ -76,7 +99,9 @@ class UpdateLog(Receiver):
         self._retry_at = view.clock() + order.beat_s
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        return self._view.memory.take(nbytes)
+        model = self._view.layout.model
+        fits = model is not None and nbytes == model.nbytes
+        return self._view.memory.slot(nbytes) if fits else super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         model = self._view.layout.model

@@ -10,6 +10,7 @@ from headrace.core.messages import Hello, Lane, Order
 from headrace.core.records import Phase
 
 TICK_S = 0.1
+THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes
 
 
 class View:
@@ -33,6 +34,15 @@ class View:
     @property
     def closing(self) -> bool:
         return self.order is not None and self.order.phase in (Phase.CLOSING, Phase.CLOSED)
+
+    @property
+    def uses_threads(self) -> bool:
+        """Whether slices are large enough to be moved and summed on threads of their own."""
+        return self.routes is not None and self.routes.model.nbytes >= THREADS_FROM_BYTES * self.routes.slices
+
+    def is_planned(self, bundle: int) -> bool:
+        plan = self.order.plan if self.order else None
+        return plan is not None and (self.me, bundle) in plan.bundles
 
     def adopt(self, order: Order, layout: Layout) -> None:
         moved = layout.epoch != self.layout.epoch

@@ -26,23 +26,28 @@ from headrace.core.messages import (
     Exhausted,
     Keep,
     Leave,
+    MeanArrived,
     Message,
     Offer,
     Reached,
+    Slot,
     Snapshot,
+    StartBy,
     Update,
     Verdict,
     WantBatch,
     WantSnapshot,
 )
+from headrace.trainer.draft import Draft
 from headrace.trainer.examiner import Examiner
-from headrace.trainer.interfaces import Replica
+from headrace.trainer.interfaces import Replica, StateChanged
 
 log = logging.getLogger(__name__)
 
 BatchT = TypeVar("BatchT")
 MAX_CHANGES_IN_A_ROW = 5
 MAX_LOADS = 8
+ON_TIME_SHARE, ON_TIME_S = 0.25, 0.005  # of a gradient's time, and more: a start this soon after an update
 
 
 @dataclass(frozen=True)
@@ -68,13 +73,15 @@ class Follower(Generic[BatchT]):
         copy_batch: Callable[[Deal, Bytes], BatchT],
         on_version: Callable[[int, str], None] | None,
         examiner: Examiner[BatchT] | None = None,
+        poll: Callable[[], None] = lambda: None,
     ) -> None:
+        """`poll` is called from the backward pass. It passes on any Slot or MeanArrived that has come."""
+        self._poll = poll
         self.id, self._name, self._replica, self._now = trainer, name, replica, now
         self._copy_batch, self._on_version, self._examiner = copy_batch, on_version, examiner
         self.version = self.committed = -1
         self.dismissed = False
         self.exhausted = False  # the stager has said that no batch is left but those held here
-        self.sit_out_until = 0.0
         self._sound = False
         self._state = replica.digest()
         self._unchecked = False  # user code has run since the digest was taken
@@ -90,10 +97,15 @@ class Follower(Generic[BatchT]):
         self._next: tuple[Deal, BatchT] | None = None
         self._held: list[tuple[Deal, BatchT]] = []  # handed to the loop; forgotten if their stager goes
         self._again: list[Deal] = []  # forgone, and to be handed out before the next
-        self._base = -1  # the version that the stager believes us to be computing on
+        self._draft: Draft | None = None  # the gradient that the stager believes us to be computing
+        self._drafts = 0
+        self._offering: tuple[Deal, float] | None = None  # a batch and its loss, waiting for a slot
+        self._start_by = StartBy(-1, 0.0)
+        self._on_time_until = 0.0
+        self._sat_out: int | None = None  # the last version that it was too late for
         self._mid_gradient = False  # the loop waits for a batch with a gradient partly or wholly computed
         self._spoiled = False  # and the replica has moved on under that gradient
-        self._began_at = self._compute_s = self._apply_s = 0.0
+        self._began_at = self._compute_s = 0.0
         self._offers = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
         self._offered_loads: tuple[tuple[int, int], ...] = ()
@@ -102,12 +114,16 @@ class Follower(Generic[BatchT]):
     @property
     def outcome(self) -> Outcome | None:
         """The last offer's fate, once it is known and, if it was applied, the replica has got that far."""
-        known = self._outcome
+        known = None if self._offering else self._outcome
         return known if known and (self.dismissed or self.version >= (known.version or -1)) else None
 
     @property
     def holds_batches(self) -> bool:
         return bool(self._held)
+
+    @property
+    def has_next(self) -> bool:
+        return self._next is not None
 
     def could_count(self, batch: BatchT) -> bool:
         """False if this batch's gradient will miss whatever it is."""
@@ -118,7 +134,8 @@ class Follower(Generic[BatchT]):
         orphaned = self._offers if self._outcome is None else 0
         version = self.version if self._sound else -1
         spec = self._replica.spec
-        send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, pins))
+        ahead = self._replica.steps_ahead
+        send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, pins, ahead))
         self.want(self._size)
 
     def disconnected(self) -> None:
@@ -127,7 +144,12 @@ class Follower(Generic[BatchT]):
         It may come in the middle of any other call, so the replica is not taken on trust either.
         """
         self._send, self._memory = lambda *_: None, NOTHING
-        self._next, self._held, self._again, self._base, self._unchecked = None, [], [], -1, True
+        self._next, self._held, self._again, self._unchecked = None, [], [], True
+        self._start_by = StartBy(-1, 0.0)
+        self._end_draft()
+        if self._offering:
+            self._offering = None
+            self._replica.discard()
 
     def want(self, size: int) -> None:
         """Keep one batch of this size on its way; with 0, none."""
@@ -151,21 +173,24 @@ class Follower(Generic[BatchT]):
             assert self._next
             (deal, batch), self._next = self._next, None
         self._held.append((deal, batch))
-        self.resume()
+        self._compute()
         return batch
 
     def resume(self) -> bool:
         """Tell the stager that the loop is computing on this version. False if it is not time for that."""
         if not self._may_compute():
             return False
-        if self._base != self.version:
-            self._base, self._began_at = self.version, self._now()
-            self._send(Begin(self.version))
+        self._compute()
+        return True
+
+    def _compute(self) -> None:
+        if self._draft is None:  # for the oldest batch, most likely: only the step will tell
+            self._began_at = self._now()
+            self._begin_draft(self._held[0][0], elapsed_s=0.0)
         self.want(self._size)  # dealt while we compute, and copied while the sum is under way
         if self._examiner and (request := self._examiner.request(self.version, self._size)):
             self._send(request)
         self._unchecked = True
-        return True
 
     def suspend(self, mid_gradient: bool) -> None:
         """The loop holds batches, but has to wait for another before it goes on with them."""
@@ -177,27 +202,81 @@ class Follower(Generic[BatchT]):
             self._sound
             and not (self._offers and self._outcome is None)  # its step was interrupted
             and self.version >= self._newest
-            and self._now() >= self.sit_out_until
+            and not self._is_too_late()
         )
+
+    def _is_too_late(self) -> bool:
+        """A gradient that is begun far into a round misses it, and makes its trainer late for the next too.
+
+        So it waits for the next version. It never waits for two in a row, however slow the stager finds it
+        (I11).
+        """
+        deadline = self._start_by
+        if self._draft or deadline.version != self.version or self._sat_out == self.version - 1:
+            return False
+        if self._now() <= max(deadline.time, self._on_time_until):
+            return False
+        self._sat_out = self.version
+        return True
 
     def offer(self, batch: BatchT, loss: float) -> None:
         self._offers += 1
         self._compute_s = self._now() - self._began_at
         spoiled, deal, self._unchecked = self._spoiled, self._release(batch), True
-        self._outcome = Outcome("missed" if deal is None or spoiled else "refused", self._offers)
-        if deal is not None:
-            samples = sum(len(part.span) for part in deal.parts)
-            if spoiled or not self._check():
-                self._give_up(deal, "unused")
-            elif not self._replica.write_gradient(self._vector(deal.gradient), samples):
-                self._give_up(deal, "non_finite")
-            else:
-                if not (self._just_changed or self._set_back):
-                    self._changes = 0
-                self._outcome, self._just_changed, self._offered_loads = None, False, self._loads
-                number, compute_s, self._base = self._offers, self._compute_s, -1
-                self._send(Offer(deal.batch, number, self.version, self._state, loss, compute_s, self._loads))
+        self._outcome = Outcome("missed", self._offers)
+        if deal is None:
+            return self._replica.discard()
+        if spoiled or not self._sound:
+            return self._forfeit(deal, "unused")
+        self._offering = deal, loss
+        if self._draft is None or self._draft.samples != _samples_in(deal):
+            self._begin_draft(deal, self._compute_s)
+        else:
+            self._finish_offer()
+
+    def _finish_offer(self) -> None:
+        """Write what the backward pass has not, and make the checks while those last slices travel."""
+        draft, replica = self._draft, self._replica
+        if self._offering is None or draft is None or draft.vector is None:
+            return
+        deal, loss = self._offering
+        if finite := replica.write_gradient(draft.vector, draft.samples):
+            draft.written([(0, len(draft.vector))])
+        if self._draft is not draft:  # the link went down meanwhile
+            return
+        if not replica.gradient_stands():  # I7: what is summed is `.grad` as it is now
+            return self._begin_draft(deal, self._compute_s)
+        if not self._check() or not finite:  # I3: a gradient from changed weights is never offered
+            self._outcome = Outcome("refused", self._offers)
+            return self._forfeit(deal, "non_finite" if self._sound else "unused")
+        if not (self._just_changed or self._set_back):
+            self._changes = 0
+        self._outcome, self._just_changed, self._offered_loads = None, False, self._loads
+        self._offering = None
+        self._end_draft()
+        version, state, compute_s = self.version, self._state, self._compute_s
+        self._send(
+            Offer(deal.batch, self._offers, version, state, loss, compute_s, self._loads, draft.number)
+        )
+        replica.discard()
+
+    def _forfeit(self, deal: Deal, why: Literal["non_finite", "unused"]) -> None:
+        self._offering = None
+        self._give_up(deal, why)
         self._replica.discard()
+
+    def _begin_draft(self, deal: Deal, elapsed_s: float) -> None:
+        self._end_draft()
+        self._drafts += 1
+        self._draft = Draft(self._drafts, _samples_in(deal), self._send, self._poll)
+        self._replica.begin_gradient(self._draft)
+        self._send(Begin(self.version, self._drafts, self._state, elapsed_s))
+
+    def _end_draft(self) -> None:
+        """Before any message that gives the slot back, since the stager may then lend it to another."""
+        if draft := self._draft:
+            self._draft = draft.vector = None
+            self._replica.begin_gradient(None)
 
     def forgo(self, batch: BatchT) -> None:
         """In place of an offer: this gradient is of no use, but the same batch is worth another try."""
@@ -222,11 +301,11 @@ class Follower(Generic[BatchT]):
         return None
 
     def _give_up(self, deal: Deal, why: Literal["non_finite", "skipped", "unused"]) -> None:
-        self._base = -1
+        self._end_draft()
         self._send(Abandon(deal.batch, why))
 
     def _stop_computing(self) -> None:
-        self._base = -1
+        self._end_draft()
         self._send(Begin(-1))
 
     def leave(self) -> None:
@@ -237,14 +316,25 @@ class Follower(Generic[BatchT]):
         self._unchecked = True
 
     def on_message(self, message: Message, payload: Bytes) -> None:
+        if self._offering and isinstance(message, Update | Snapshot | Keep | Dismiss):
+            self._forfeit(self._offering[0], "unused")  # the round has ended before its slot came
         match message:
+            case Slot(number, offset) if self._draft and number == self._draft.number:
+                self._draft.vector = self._vector(offset)
+                self._finish_offer()
+            case MeanArrived(base, token, offset, ranges) if base == self.version and self._sound:
+                self._replica.mean_ready(token, self._vector(offset), ranges)
+            case StartBy():
+                self._start_by = message
             case Deal():
                 self._asked = self.exhausted = False
-                if sum(len(part.span) for part in message.parts) <= self._size:
+                if _samples_in(message) <= self._size:
                     self._next = message, self._copy_batch(message, self._memory)
                 else:
                     self._give_up(message, "unused")
                     self.want(self._size)
+                    if self._offering:  # an Abandon ends any draft
+                        self._begin_draft(self._offering[0], self._compute_s)
             case Exhausted():
                 self._asked, self.exhausted = False, True
             case Verdict(number, version) if number == self._offers and self._outcome is None:
@@ -252,7 +342,8 @@ class Follower(Generic[BatchT]):
                 if version:
                     self._loads = tuple(load for load in self._loads if load not in self._offered_loads)
             case Exam(version) if version == self.version and self._size and not self._mid_gradient:
-                self._sit(message)
+                if not self._offering:
+                    self._sit(message)
             case Update():
                 self._apply(message)
             case Snapshot(_, version, state):
@@ -297,20 +388,22 @@ class Follower(Generic[BatchT]):
         decision = update.decision
         if not self._check() or (decision.version, decision.base_state) != (self.version + 1, self._state):
             return self._give_way(outvoted=self._sound and decision.version == self.version + 1)
-        started = self._now()
-        self._replica.apply(self._vector(update.offset), decision.loss)
+        try:
+            self._replica.apply(self._vector(update.offset), decision.loss, update.token)
+        except StateChanged:
+            return self._note_change(self._replica.digest(), answers=True)
         self._newest = update.newest
-        self._arrive(decision.version, self._replica.digest(), "update")
-        self._apply_s = self._now() - started
-        # Starting far into a round would miss it, and the next one too. Waiting for the next costs less.
         # An offer that counts hears so before its update; one that has not heard yet came too late.
         in_step = self._outcome is not None and self._outcome.version == decision.version
-        if not in_step and started - update.decided_at > 0.25 * self._compute_s + 0.005:
-            self.sit_out_until = update.decided_at + 2 * (self._compute_s + self._apply_s)
+        self._arrive(decision.version, self._replica.digest(), "update")
+        if in_step:
+            self._on_time_until = self._now() + ON_TIME_SHARE * self._compute_s + ON_TIME_S
 
     def _arrive(self, version: int, state: int, how: str) -> None:
         self.version, self._state, self._sound, self._unchecked = version, state, True, False
-        self.sit_out_until, self._spoiled = 0.0, self._mid_gradient
+        self._on_time_until, self._spoiled = 0.0, self._mid_gradient
+        if self._draft:
+            self._stop_computing()
         if how == "load":
             self._set_back, self._loaded_state = state == self._loaded_state, state
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
@@ -323,26 +416,31 @@ class Follower(Generic[BatchT]):
         """Always answers, with no bytes if it has nothing fit to give."""
         if untrained and not self._sound:
             self._state = self._replica.digest()
-        data = self._replica.save() if (untrained and not self._sound) or self._check() else b""
+        data = self._replica.save() if (untrained and not self._sound) or self._check(to_save=True) else b""
         self._send(Snapshot(checksum(data), self.version if self._sound else -1, self._state), data)
 
-    def _check(self) -> bool:
-        if self._sound and self._unchecked:
+    def _check(self, to_save: bool = False) -> bool:
+        """I3: whether the replica is still what it was. Only the check before a save reads all of it."""
+        replica = self._replica
+        if self._sound and (self._unchecked or (to_save and replica.steps_ahead)):
             self._unchecked = False
-            if (state := self._replica.digest()) != self._state:
-                self._state, self._changes, self._just_changed = state, self._changes + 1, True
-                self._go_blank(answers=False)
-                if self._changes >= MAX_CHANGES_IN_A_ROW:
-                    raise HeadraceError(
-                        "The training loop keeps changing the weights or the optimizer by itself: "
-                        "leave that to trainer.step, or do it in a scheduler or an optimizer's step hook."
-                    )
-                log.warning(
-                    "The weights, optimizer or scheduler changed outside trainer.step at version %d, "
-                    "so they will be reloaded and the change lost.",
-                    self.version,
-                )
+            if (state := replica.digest() if to_save else replica.check_digest()) != self._state:
+                self._note_change(state, answers=False)
         return self._sound
+
+    def _note_change(self, state: int, answers: bool) -> None:
+        self._state, self._changes, self._just_changed = state, self._changes + 1, True
+        self._go_blank(answers)
+        if self._changes >= MAX_CHANGES_IN_A_ROW:
+            raise HeadraceError(
+                "The training loop keeps changing the weights or the optimizer by itself: "
+                "leave that to trainer.step, or do it in a scheduler or an optimizer's step hook."
+            )
+        log.warning(
+            "The weights, optimizer or scheduler changed outside trainer.step at version %d, "
+            "so they will be reloaded and the change lost.",
+            self.version,
+        )
 
     def _give_way(self, outvoted: bool) -> None:
         self._outvotes += outvoted
@@ -362,3 +460,7 @@ class Follower(Generic[BatchT]):
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec
         return self._memory[offset : offset + spec.nbytes].view(spec.dtype)
+
+
+def _samples_in(deal: Deal) -> int:
+    return sum(len(part.span) for part in deal.parts)

@@ -5,7 +5,12 @@ from typing import Any, Protocol
 from numpy.typing import NDArray
 
 from headrace.core.columns import Bytes
+from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
+
+
+class StateChanged(HeadraceError):
+    """From `apply`, which has then changed nothing: the state is not what the last digest described."""
 
 
 class GradientSink(Protocol):
@@ -25,9 +30,13 @@ class Replica(Protocol):
     """Weights, buffers, optimizer and scheduler: all that a version is."""
 
     spec: ModelSpec
+    steps_ahead: bool
 
     def digest(self) -> int:
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""
+
+    def check_digest(self) -> int:
+        """As `digest`, and good enough to offer a gradient or to apply an update, but not to save."""
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         """Forget what was written. From now on hooks write to this sink's slot; with None they do nothing."""
@@ -47,7 +56,10 @@ class Replica(Protocol):
     def discard(self) -> None:
         """Clear the gradients, and undo what forward passes have done to the buffers."""
 
-    def apply(self, vector: NDArray[Any], loss: float) -> None:
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        """For a replica that steps ahead: these ranges of a mean that is not yet decided are in place."""
+
+    def apply(self, vector: NDArray[Any], loss: float, token: int = 0) -> None:
         """Discard, then move one version on with this mean, which must be left unchanged."""
 
     def save(self) -> bytes:

@@ -152,7 +152,13 @@ class TorchReplica:
         for module, extra in self._extras.items():
             module.set_extra_state(copy.deepcopy(extra))
 
-    def apply(self, vector: NDArray[Any], loss: float) -> None:
+    steps_ahead = False
+    check_digest = digest
+
+    def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
+        """Only a replica that steps ahead is told."""
+
+    def apply(self, vector: NDArray[Any], loss: float, token: int = 0) -> None:
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
         self.discard()

@@ -19,7 +19,7 @@ from typing import Any, NoReturn
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING, new_id
-from headrace.core.messages import Deal, Message
+from headrace.core.messages import Deal, MeanArrived, Message, Slot
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch, Placement
@@ -86,6 +86,7 @@ class Trainer:
             lambda deal, memory: Batch(deal, memory, seed, placement()),
             on_version,
             examiner_for(model, evaluate, self._run.config.training),
+            self._poll,
         )
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
@@ -171,6 +172,7 @@ class Trainer:
             log.warning("Left without seeing version %d committed. %s", self.version, error)
         finally:
             self._disconnect()
+            self._replica.close()
             self._in_use.release()
 
     def _leave(self) -> None:
@@ -264,20 +266,34 @@ class Trainer:
                 wait_s = 0.0
             else:
                 yield
-                resting_s = follower.sit_out_until - time.monotonic()
-                wait_s = resting_s if resting_s > 0 else 0.05
+                wait_s = 0.05
+
+    def _poll(self, urgent: Any = Slot | MeanArrived) -> None:
+        """From a hook in the backward pass: handle what has come about this gradient, and nothing else.
+
+        Other messages are left for after the offer, because an update would clear the gradient. So is a
+        broken link, which the next read finds again.
+        """
+        if os.getpid() != self._pid or not self._in_use.acquire(blocking=False):
+            return
+        try:
+            with self._starting_over_if_interrupted(), contextlib.suppress(OSError):
+                while self._connection and (received := self._connection.receive(0.0)):
+                    if isinstance(received[0], urgent):
+                        self._follower.on_message(*received)
+                    else:
+                        self._deferred.append(received)
+        finally:
+            self._in_use.release()
 
     def _fetch_ahead(self) -> None:
-        """While a GPU finishes the backward pass, send the next batch on its way there.
-
-        Any other message is left for after the offer, because an update would clear the gradient.
-        """
+        """While a GPU finishes the backward pass, send the next batch on its way there."""
         with self._starting_over_if_interrupted():
-            while self._connection and self._device.busy():
-                if received := self._read(0.0):
-                    if isinstance(received[0], Deal):
-                        return self._follower.on_message(*received)
-                    self._deferred.append(received)
+            for received in [received for received in self._deferred if isinstance(received[0], Deal)]:
+                self._deferred.remove(received)
+                self._follower.on_message(*received)
+            while self._connection and self._device.busy() and not self._follower.has_next:
+                self._poll(Slot | MeanArrived | Deal)
 
     @contextlib.contextmanager
     def _starting_over_if_interrupted(self) -> Iterator[None]:

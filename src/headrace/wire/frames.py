@@ -138,10 +138,12 @@ class Inbox:
         "_payload_bytes",
         "_staging",
         "_start",
+        "whole_payloads",
     )
 
     def __init__(self) -> None:
         self._staging = memoryview(bytearray(STAGING_BYTES))
+        self.whole_payloads = False  # for a socket that blocks: read each payload in one system call
         self._start = self._end = 0
         self._bulk: Bytes | None = None
         self._missing: memoryview | None = None  # the part of the bulk that is still to come
@@ -159,6 +161,10 @@ class Inbox:
         if missing is None:
             count = sock.recv_into(staging[kept:] if kept else staging)
             self._end += count
+        elif self.whole_payloads:
+            assert isinstance(sock, socket.socket)
+            count = sock.recv_into(missing, 0, socket.MSG_WAITALL)
+            self._filled(missing, count)
         elif len(missing) > READ_BYTES:
             count = sock.recv_into(missing, READ_BYTES)
             self._filled(missing, count)

@@ -15,12 +15,15 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
+import numpy as np
+
 from headrace.core.columns import Bytes
 from headrace.core.host import Receiver
 from headrace.core.messages import Adopt, Dismiss, Expelled, Knock, Message, Redirect, Unavailable
 from headrace.wire import sockets
 from headrace.wire.frames import READ_BYTES, BadFrame, Inbox, Outbox
 from headrace.wire.handshake import MAX_SIGNED_BYTES, Handshake, Refused
+from headrace.wire.link_threads import LinkThreads
 from headrace.wire.logs import Complaints, log
 from headrace.wire.loop import Loop
 from headrace.wire.tls import Contexts, Stream
@@ -69,6 +72,8 @@ class SocketLink:
         self._lent_memory = self._needs_secrecy = False
         self._finishing = self._awaits_room = self._will_read_on = self._ticking = self._held = False
         self._parked = False  # held, and not watched
+        self._wants_threads = False
+        self._threads: LinkThreads | None = None  # once these have the socket, `_sock` is None
         self._ticks = 0
         network.links.add(self)
         self._keep_ticking()
@@ -78,10 +83,12 @@ class SocketLink:
 
     @property
     def backlog(self) -> int:
-        return self._outbox.nbytes
+        return self._threads.backlog if self._threads else self._outbox.nbytes
 
     def send(self, message: Message, *payload: Any) -> None:
-        if self._sending:
+        if self._sending and self._threads:
+            self._threads.send(message, payload)
+        elif self._sending:
             self._outbox.add(message, payload)
             if not self.proved:
                 self._needs_secrecy |= not isinstance(message, NEED_NO_SECRECY)
@@ -96,16 +103,29 @@ class SocketLink:
             self._loop.watch(self._sock.fileno(), self._on_readable)
             self._read_on_soon()  # TLS may have taken bytes from the kernel that are not delivered yet
 
+    def use_threads(self) -> None:
+        """The socket is handed over at the next read, since this may be called in the middle of one."""
+        self._wants_threads = True
+        if self.proved:
+            self._read_on_soon()
+
+    def cancel(self, keep: Callable[[Message], bool]) -> None:
+        """Without threads, frames are small and go straight to the kernel."""
+        if self._threads:
+            self._threads.cancel(keep)
+
     def close(self) -> None:
         if self.closed:
             return
         self.closed, self._sending = True, False
         self._outbox.clear()
+        if self._threads:
+            self._threads.stop()
         if self._sock is not None:
             self._loop.unwatch(self._sock.fileno())
             self._loop.unwatch_writable(self._sock.fileno())
             self._sock.close()
-        self._sock = self._inbox = self._handshake = self._steps = None
+        self._sock = self._inbox = self._handshake = self._steps = self._threads = None
         self._network.links.discard(self)
         if self._tell_listener:
             self._tell_listener(self)
@@ -119,7 +139,9 @@ class SocketLink:
         elif self.proved:
             self._ticks = 0
             self._keep_ticking()
-            if not self._outbox.nbytes:
+            if self._threads:
+                self._threads.finish()
+            elif not self._outbox.nbytes:
                 self._shut(socket.SHUT_WR)
 
     # Opening.
@@ -277,6 +299,8 @@ class SocketLink:
         # uvloop reports a failed socket only once. So never count on being called again: read until
         # the socket says that it is empty, or else book another turn.
         self._will_read_on = False
+        if self._wants_threads and self._sock and self._inbox and self._sending:
+            return self._start_threads(self._sock, self._inbox)
         allowance = BYTES_A_TURN
         for _ in range(READS_A_TURN):
             if (sock := self._sock) is None:
@@ -323,6 +347,35 @@ class SocketLink:
     def _place(self, message: Message, nbytes: int) -> Bytes:
         self._known = True
         return self.receiver.place(self, message, nbytes)
+
+    # Carrying frames on threads.
+
+    def _start_threads(self, sock: Stream, inbox: Inbox) -> None:
+        self._loop.unwatch(sock.fileno())
+        self._loop.unwatch_writable(sock.fileno())
+        outbox, self._outbox, self._sock, self._inbox = self._outbox, Outbox(), None, None
+        calls = self._place_for_thread, self._on_frame, self._on_threads_ended
+        self._threads = LinkThreads(self._loop, sock, inbox, outbox, *calls)
+
+    def _place_for_thread(self, message: Message, nbytes: int) -> Bytes:
+        if self.closed or self._finishing:
+            return np.empty(nbytes, np.uint8)
+        return self.receiver.place(self, message, nbytes)
+
+    def _on_frame(self, message: Message, payload: Bytes) -> None:
+        if not self.closed and not self._finishing:
+            self.received += 1 + len(payload)
+            self.receiver.on_message(self, message, payload)
+
+    def _on_threads_ended(self, failure: Exception | None) -> None:
+        if self.closed:
+            return
+        if isinstance(failure, BadFrame | ssl.SSLError | MemoryError):
+            self._refuse(str(failure) or "there is no memory for what it would send")
+        elif failure is None or isinstance(failure, OSError):
+            self._go_down(failure or "the peer hung up")
+        else:
+            raise failure
 
     # Ending.
 

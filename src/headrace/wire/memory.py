@@ -26,11 +26,13 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
 from headrace.wire.disuse import GRAIN_BYTES, Disuse
+from headrace.wire.pool import Pool
 
 RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond
+LEAST_POOLED_BYTES = 64 << 10  # the allocators do well with anything smaller
 SPREAD = 17 / 16  # the gaps between pieces explain this much
 
 
@@ -62,6 +64,8 @@ class Arena:
         self._disuse = Disuse()
         self._peak = 0  # in use, in this age
         self._keeping = False
+        self._slots, self._scratch = Pool(self.take), Pool(_private)
+        self._remover: threading.Thread | None = None
 
     @property
     def in_use(self) -> int:
@@ -80,6 +84,22 @@ class Arena:
         self._loans[offset] = loan = _Loan(array, self._returned.append)
         loan.offset, loan.nbytes = offset, nbytes
         return array
+
+    def slot(self, nbytes: int) -> Bytes:
+        return self._slots.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else self.take(nbytes)
+
+    def scratch(self, nbytes: int) -> Bytes:
+        return self._scratch.take(nbytes) if nbytes >= LEAST_POOLED_BYTES else np.empty(nbytes, np.uint8)
+
+    def trim(self) -> None:
+        self._scratch.trim()
+        if (
+            not self._keeping
+            and not (self._remover and self._remover.is_alive())
+            and (idle := self._slots.trim())
+        ):
+            self._remover = threading.Thread(target=_remove, args=(idle,), daemon=True)
+            self._remover.start()
 
     def locate(self, array: np.ndarray[Any, Any]) -> int:
         offset = _address(array) - self._start
@@ -111,6 +131,8 @@ class Arena:
 
     def keep_pages(self) -> None:
         self._keeping = True
+        if self._remover:
+            self._remover.join()
 
     def _collect(self) -> None:
         while self._returned:
@@ -127,10 +149,27 @@ class ArenaView:
 
 
 def _touch(mapping: mmap.mmap, offsets: range) -> None:
-    """Through ctypes, since `mmap.madvise` keeps the interpreter lock. Old kernels refuse, harmlessly."""
-    start, madvise = _address(np.frombuffer(mapping, np.uint8)), ctypes.CDLL(None).madvise
-    for offset in offsets:
-        madvise(ctypes.c_void_p(start + offset), ctypes.c_size_t(WARM_BYTES), MADV_POPULATE_WRITE)
+    start = _address(np.frombuffer(mapping, np.uint8))
+    _advise(start + offsets.start, start + offsets.stop, MADV_POPULATE_WRITE)
+
+
+def _remove(idle: list[Bytes]) -> None:
+    """Gives their pages back. They stay taken until that is done, so nothing new can be written there."""
+    while idle:
+        start = _address(room := idle.pop())
+        _advise(start + -start % mmap.PAGESIZE, (start + len(room)) & -mmap.PAGESIZE, mmap.MADV_REMOVE)
+
+
+def _advise(start: int, stop: int, advice: int) -> None:
+    """Through ctypes, since `mmap.madvise` keeps the interpreter lock. A kernel may refuse, harmlessly."""
+    madvise = ctypes.CDLL(None).madvise
+    for at in range(start, stop, WARM_BYTES):
+        madvise(ctypes.c_void_p(at), ctypes.c_size_t(min(WARM_BYTES, stop - at)), advice)
+
+
+def _private(nbytes: int) -> Bytes:
+    """A mapping of its own, since malloc might keep the pages when they are freed."""
+    return np.frombuffer(mmap.mmap(-1, nbytes, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS), np.uint8)
 
 
 @contextlib.contextmanager

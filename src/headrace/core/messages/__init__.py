@@ -10,6 +10,7 @@ from headrace.core.messages.samples import HUNGRY_FILL, PARTNERS, Block, Hello, 
 from headrace.core.messages.relay import Adopt, Bulletin, FeederReport, FeederReports, Redirect
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
+    Announcement,
     Bye,
     Expelled,
     GroupReport,
@@ -20,6 +21,8 @@ from headrace.core.messages.rounds import (
     Plan,
     Slice,
     Status,
+    WantSlices,
+    Withdrawn,
 )
 from headrace.core.messages.catch_up import LoggedUpdate, Snapshot, Unavailable, WantSnapshot, WantUpdates
 from headrace.core.messages.trainers import (
@@ -33,14 +36,18 @@ from headrace.core.messages.trainers import (
     Exhausted,
     Keep,
     Leave,
+    MeanArrived,
     Offer,
     Part,
     Reached,
     Score,
+    Slot,
+    StartBy,
     Update,
     Verdict,
     WantBatch,
     WantExam,
+    Written,
 )
 from headrace.core.messages.keepers import Answer, Ask, FileChunk, Pulse, Stop, Stored, WantFile
 
@@ -50,6 +57,7 @@ __all__ = [
     "PARTNERS",
     "Abandon",
     "Adopt",
+    "Announcement",
     "Answer",
     "Ask",
     "Attach",
@@ -74,6 +82,7 @@ __all__ = [
     "Lane",
     "Leave",
     "LoggedUpdate",
+    "MeanArrived",
     "Message",
     "NewLayout",
     "Offer",
@@ -86,7 +95,9 @@ __all__ = [
     "Redirect",
     "Score",
     "Slice",
+    "Slot",
     "Snapshot",
+    "StartBy",
     "Status",
     "Stop",
     "Stored",
@@ -97,7 +108,10 @@ __all__ = [
     "WantBatch",
     "WantExam",
     "WantFile",
+    "WantSlices",
     "WantSnapshot",
     "WantUpdates",
+    "Withdrawn",
+    "Written",
     "all_messages",
 ]

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.bounds import Amount
+from headrace.core.bounds import Amount, Int31, Natural, Seconds, Weight
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import Bundle, Decision, FileRef, Page, Phase
@@ -35,8 +35,19 @@ class Plan(Struct, array_like=True):
 
     attempt: int
     groups: list[int]  # those that contribute
-    samples: int  # what to divide the sum by
     bundles: list[tuple[int, int]]  # this group's: (stager, bundle)
+
+
+class Announcement(Struct, array_like=True):
+    """A bundle that is still being computed. Its id can be planned before any of its bytes exist."""
+
+    id: int
+    state: int  # the digest of the replicas that compute it
+    trainers: Int31
+    offered: Int31  # how many of them have finished
+    due_in_s: Seconds | None  # until the last is likely to, if their speed is known
+    progress: Amount  # the share of the vector that has left the node
+    misses: Natural  # the most gradients in a row that any of them has had left out
 
 
 class Order(Message):
@@ -68,6 +79,8 @@ class Order(Message):
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     laggards: tuple[int, ...] = ()  # those that must hand their samples on, though they have trainers
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
+    cutoff: bool = False  # the round waits no longer: seal what has been offered, without the rest
+    closes_in_s: Seconds | None = None  # a gradient that takes longer than this will miss the round
 
 
 class Status(Message):
@@ -89,7 +102,8 @@ class Status(Message):
     working: int  # expected to offer, and not in a bundle yet
     compute_s: float
     plea_s: float  # how long a trainer that keeps missing rounds needs for this one
-    bundles: list[Bundle]
+    announced: list[Announcement]
+    bundles: list[Bundle]  # those that are sealed
     orphans: dict[int, int]  # trainers whose last offer went to a stager that died, and that offer
     # Its part in the sum.
     attempt: int
@@ -99,6 +113,7 @@ class Status(Message):
     waiting: tuple[int, list[int]]  # the earliest stage that lacks input, and from whom
     # Its log of updates.
     log: tuple[int, int]  # the newest unbroken run of versions, first and last
+    older: list[int]  # a few versions that it has from before that run
     lacks: int  # a version that it must fetch, or 0
     # Its samples.
     unseen: int  # in its custody and not yet used
@@ -129,6 +144,23 @@ class Slice(Cargo):
     source: int  # the bundle, or the group
     lo: int
     hi: int
+    samples: Weight = 1  # how many it is the sum over
+
+
+class Withdrawn(Message):
+    """That bundle will never be finished, so its slices can be thrown away."""
+
+    base: int
+    bundle: int
+
+
+class WantSlices(Message):
+    """Send what you have of this attempt's mean, but only every `parts`-th slice, as others are asked too."""
+
+    attempt: int
+    held: list[int]  # the first elements of the slices that the asker has
+    part: Natural
+    parts: Weight
 
 
 class Bye(Message):

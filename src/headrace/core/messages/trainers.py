@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from headrace.core.bounds import Name, Natural, Seconds
+from headrace.core.bounds import Name, Natural, Seconds, Weight
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Message
 from headrace.core.records import Decision
@@ -22,6 +22,7 @@ class Attach(Message):
     orphaned_offer: int  # an offer whose verdict it never heard, or 0
     furthest: int = -1  # the latest version that it has ever held
     pins: bool = True  # it may pin the shared memory, though not before it is told an offset
+    steps_ahead: bool = False  # it wants to hear of the mean as that arrives
 
 
 class WantBatch(Message):
@@ -38,7 +39,6 @@ class Deal(Message):
     batch: int
     parts: list[Part]
     schemas: dict[str, bytes]  # of every kind seen so far
-    gradient: int  # where to write this batch's gradient
 
 
 class Exhausted(Message):
@@ -52,6 +52,40 @@ class Begin(Message):
     """The trainer has started to compute a gradient. Only its Offer says for which batch."""
 
     base: int  # the version that it computes on; -1 if it has stopped, and still holds its batches
+    draft: int = 0  # counts the gradients that it has begun. A new one, or none, ends the one before.
+    state: int = 0
+    elapsed_s: Seconds = 0.0  # if it was computed already, and has only to be written again
+
+
+class Slot(Message):
+    """Answers a Begin: where to write that draft."""
+
+    draft: int
+    offset: int
+
+
+class Written(Message):
+    """These elements of the draft are final, and may leave the node."""
+
+    draft: int
+    samples: Weight  # what the gradient was multiplied by
+    ranges: list[tuple[Natural, Natural]]
+
+
+class StartBy(Message):
+    """A gradient on this version that is begun after this time, on the node's clock, would miss the round."""
+
+    version: int
+    time: float
+
+
+class MeanArrived(Message):
+    """These elements of a mean are in place. It counts only if an Update later has the same token."""
+
+    base: int
+    token: int
+    offset: int
+    ranges: list[tuple[int, int]]
 
 
 class Offer(Message):
@@ -62,6 +96,7 @@ class Offer(Message):
     loss: float
     compute_s: Seconds
     loads: tuple[tuple[int, int], ...] = ()  # (version, state) of each since its last applied offer
+    draft: int = 0
 
 
 class Abandon(Message):
@@ -75,7 +110,7 @@ class WantExam(Message):
 
 
 class Exam(Message):
-    """Held-out samples, if there are any. The deal is no batch, and has no room for a gradient."""
+    """Held-out samples, if there are any. The deal is no batch."""
 
     version: int
     deal: Deal
@@ -95,7 +130,7 @@ class Update(Message):
     decision: Decision
     offset: int
     newest: int  # the latest version decided
-    decided_at: float  # when the stager had that one
+    token: int = 0  # see MeanArrived
 
 
 class Reached(Message):

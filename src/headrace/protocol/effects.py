@@ -1,0 +1,157 @@
+"""What the machines ask their shells to do. A buffer is named and sliced here, but never read."""
+
+from dataclasses import dataclass
+from typing import Any
+
+from pyroaring import BitMap
+
+from headrace.core.messages import Message
+from headrace.core.records import Bundle, Decision
+
+Buffer = Any
+
+
+@dataclass(slots=True)
+class Wake:
+    """Step the machine again at this time, even if nothing else has happened."""
+
+    at: float
+
+
+# The leader's round.
+
+
+@dataclass(slots=True)
+class Broadcast:
+    """The plan has changed, or the cutoff has come: tell the stagers now, and not at the next heartbeat."""
+
+
+@dataclass(slots=True)
+class RecordState:
+    """Put the agreed digest of the current version on record, so that stagers turn other weights down."""
+
+
+@dataclass(slots=True)
+class FileReceipts:
+    """These partial sums will probably be decided, so their receipts can go to disk during the sum."""
+
+    partials: list[Bundle]
+
+
+@dataclass(slots=True)
+class Propose:
+    """Make this the next version, by one compare-and-swap."""
+
+    decision: Decision
+    partials: list[Bundle]
+
+
+RoundEffect = Wake | Broadcast | RecordState | FileReceipts | Propose
+
+
+# A stager's partial sums.
+
+
+@dataclass(slots=True)
+class Stream:
+    """The elements in `written` are final in all of these slots, so their slices may leave the node."""
+
+    partial: int
+    slots: list[Buffer]
+    samples: int
+    written: BitMap
+
+
+@dataclass(slots=True)
+class Withdraw:
+    """This partial sum will never be sealed, and its id is never used again."""
+
+    partial: int
+
+
+@dataclass(slots=True)
+class Seal:
+    """These trainers have all offered their gradients, so the partial sum may be part of a version."""
+
+    partial: int
+    state: int
+    trainers: list[int]
+
+
+PartialSumEffect = Wake | Stream | Withdraw | Seal
+
+
+# A stager's all-reduce.
+
+
+@dataclass(slots=True)
+class Send:
+    peer: int
+    message: Message
+    payload: Buffer | None = None
+    after_others: bool = False  # the decision does not wait for it, so what has just arrived goes first
+
+
+@dataclass(slots=True)
+class Sum:
+    """Add the terms, which all start at element `lo`, and answer with a `Summed` event for this job.
+
+    The stage is that of the slice that results: see `Slice`. A mean goes into its attempt's result.
+    """
+
+    stage: int
+    tag: int  # the partial sum in stage 0, and the attempt otherwise
+    lo: int
+    hi: int
+    samples: int
+    terms: list[Buffer]
+    divisor: int = 1
+
+
+@dataclass(slots=True)
+class Store:
+    """Copy a slice of the mean into its attempt's result, and answer with a `Summed` event for `job`."""
+
+    job: Sum
+
+
+@dataclass(slots=True)
+class OpenResult:
+    """Set a vector aside for this attempt's mean."""
+
+    attempt: int
+    base: int
+
+
+@dataclass(slots=True)
+class DropResult:
+    attempt: int
+
+
+@dataclass(slots=True)
+class MeanStored:
+    """These elements of the attempt's result are in place, though nobody may apply them yet."""
+
+    attempt: int
+    lo: int
+    hi: int
+
+
+@dataclass(slots=True)
+class CancelStale:
+    """Slices that are queued but not yet sent may no longer be needed: ask `AllReduce.is_current`."""
+
+
+@dataclass(slots=True)
+class Report:
+    """The leader may be waiting for what this stager now holds."""
+
+
+@dataclass(slots=True)
+class Deliver:
+    """The result of the decided attempt is whole and has the decided digest, so trainers may apply it."""
+
+    decision: Decision
+
+
+AllReduceEffect = Send | Sum | Store | OpenResult | DropResult | MeanStored | CancelStale | Report | Deliver

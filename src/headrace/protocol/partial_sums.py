@@ -1,0 +1,213 @@
+"""Which of a node's gradients are summed together, so that the node sends one vector a round.
+
+A trainer opens a *draft* when it starts to compute, writes it during the backward pass, and offers it at
+`step`. The drafts of one node form a *partial sum* (a `Bundle` in messages and in the ledger), which is
+announced to the leader before any of it exists, so that the plan is there when the first slice is.
+
+    FORMING     members may come and go, because nothing has left the node
+    STREAMING   slices leave as soon as every member has written them; losing a member withdraws the id (I6)
+    SEALED      every member has offered; it stays as it is until the round is decided (I7)
+"""
+
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from pyroaring import BitMap
+
+from headrace.core.messages import Announcement
+from headrace.protocol.effects import Buffer, PartialSumEffect, Seal, Stream, Wake, Withdraw
+
+LEAST_WAIT_S, WAIT_SHARE = 0.005, 0.1  # of a gradient's usual time: how long to wait for a trainer to start
+LATE_SHARE = 0.5  # of that time: a draft that is due this much later than the rest travels alone
+
+
+@dataclass(slots=True)
+class DraftOpened:
+    trainer: int
+    state: int  # the digest of the replica that computes it
+    slot: Buffer
+    usual_s: float  # how long this trainer takes for a gradient, or 0 if that is not known
+    misses: int  # its gradients that have missed in a row
+    others_expected: bool  # another trainer of this node is about to open one
+
+
+@dataclass(slots=True)
+class DraftWritten:
+    trainer: int
+    samples: int
+    ranges: list[tuple[int, int]]
+
+
+@dataclass(slots=True)
+class DraftOffered:
+    """Only for a draft that `is_whole`."""
+
+    trainer: int
+
+
+@dataclass(slots=True)
+class DraftDropped:
+    trainer: int
+
+
+@dataclass(slots=True)
+class Cutoff:
+    """The leader waits no longer: what has been offered must be sealed without the rest."""
+
+
+@dataclass(slots=True)
+class RoundEnded:
+    pass
+
+
+@dataclass(slots=True)
+class Woken:
+    pass
+
+
+Event = DraftOpened | DraftWritten | DraftOffered | DraftDropped | Cutoff | RoundEnded | Woken
+
+
+class Phase(Enum):
+    FORMING = auto()
+    STREAMING = auto()
+    SEALED = auto()
+
+
+@dataclass(slots=True, eq=False)
+class _Draft:
+    opened: DraftOpened
+    due_at: float
+    samples: int = 0
+    written: BitMap = field(default_factory=BitMap)
+    offered: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class _Partial:
+    id: int
+    members: list[_Draft]
+    hold_until: float  # it stays FORMING until then, for a trainer that is about to start
+    phase: Phase = Phase.FORMING
+    streamed: int = 0  # elements
+
+
+class PartialSums:
+    def __init__(self, first_id: int) -> None:
+        self._next_id = first_id
+        self._drafts: dict[int, _Draft] = {}  # by trainer, until they are sealed
+        self._partials: list[_Partial] = []  # those that are not sealed
+
+    def step(self, event: Event, now: float) -> list[PartialSumEffect]:
+        effects: list[PartialSumEffect] = []
+        match event:
+            case DraftOpened(trainer):
+                self._drop(trainer, now, effects)
+                self._drafts[trainer] = draft = _Draft(event, now + event.usual_s)
+                self._join(draft, now + _wait_s(draft) if event.others_expected else now, effects)
+            case DraftWritten(trainer, samples, ranges) if trainer in self._drafts:
+                draft = self._drafts[trainer]
+                draft.samples = draft.samples or samples
+                for lo, hi in ranges:
+                    draft.written.add_range(lo, hi)
+            case DraftOffered(trainer):
+                draft = self._drafts[trainer]
+                draft.offered = True
+                if self._partial_of(draft) is None:  # a cutoff left it out, but the round is still open
+                    self._join(draft, now, effects)
+            case DraftDropped(trainer):
+                self._drop(trainer, now, effects)
+            case Cutoff():
+                for partial in list(self._partials):
+                    if offered := [draft for draft in partial.members if draft.offered]:
+                        self._reform(partial, offered, now, effects)
+            case RoundEnded():
+                self._drafts, self._partials = {}, []
+        for partial in self._partials:
+            self._advance(partial, now, effects)
+        self._partials = [partial for partial in self._partials if partial.phase is not Phase.SEALED]
+        return effects
+
+    def is_whole(self, trainer: int, samples: int, elements: int) -> bool:
+        """Whether this trainer's draft is all there, weighted by that many samples."""
+        draft = self._drafts.get(trainer)
+        return draft is not None and draft.samples == samples and draft.written.contains_range(0, elements)
+
+    def announcements(self, now: float, elements: int) -> list[Announcement]:
+        return [
+            Announcement(
+                partial.id,
+                partial.members[0].opened.state,
+                trainers=len(partial.members),
+                offered=sum(draft.offered for draft in partial.members),
+                due_in_s=_due_in_s(partial.members, now),
+                progress=min(1.0, partial.streamed / elements),
+                misses=max(draft.opened.misses for draft in partial.members),
+            )
+            for partial in self._partials
+        ]
+
+    def _partial_of(self, draft: _Draft) -> _Partial | None:
+        return next((partial for partial in self._partials if draft in partial.members), None)
+
+    def _join(self, draft: _Draft, hold_until: float, effects: list[PartialSumEffect]) -> None:
+        for partial in self._partials:
+            if partial.phase is Phase.FORMING and _belong_together(partial.members[0], draft):
+                partial.members.append(draft)
+                partial.hold_until = min(partial.hold_until, hold_until)
+                return
+        self._open([draft], hold_until)
+
+    def _open(self, members: list[_Draft], hold_until: float) -> None:
+        self._next_id += 1
+        self._partials.append(_Partial(self._next_id, members, hold_until))
+
+    def _drop(self, trainer: int, now: float, effects: list[PartialSumEffect]) -> None:
+        if (draft := self._drafts.pop(trainer, None)) and (partial := self._partial_of(draft)):
+            rest = [member for member in partial.members if member is not draft]
+            # A trainer whose gradient changed after its hook opens another draft at once, so wait for that.
+            self._reform(partial, rest, now + LEAST_WAIT_S, effects)
+
+    def _reform(
+        self, partial: _Partial, members: list[_Draft], hold_until: float, effects: list[PartialSumEffect]
+    ) -> None:
+        if partial.phase is Phase.FORMING and members:
+            partial.members, partial.hold_until = members, min(partial.hold_until, hold_until)
+            return
+        # I6: a sum cannot be un-added, so other members need another id.
+        self._partials.remove(partial)
+        effects.append(Withdraw(partial.id))
+        if members:
+            self._open(members, hold_until)
+
+    def _advance(self, partial: _Partial, now: float, effects: list[PartialSumEffect]) -> None:
+        members = partial.members
+        written = BitMap.intersection(*(draft.written for draft in members))
+        if len(written) > partial.streamed:
+            if partial.phase is Phase.FORMING and now < partial.hold_until:
+                return effects.append(Wake(partial.hold_until))
+            partial.phase, partial.streamed = Phase.STREAMING, len(written)
+            slots, samples = [draft.opened.slot for draft in members], sum(draft.samples for draft in members)
+            effects.append(Stream(partial.id, slots, samples, written))
+        if all(draft.offered for draft in members):
+            partial.phase = Phase.SEALED
+            trainers = [draft.opened.trainer for draft in members]
+            effects.append(Seal(partial.id, members[0].opened.state, trainers))
+            for trainer in trainers:
+                del self._drafts[trainer]
+
+
+def _wait_s(draft: _Draft) -> float:
+    return max(LEAST_WAIT_S, WAIT_SHARE * draft.opened.usual_s)
+
+
+def _belong_together(first: _Draft, draft: _Draft) -> bool:
+    if first.opened.state != draft.opened.state:  # I3: gradients from different weights are never added
+        return False
+    usual_s = min(first.opened.usual_s, draft.opened.usual_s)
+    return not usual_s or abs(draft.due_at - first.due_at) <= max(4 * LEAST_WAIT_S, LATE_SHARE * usual_s)
+
+
+def _due_in_s(members: list[_Draft], now: float) -> float | None:
+    known = [draft.due_at for draft in members if draft.opened.usual_s]
+    return max(0.0, max(known) - now) if known else None

@@ -1,0 +1,355 @@
+"""The leader's side of one round: whose gradients count, when to stop waiting, and when it is a version.
+
+    COLLECTING   the plan names announced partial sums, so they are summed while they are computed
+    CUTTING_OFF  time is up, and stagers are sealing what has been offered without their slower trainers
+    SUMMING      the plan names only sealed partial sums, and the last slices are under way
+    DECIDING     the result is held twice, and the compare-and-swap has been proposed
+
+Nobody applies an undecided result (I2), so a plan may be replaced at any time before DECIDING. Timers and
+estimates therefore only choose between plans, and never make one safe.
+"""
+
+import statistics
+from collections.abc import Container, Iterable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from headrace.core.layout import Routes
+from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
+from headrace.core.records import Bundle, Decision
+from headrace.protocol.copies import Copies
+from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
+from headrace.protocol.vote import Vote
+
+GRACE_SHARE = 0.25  # of a gradient's usual time: how long the round waits for the next straggler
+EXTENSION_EVERY_VERSIONS = 12
+GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
+
+
+@dataclass(slots=True)
+class Surveyed:
+    """All that the leader knows of the stagers that are taking part."""
+
+    statuses: list[Status]
+    routes: Routes
+    members: Container[int]
+    recorded_state: int  # the current version's digest, if it is on record
+    patience_s: float
+    answer_s: float  # how long a healthy stager takes to answer
+    alone: bool  # only one stager answers, so there can be no second copy
+    rows_are_whole: bool  # no link between stagers is known to have been cut lately
+
+
+@dataclass(slots=True)
+class Reported:
+    """Statuses that have just arrived. This costs little, and a survey follows if they call for one."""
+
+    statuses: list[Status]
+
+
+@dataclass(slots=True)
+class PlanFailed:
+    """The routes of the plan no longer hold, or no version may be made for now."""
+
+
+@dataclass(slots=True)
+class OfferVoided:
+    """This trainer is being told that its offer is in no version. See `Round.is_in_plan`."""
+
+    trainer: int
+    offer: int
+
+
+Event = Surveyed | Reported | PlanFailed | OfferVoided
+
+
+class Phase(Enum):
+    COLLECTING = auto()
+    CUTTING_OFF = auto()
+    SUMMING = auto()
+    DECIDING = auto()
+
+
+@dataclass
+class History:
+    """What one round of a term learns for the next."""
+
+    term: int
+    attempts: int = 0
+    redo_s: float = 0.0  # what summing again costs once every slice is with its owner; 0 if never timed
+    extended_at: int = -EXTENSION_EVERY_VERSIONS  # the last version that waited for a slow trainer
+
+
+@dataclass
+class Planned:
+    attempt: int
+    at: float
+    partials: dict[int, int]  # the stager of each
+    plans: list[Plan]  # one for each group
+    needs: set[int]  # contributors and owners
+    copies: Copies
+    is_redo: bool  # everything was sealed when it was planned
+    progress: float = 0.0  # the share of the vector that all of its partial sums have streamed
+
+
+@dataclass
+class _Candidates:
+    """The partial sums that could be part of the next version."""
+
+    sealed: dict[int, Bundle] = field(default_factory=dict)
+    open: dict[int, Announcement] = field(default_factory=dict)
+    stagers: dict[int, int] = field(default_factory=dict)  # of both kinds
+    unannounced: int = 0  # trainers that are expected, but have not started
+
+    def trainers_in(self, partials: Iterable[int]) -> int:
+        sealed = self.sealed
+        return sum(len(sealed[p].contributions) if p in sealed else self.open[p].trainers for p in partials)
+
+
+class Round:
+    def __init__(self, base: int, history: History, least_grace_s: float, lost_after_s: float) -> None:
+        self.base, self._history, self._least_grace_s = base, history, least_grace_s
+        self.phase = Phase.COLLECTING
+        self.planned: Planned | None = None
+        self.vote = Vote(base, lost_after_s)
+        self.compute_s = 0.0  # a gradient's usual time
+        self._sealed: list[Bundle] = []  # those of the plan, as last surveyed
+        self._void: dict[int, int] = {}  # by trainer: its offers up to this one never count
+        self._due_at: dict[int, float] = {}  # by partial sum
+        self._usual_due_at: float | None = None
+        self._grace_s = least_grace_s
+        self._offered = 0
+        self._first_at = self._latest_at = 0.0  # of the offers
+        self._extended = False
+
+    def step(self, event: Event, now: float) -> list[RoundEffect]:
+        if isinstance(event, OfferVoided):
+            self._void[event.trainer] = max(event.offer, self._void.get(event.trainer, 0))
+            return []
+        if self.phase is Phase.DECIDING:
+            return []
+        match event:
+            case Reported(statuses):
+                return [Wake(now)] if self._hear(statuses) else []
+            case PlanFailed():
+                return self._drop_plan()
+            case Surveyed():
+                return self._on_survey(event, now)
+
+    def is_in_plan(self, trainer: int) -> bool:
+        """Whether an offer of this trainer's may be about to count, so that it cannot be voided (I5)."""
+        return any(c.trainer == trainer for partial in self._sealed for c in partial.contributions)
+
+    def closes_in_s(self, now: float) -> float | None:
+        """When a gradient must be offered to count. None if the round may yet need any that it can get."""
+        if self.phase is not Phase.COLLECTING:
+            return 0.0
+        if self.planned is None or self._usual_due_at is None:
+            return None
+        left_s = self._usual_due_at + self._grace_s - now
+        return max(0.0, left_s) if left_s > 0 or self._offered else None
+
+    def can_be_rerouted(self, now: float) -> bool:
+        """Whether a new plan would waste nothing, or this one has kept newcomers out for long enough."""
+        if self.planned is None:
+            return True
+        overdue = now - self.planned.at > 2 * (self.compute_s + self._grace_s)
+        return self.phase is Phase.COLLECTING and (not self.planned.progress or overdue)
+
+    def _hear(self, statuses: list[Status]) -> bool:
+        """Whether the round may be waiting for this news. Anything else keeps until the next survey."""
+        if planned := self.planned:
+            for status in statuses:
+                if status.attempt == planned.attempt:
+                    planned.copies.hear(status.stager, status.update, status.share)
+            if self.phase is Phase.SUMMING:
+                return bool(planned.copies.in_groups() or planned.copies.in_stagers(1))
+        announced = (announced for status in statuses for announced in status.announced)
+        offers = self._offered or any(status.bundles for status in statuses)
+        return bool(offers) or any(planned is None or each.offered for each in announced)
+
+    def _on_survey(self, survey: Surveyed, now: float) -> list[RoundEffect]:
+        current = [status for status in survey.statuses if status.version == self.base]
+        if not any(status.bundles or status.announced for status in current):
+            return self._drop_plan()
+        if not self.vote.count(survey.statuses, survey.recorded_state, survey.patience_s, now):
+            return self._drop_plan()
+        candidates = self._candidates(survey)
+        effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []
+        if not candidates.stagers:
+            return [*effects, RecordState()]
+        if self.phase is not Phase.SUMMING:
+            self._estimate(survey, candidates, now)
+            effects += self._collect(survey, candidates, now)
+        if planned := self.planned:
+            self._sealed = [candidates.sealed[p] for p in planned.partials if p in candidates.sealed]
+            planned.progress = min(
+                candidates.open[p].progress if p in candidates.open else 1.0 for p in planned.partials
+            )
+            if self.phase is Phase.SUMMING:
+                effects += self._decide_if_held(planned, survey, now)
+        return effects
+
+    def _candidates(self, survey: Surveyed) -> _Candidates:
+        found = _Candidates()
+        for status in survey.statuses:
+            if status.version != self.base:
+                # Those who were in the last round, and have not reported since, are expected in this one.
+                found.unannounced += status.working + len(status.bundles)
+                continue
+            found.unannounced += max(0, status.working - sum(a.trainers for a in status.announced))
+            if status.stager not in survey.members:  # I4: a dead stager's samples are reported as dropped
+                continue
+            for partial in filter(self._is_eligible, status.bundles):
+                found.sealed[partial.id], found.stagers[partial.id] = partial, status.stager
+            for announced in status.announced:
+                if announced.state == self.vote.state:
+                    found.open[announced.id], found.stagers[announced.id] = announced, status.stager
+        return found
+
+    def _is_eligible(self, partial: Bundle) -> bool:
+        if partial.state != self.vote.state:  # I3: a version builds on one set of weights
+            return False
+        # I5: an offer that was called missed stays so.
+        return not any(c.number <= self._void.get(c.trainer, 0) for c in partial.contributions)
+
+    def _has_lost_a_partial(self, candidates: _Candidates) -> bool:
+        return self.planned is not None and not self.planned.partials.keys() <= candidates.stagers.keys()
+
+    def _drop_plan(self) -> list[RoundEffect]:
+        changed = self.planned is not None or self.phase is not Phase.COLLECTING
+        self.phase, self.planned, self._sealed = Phase.COLLECTING, None, []
+        return [Broadcast()] if changed else []
+
+    # Choosing a plan.
+
+    def _estimate(self, survey: Surveyed, candidates: _Candidates, now: float) -> None:
+        self.compute_s = statistics.median([s.compute_s for s in survey.statuses if s.compute_s] or [0.0])
+        # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
+        least_s = max(self._least_grace_s, survey.answer_s, min(self._redo_s(survey), self.compute_s))
+        self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
+        for partial, announced in candidates.open.items():
+            if announced.due_in_s is not None:
+                self._due_at.setdefault(partial, now + announced.due_in_s)
+        due_at = [self._due_at[partial] for partial in candidates.stagers if partial in self._due_at]
+        self._usual_due_at = statistics.median_high(due_at) if due_at else None
+        offered = candidates.trainers_in(candidates.sealed) + sum(a.offered for a in candidates.open.values())
+        if offered > self._offered:
+            self._first_at, self._latest_at = self._first_at if self._offered else now, now
+        self._offered = offered
+
+    def _redo_s(self, survey: Surveyed) -> float:
+        return self._history.redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
+
+    def _collect(self, survey: Surveyed, candidates: _Candidates, now: float) -> list[RoundEffect]:
+        extension_s = self._extension_s(survey)
+        wanted = self._wanted(survey, candidates, extension_s, now)
+        awaited = [candidates.open[partial] for partial in wanted if partial in candidates.open]
+        expected = candidates.unannounced + sum(a.trainers - a.offered for a in awaited)
+        close_at = self._closing_time(expected, extension_s)
+        if now >= close_at or (self.phase is Phase.CUTTING_OFF and self._offered):
+            return self._close(survey, candidates, wanted, now)
+        self.phase = Phase.COLLECTING
+        effects: list[RoundEffect] = [Wake(close_at)] if self._offered else []
+        if awaited and self._is_time_to_plan(candidates, wanted, now):
+            effects += self._plan(survey, candidates, wanted, now)
+        return effects
+
+    def _extension_s(self, survey: Surveyed) -> float:
+        """Now and then, the round waits for a trainer that smaller batches do not help."""
+        if self.base - self._history.extended_at < EXTENSION_EVERY_VERSIONS:
+            return 0.0
+        needed_s = max(status.plea_s if status.version == self.base else 0.0 for status in survey.statuses)
+        self._extended |= needed_s > 0
+        return min(needed_s, 3 * self.compute_s)
+
+    def _wanted(self, survey: Surveyed, candidates: _Candidates, extension_s: float, now: float) -> set[int]:
+        """The partial sums that the plan should name, if the round does not close now."""
+        latest_at = max(now, self._usual_due_at or now) + extension_s + 2 * self._grace_s
+        timely = {
+            p for p in candidates.stagers if p in candidates.sealed or self._due_at.get(p, now) <= latest_at
+        }
+        if (planned := self.planned) is None:
+            return timely
+        newcomers = timely - planned.partials.keys()
+        gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
+        # Adding one wastes the sums made so far. One that has just missed is added whatever that costs.
+        owed = any(candidates.open[p].misses for p in newcomers if p in candidates.open)
+        worth = planned.progress * self._redo_s(survey) <= max(gain_s, self._least_grace_s)
+        return planned.partials.keys() | (newcomers if owed or worth else ())
+
+    def _closing_time(self, expected: int, extension_s: float) -> float:
+        if not self._offered:
+            return float("inf")
+        if not expected:
+            return float("-inf")
+        close_at = self._first_at + self.compute_s + self._grace_s
+        if self._offered >= expected:  # a quorum: wait only while more keep coming
+            close_at = min(close_at, self._latest_at + self._grace_s)
+        return max(close_at, self._first_at + extension_s + self._grace_s) if extension_s else close_at
+
+    def _is_time_to_plan(self, candidates: _Candidates, wanted: set[int], now: float) -> bool:
+        """Trainers start at nearly the same time, and a plan for each would flood a large grid."""
+        if self.planned is None:
+            streaming = candidates.sealed or any(a.progress for a in candidates.open.values())
+            return bool(streaming) or not candidates.unannounced
+        changed = wanted != self.planned.partials.keys()
+        return changed and (not candidates.unannounced or now - self.planned.at >= self._grace_s)
+
+    def _close(
+        self, survey: Surveyed, candidates: _Candidates, wanted: set[int], now: float
+    ) -> list[RoundEffect]:
+        if any(announced.offered for announced in candidates.open.values()):
+            before, self.phase = self.phase, Phase.CUTTING_OFF
+            return [] if before is Phase.CUTTING_OFF else [Broadcast()]
+        effects: list[RoundEffect] = []
+        planned, sealed = self.planned, candidates.sealed.keys()
+        if (
+            planned is None
+            or not planned.partials.keys() <= sealed
+            or wanted & sealed != planned.partials.keys()
+        ):
+            effects = self._plan(survey, candidates, set(sealed), now)
+        assert self.planned is not None
+        self.phase = Phase.SUMMING  # I7: from here on the plan names only sealed partial sums
+        return [*effects, FileReceipts([candidates.sealed[partial] for partial in self.planned.partials])]
+
+    def _plan(
+        self, survey: Surveyed, candidates: _Candidates, wanted: set[int], now: float
+    ) -> list[RoundEffect]:
+        history, routes = self._history, survey.routes
+        history.attempts += 1
+        attempt = history.term << ATTEMPT_BITS | history.attempts  # I8: no two plans ever share a number
+        partials = {partial: stager for partial, stager in candidates.stagers.items() if partial in wanted}
+        group_of = {stager: group for group, row in enumerate(routes.present) for stager in row}
+        by_group: list[list[tuple[int, int]]] = [[] for _ in routes.present]
+        for partial, stager in partials.items():
+            by_group[group_of[stager]].append((stager, partial))
+        groups = [group for group, own in enumerate(by_group) if own]
+        plans, needs = (
+            [Plan(attempt, groups, own) for own in by_group],
+            routes.owners | set(partials.values()),
+        )
+        is_redo = self.planned is not None and wanted <= candidates.sealed.keys()
+        self.planned = Planned(attempt, now, partials, plans, needs, Copies(routes), is_redo)
+        return [Broadcast()]
+
+    # Deciding.
+
+    def _decide_if_held(self, planned: Planned, survey: Surveyed, now: float) -> list[RoundEffect]:
+        # I9: the result must outlive any one node. A row's owners can finish alone only if its links work.
+        copies = planned.copies
+        update = (copies.in_groups() if survey.rows_are_whole else 0) or copies.in_stagers(2)
+        if not (update := update or (copies.in_stagers(1) if survey.alone else 0)):
+            return []
+        history = self._history
+        if planned.is_redo:  # one that met a pause must not make every later round wait
+            history.redo_s = min(now - planned.at, 2 * self._redo_s(survey))
+        if self._extended:
+            history.extended_at = self.base + 1
+        contributions = [c for partial in self._sealed for c in partial.contributions]
+        samples = sum(c.samples for c in contributions)
+        loss = sum(c.loss * c.samples for c in contributions) / samples
+        self.phase = Phase.DECIDING
+        decision = Decision(self.base + 1, self.vote.state, planned.attempt, update, samples, loss)
+        return [Propose(decision, self._sealed)]

@@ -1,0 +1,36 @@
+"""The replicas' vote on a version's digest. Only gradients from the agreed weights count (I3)."""
+
+from collections import Counter
+
+from headrace.core.messages import Status
+
+
+class Vote:
+    def __init__(self, version: int, lost_after_s: float) -> None:
+        self._version, self._lost_after_s = version, lost_after_s
+        self.state = 0  # the agreed digest; 0 while too few have voted, or it is a tie
+        self.disputed = False  # it has been a tie, so none of the replicas can be trusted
+        self._began_at: float | None = None
+
+    def count(self, statuses: list[Status], recorded: int, patience_s: float, now: float) -> int:
+        """`recorded` is the digest that is already on record, or 0. Returns `state`."""
+        self.state = recorded or self.state
+        if self.state:
+            return self.state
+        votes: Counter[int] = Counter()
+        voters = 0
+        for status in statuses:
+            voters += max(status.replicas, status.active - status.blank)
+            for state, count in status.votes.items() if status.version == self._version else ():
+                votes[state] += count
+        if not votes:
+            return 0
+        if self._began_at is None:
+            self._began_at = now
+        (state, count), *rival = votes.most_common(2)
+        # Replicas that disagree prove that one is wrong, and then the stragglers' votes are worth the wait.
+        waited = now - self._began_at > patience_s + (self._lost_after_s if rival else 0.0)
+        if 2 * count > voters or votes.total() >= voters or waited:
+            self.disputed |= bool(rival) and rival[0][1] == count
+            self.state = 0 if self.disputed else state
+        return self.state
