@@ -131,7 +131,7 @@ class Site:
     def address(self, node: str) -> str:
         return f"{NETWORK}.{10 + self.nodes.index(node)}"
 
-    def _enter(self, node: str) -> list[str]:
+    def enter(self, node: str) -> list[str]:
         return ["nsenter", f"--net={self.scratch / node}.net"]
 
     def _wire(self) -> None:
@@ -154,7 +154,7 @@ class Site:
                 route add default via {ROUTER} dev eth0 onlink
             """
             sh("ip", "-batch", "-", stdin=outside)
-            sh(*self._enter(node), "ip", "-batch", "-", stdin=inside)
+            sh(*self.enter(node), "ip", "-batch", "-", stdin=inside)
 
     def command(self, node: str, argv: list[str]) -> list[str]:
         """Each prefix replaces itself with the next, so the process keeps its id."""
@@ -162,7 +162,7 @@ class Site:
             argv = ["env", f"LD_PRELOAD={self._shim}", f"CHAOS_CLOCK={self.scratch / node}.clock", *argv]
         if "uptimes" not in self.lacks:  # no two machines have been up equally long
             argv = ["unshare", "--time", "--monotonic", str(7919 * self.nodes.index(node)), *argv]
-        return argv if "network" in self.lacks else [*self._enter(node), *argv]
+        return argv if "network" in self.lacks else [*self.enter(node), *argv]
 
     def cut(self, flows: Iterable[tuple[list[str], list[str]]]) -> str:
         """Lose whatever the first nodes of each pair send to the second. Returns a name for `mend`."""
@@ -193,7 +193,7 @@ class Site:
     @contextlib.contextmanager
     def throttled(self, node: str) -> Iterator[None]:
         """Slow what a node sends, so that a transfer lasts long enough to be hit."""
-        tc = [*self._enter(node), "tc", "qdisc"]
+        tc = [*self.enter(node), "tc", "qdisc"]
         bucket = ["tbf", "rate", "16mbit", "burst", "128kb", "latency", "750ms"]  # not every kernel has netem
         slowed = "network" not in self.lacks and works(*tc, "add", "dev", "eth0", "root", *bucket)
         try:

@@ -13,6 +13,7 @@ import numpy as np
 from benchmarks.harness.evidence import Evidence, join
 from benchmarks.harness.figures import blocks_ms
 from benchmarks.harness.samples import Contents, Keys, describe, key_part
+from benchmarks.harness.trainer import batch_limits
 
 MAX_BLOCK_MS = 500
 BATCHES_BEFORE_REPLAY = 2  # a new trainer has nothing to replay yet
@@ -162,9 +163,15 @@ def _idle_s(evidence: Evidence) -> float:
 def fair_play(evidence: Evidence) -> Iterator[str]:
     """No goodput came from larger batches, less replay or a taste for large samples."""
     training, offers, counted = evidence.workload.training, evidence.offers, evidence.counted()
+    contents, limits = Contents(evidence.workload), batch_limits(evidence.workload)
     for offer in offers:
-        if not offer.size == len(offer.keys) <= training.batch:
-            yield f"a batch of length {offer.size} held {len(offer.keys)} samples, capped at {training.batch}"
+        if not offer.size == len(offer.keys) <= limits["size"]:
+            yield f"a batch of length {offer.size} held {len(offer.keys)} samples, capped at {limits['size']}"
+        # A sample that is larger than the limit can only be trained on alone.
+        if offer.size > 1 and (nbytes := contents.nbytes(offer.keys).sum()) > limits.get(
+            "max_bytes", math.inf
+        ):
+            yield f"a batch held {nbytes} bytes, capped at {limits['max_bytes']}"
     excess = Counter()
     for offer in counted:
         excess[offer.trainer] += int(offer.fresh.sum()) - math.ceil(offer.size * (1 - training.replay_share))
@@ -175,7 +182,6 @@ def fair_play(evidence: Evidence) -> Iterator[str]:
         replayed[~np.isin(replayed, join(offer.fresh_keys for offer in offers))],
         "were replayed, but never fresh",
     )
-    contents = Contents(evidence.workload)
     offered, used = contents.nbytes(evidence.offered), contents.nbytes(join(o.fresh_keys for o in counted))
     if len(used) and used.mean() > 1.01 * offered.mean() + 5 * offered.std() / math.sqrt(len(used)):
         yield f"used samples average {used.mean():.0f} bytes, and offered ones {offered.mean():.0f}"

@@ -8,6 +8,7 @@ run drains and commits in its own time.
 import os
 import sys
 import time
+from collections.abc import Callable
 from contextlib import nullcontext
 from pathlib import Path
 
@@ -15,7 +16,8 @@ import headrace
 from benchmarks.harness.evidence import Evidence, gather_claims, gather_ranks, gather_trainers
 from benchmarks.harness.faults import Saboteur
 from benchmarks.harness.onlooker import looking_on
-from benchmarks.harness.records import Desk, Ready
+from benchmarks.harness.rank import LINGER_S
+from benchmarks.harness.records import Desk, Ready, sleep_until
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
 
@@ -26,7 +28,10 @@ RANK, TRAINER = ["benchmarks.harness.rank"], ["benchmarks.harness.trainer"]
 LAYERED_TRAINER = ["benchmarks.harness.layered_trainer"]
 
 
-def run_workload(workload: Workload, directory: Path, watched: bool = False) -> Evidence:
+def run_workload(
+    workload: Workload, directory: Path, watched: bool = False, drain_s: float | None = None
+) -> Evidence:
+    """With `drain_s`, training is stopped that long after the ranks have finished, at the latest."""
     desk = Desk(directory.resolve())
     desk.set_up(workload)
     error, trainer = "", LAYERED_TRAINER if workload.training.layers else TRAINER
@@ -39,6 +44,9 @@ def run_workload(workload: Workload, directory: Path, watched: bool = False) -> 
             saboteur.play(opens_at)
         pss_bytes = watcher.pss_bytes()
         try:
+            if drain_s is not None:
+                sleep_until(opens_at + workload.seconds + LINGER_S)
+                headrace.stop(desk.run, patience_s=drain_s, wait=False)
             run.wait(END_PATIENCE_S)
         except headrace.HeadraceError as trouble:
             error = str(trouble)
@@ -58,8 +66,17 @@ def run_workload(workload: Workload, directory: Path, watched: bool = False) -> 
     )
 
 
-def local_run(workload: Workload, desk: Desk, rank: list[str], trainer: list[str]) -> "headrace.LocalRun":
-    """`rank` and `trainer` are each a module and its first arguments. The directory and a name follow."""
+def local_run(
+    workload: Workload,
+    desk: Desk,
+    rank: list[str],
+    trainer: list[str],
+    place: Callable[[str, list[str]], list[str]] = lambda name, argv: argv,
+) -> "headrace.LocalRun":
+    """`rank` and `trainer` are each a module and its first arguments. The directory and a name follow.
+
+    `place` may change each process's command, to put it in a namespace.
+    """
 
     def command(module: list[str]) -> list[str]:
         return [sys.executable, "-m", *module, str(desk.directory)]
@@ -79,7 +96,9 @@ def local_run(workload: Workload, desk: Desk, rank: list[str], trainer: list[str
             "OMP_NUM_THREADS": "1",
             "OPENBLAS_NUM_THREADS": "1",
         },
-        wrap=lambda name, argv: [*argv, name] if name.startswith(("rank-", "trainer-")) else argv,
+        wrap=lambda name, argv: place(
+            name, [*argv, name] if name.startswith(("rank-", "trainer-")) else argv
+        ),
     )
 
 

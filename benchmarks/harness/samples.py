@@ -22,7 +22,6 @@ Keys = NDArray[np.uint64]
 Integers = NDArray[np.int64]
 
 KEY_BITS = {"rank": (48, 16), "step": (28, 20), "kind": (24, 4), "index": (0, 24)}  # (shift, width)
-LENGTHS = 4099  # in a ragged kind's table
 
 
 def make_keys(rank: ArrayLike, step: ArrayLike, kind: int, index: ArrayLike) -> Keys:
@@ -60,9 +59,8 @@ class Contents:
         self.pool = rng.integers(0, 1 << 64, workload.simulation.pool_kb * 128 - 1, np.uint64)
         self._row_starts = []
         for kind in self.kinds:
-            lengths = np.linspace(0, 2 * kind.mean_rows, LENGTHS).round() if kind.mean_rows else [1]
             self._row_starts.append(
-                np.cumulative_sum(rng.permutation(lengths), include_initial=True, dtype=int)
+                np.cumulative_sum(rng.permutation(kind.lengths()), include_initial=True, dtype=int)
             )
 
     def rows(self, kind: int, keys: Keys) -> tuple[Integers, Integers]:
@@ -141,7 +139,7 @@ class Source:
 class Verifier:
     def __init__(self, workload: Workload) -> None:
         self._contents = contents = Contents(workload)
-        longest = max(2 * (kind.mean_rows or 1) * kind.row_bytes for kind in workload.kinds) // WORD_BYTES
+        longest = max(kind.largest_bytes for kind in workload.kinds) // WORD_BYTES
         self._pool = np.resize(contents.pool, len(contents.pool) + longest).tobytes()
 
     def problems(self, kind: int, keys: Keys, fields: dict[str, Any]) -> list[str]:

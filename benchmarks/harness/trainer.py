@@ -4,6 +4,7 @@ The clock starts only once every array of the batch is in hand, so that none of 
 hide in the sleep.
 """
 
+import inspect
 import sys
 import time
 from pathlib import Path
@@ -14,9 +15,11 @@ import torch
 
 from benchmarks.harness.model import Learner, digest
 from benchmarks.harness.records import Delivery, Desk, Moved, Problem, Ready, Stepped, Weights, sleep_until
-from benchmarks.harness.samples import Keys, Verifier, make_keys
+from benchmarks.harness.samples import Contents, Keys, Verifier, make_keys
 from benchmarks.harness.workload import Workload
 from headrace import Trainer
+
+GENEROUS = 16  # times `training.batch`: so many samples that bytes are what limits a batch
 
 
 class Part(NamedTuple):
@@ -43,9 +46,18 @@ def unpack(batch: Any, workload: Workload) -> list[Part]:
     ]
 
 
-def train(desk: Desk, name: str) -> None:
+def batch_limits(workload: Workload) -> dict[str, int]:
+    """The arguments of `Trainer.batches`. Code from before `max_bytes` can only count samples."""
+    if workload.training.by_bytes and "max_bytes" in inspect.signature(Trainer.batches).parameters:
+        return {"size": GENEROUS * workload.training.batch, "max_bytes": workload.batch_bytes}
+    return {"size": workload.training.batch}
+
+
+def train(desk: Desk, name: str, held_back: bool = False) -> None:
+    """A trainer that is `held_back` joins the run only when the window opens."""
     workload, notebook = desk.workload(), desk.notebook(name)
-    training, verifier = workload.training, Verifier(workload)
+    training, verifier, contents = workload.training, Verifier(workload), Contents(workload)
+    index = int(name.removeprefix("trainer-"))
     torch.set_num_threads(1)
     learner = Learner(training.parameters, workload.seed, name)
     trainer = Trainer(
@@ -58,8 +70,10 @@ def train(desk: Desk, name: str) -> None:
         notebook.write(Weights(trainer.version, digest(learner.model.state_dict()), learner.updates))
 
     notebook.write(Ready(trainer.id))
+    if held_back:
+        sleep_until(desk.await_announcement())
     asked = time.monotonic()
-    for number, batch in enumerate(trainer.batches(training.batch), start=1):
+    for number, batch in enumerate(trainer.batches(**batch_limits(workload)), start=1):
         parts = unpack(batch, workload)
         dealt, cpu_before_s = time.monotonic(), time.thread_time()
         notebook.write(
@@ -76,8 +90,9 @@ def train(desk: Desk, name: str) -> None:
                 notebook.write(Problem(text))
         note_weights()
         loss = learner.backward()
+        nbytes = sum(int(contents.nbytes(part.keys).sum()) for part in parts) if training.by_bytes else 0
         cpu_s = time.thread_time() - cpu_before_s
-        sleep_until(dealt + training.compute_ms / 1000 * len(batch) / training.batch)
+        sleep_until(dealt + workload.compute_s(index, number, len(batch), nbytes))
         offered = time.monotonic()
         outcome = trainer.step(loss)
         ended = time.monotonic()

@@ -3,6 +3,7 @@
 import math
 import tomllib
 from pathlib import Path
+from statistics import NormalDist
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 WORKLOADS = Path(__file__).parent.parent / "workloads"
 MB = 1e6
 WORD_BYTES = 8
+LENGTHS = 4099  # in a ragged kind's table
 
 Count = Annotated[int, Meta(ge=1)]
 Positive = Annotated[float, Meta(gt=0)]
@@ -42,6 +44,21 @@ class Kind(Section, frozen=True):
     share: Positive  # of the samples
     fields: Annotated[tuple[Field, ...], Meta(min_length=1)]
     mean_rows: Count | None = None  # makes it ragged: from 0 to twice this. Otherwise a sample is one row.
+    rows_sigma: Positive | None = None  # makes the ragged lengths log-normal instead, with this sigma
+
+    def lengths(self) -> NDArray[np.float64]:
+        """Evenly spaced quantiles of a sample's number of rows, in ascending order."""
+        if not self.mean_rows:
+            return np.ones(1)
+        if not self.rows_sigma:
+            return np.linspace(0, 2 * self.mean_rows, LENGTHS).round()
+        normal = np.array([NormalDist().inv_cdf((i + 0.5) / LENGTHS) for i in range(LENGTHS)])
+        lengths = np.exp(self.rows_sigma * normal)
+        return (lengths / lengths.mean() * self.mean_rows).round()
+
+    @property
+    def largest_bytes(self) -> int:
+        return int(self.lengths()[-1]) * self.row_bytes
 
     @property
     def row_bytes(self) -> int:
@@ -76,10 +93,18 @@ class Training(Section, frozen=True):
     checkpoint_every_s: Positive
     layers: Count | None = None  # if given, gradients appear one layer at a time: see layered.py
     trainer_options: dict[str, Any] = {}  # more keyword arguments for `headrace.Trainer`; needs `layers`
+    by_bytes: bool = False  # a full batch is the bytes of `batch` mean samples, and compute follows bytes
+    slow_every: Count | None = None  # one trainer in this many is slow
+    slow_factor: Positive = 1.0  # how many times as long a slow trainer computes
+    noise: NotNegative = 0.0  # the sigma of a log-normal factor, with mean 1, on each batch's compute
 
     def __post_init__(self) -> None:
         if self.trainer_options and not self.layers:
             raise ValueError("give layers, because only the layered trainer takes trainer_options")
+
+    def slowness(self, trainer: int) -> float:
+        slow = self.slow_every and trainer % self.slow_every == self.slow_every - 1
+        return self.slow_factor if slow else 1.0
 
 
 class Gloo(Section, frozen=True):
@@ -140,12 +165,25 @@ class Workload(Section, frozen=True):
         return sum(kind.share * kind.row_bytes * (kind.mean_rows or 1) for kind in self.kinds)
 
     @property
+    def batch_bytes(self) -> int:
+        return round(self.training.batch * self.sample_bytes)
+
+    def compute_s(self, trainer: int, number: int, samples: int, nbytes: int) -> float:
+        """How long this trainer computes on its batch of this number."""
+        training = self.training
+        work = nbytes / self.batch_bytes if training.by_bytes else samples / training.batch
+        if sigma := training.noise:
+            work *= np.random.default_rng([self.seed, trainer, number]).lognormal(-(sigma**2) / 2, sigma)
+        return work * training.slowness(trainer) * training.compute_ms / 1000
+
+    @property
     def capacity_bytes_s(self) -> float:
         """The fresh bytes that the trainers could take if they did nothing but compute."""
         training = self.training
         if not training.compute_ms:
             return math.inf
-        fresh = training.trainers * training.batch * (1 - training.replay_share)
+        speed = sum(1 / training.slowness(trainer) for trainer in range(training.trainers))
+        fresh = speed * training.batch * (1 - training.replay_share)
         return fresh * self.sample_bytes / (training.compute_ms / 1000)
 
     @property

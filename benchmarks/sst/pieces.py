@@ -49,5 +49,5 @@ class Piece:
 
 def most_bytes(kinds: tuple[Kind, ...], samples: int) -> int:
     """That this many samples can take, in one piece for each kind."""
-    largest = max(kind.row_bytes * (2 * kind.mean_rows if kind.mean_rows else 1) for kind in kinds)
+    largest = max(kind.largest_bytes for kind in kinds)
     return samples * (largest + 2 * WORD_BYTES) + 3 * WORD_BYTES * len(kinds)

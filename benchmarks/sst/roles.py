@@ -9,7 +9,7 @@ import numpy as np
 
 from benchmarks.harness.rank import Stopwatch
 from benchmarks.harness.records import Delivery, Desk, Problem, Ready, Stepped, Weights, sleep_until
-from benchmarks.harness.samples import Source, Verifier
+from benchmarks.harness.samples import Contents, Source, Verifier
 from benchmarks.sst.loader import Loader
 from benchmarks.sst.writer import Writer
 
@@ -44,6 +44,7 @@ def train(desk: Desk, name: str, number: int) -> None:
 
     workload, notebook = desk.workload(), desk.notebook(name)
     training, verifier, replica = workload.training, Verifier(workload), Replica(desk, name, number)
+    contents = Contents(workload)
     loader.await_streams()
     notebook.write(Ready(number))
     asked = time.monotonic()
@@ -57,8 +58,9 @@ def train(desk: Desk, name: str, number: int) -> None:
                 notebook.write(Problem(text))
         notebook.write(Weights(version - 1, digest(replica.model.state_dict()), replica.updates))
         loss = replica.compute()
+        nbytes = int(contents.nbytes(keys).sum()) if training.by_bytes else 0
         cpu_s = time.thread_time() - cpu_before_s
-        sleep_until(dealt + training.compute_ms / 1000 * len(keys) / training.batch)
+        sleep_until(dealt + workload.compute_s(number, version, len(keys), nbytes))
         offered = time.monotonic()
         replica.step(loss)
         ended = time.monotonic()
