@@ -24,6 +24,7 @@ from headrace.core import sums
 from headrace.trainer.hashing import usable_threads
 
 NORM_CHUNK = 1 << 15
+ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes
 VALUES_PER_THREAD = 1 << 20  # for fewer, starting a thread costs more than it saves
 HOST = torch.device("cpu")
 
@@ -66,6 +67,14 @@ class Gradients:
         """A view with an entry for each value. A bfloat16 is shown as its bits."""
         return vector[: self.pairs].view(np.uint16)[: self.count] if self.pairs else vector[: self.count]
 
+    def flags_in(self, vector: NDArray[Any]) -> NDArray[Any]:
+        return vector[self._flags_at : self.elements]
+
+    def elements_of(self, number: int) -> range:
+        """The elements that hold any of that parameter's values."""
+        place = self.places[number]
+        return range(place.start // 2, -(-place.stop // 2)) if self.pairs else place
+
     def dense(self, number: int) -> Tensor | None:
         """That parameter's gradient as it stands: dense, real, and in the precision of the sum."""
         grad = self.parameters[number].grad
@@ -97,6 +106,26 @@ class Gradients:
             values = self._into_copy(lambda source, target: np.copyto(target, source), values)
         self._hand_out(mean, _as_tensor(values))
 
+    def reader(self, mean: NDArray[Any], read_only: bool) -> Callable[[int], Tensor]:
+        """A function that makes one parameter's gradient as `install` would, unclipped, on any thread."""
+        values = self.values_in(mean)
+        flat = _as_tensor(values) if read_only and not self.pairs else None
+
+        def read(number: int) -> Tensor:
+            shape, strides, start = self._placings[number]
+            if flat is not None:
+                return self._fitted(number, flat.as_strided(shape, strides, start))
+            # It is aligned as it would be in a copy of the whole mean, since BLAS may round by alignment.
+            source, padding = values[start : self.places[number].stop], start % ALIGNED_VALUES
+            room = torch.empty(padding + len(source), dtype=self._dtype, device=HOST)
+            if self.pairs:
+                sums.widen(source, room.numpy()[padding:])
+            else:
+                room.numpy()[padding:] = source
+            return self._fitted(number, room.as_strided(shape, strides, padding))
+
+        return read
+
     def release_copy(self) -> None:
         """Free the room for a private copy. It is allocated again when it is next needed."""
         self._copy = self._lent = None
@@ -121,15 +150,17 @@ class Gradients:
 
     def _hand_out(self, mean: NDArray[Any], flat: Tensor) -> None:
         """The views are made anew each time: if we kept them, we could not tell when others do."""
-        flags, views = mean[self._flags_at : self.elements].tolist(), self._views_of(flat)
-        for parameter, view, viewable, flag in zip(
-            self.parameters, views, self._viewable, flags, strict=True
-        ):
+        for number, flag in enumerate(self.flags_in(mean).tolist()):
             if flag:
-                grad = view if viewable else torch.empty_like(parameter)
-                if not viewable:
-                    as_real(grad).copy_(view)
-                parameter.grad = grad.to_sparse(1) if parameter in self._sparse else grad
+                self.parameters[number].grad = self._fitted(number, flat.as_strided(*self._placings[number]))
+
+    def _fitted(self, number: int, view: Tensor) -> Tensor:
+        """That parameter's gradient, from a view of its values."""
+        parameter, grad = self.parameters[number], view
+        if not self._viewable[number]:
+            grad = torch.empty_like(parameter)
+            as_real(grad).copy_(view)
+        return grad.to_sparse(1) if parameter in self._sparse else grad
 
 
 def _as_tensor(values: NDArray[Any]) -> Tensor:

@@ -10,7 +10,13 @@ from headrace.core.layout import ModelSpec
 
 
 class StateChanged(HeadraceError):
-    """From `apply`, which has then changed nothing: the state is not what the last digest described."""
+    """From `apply`, which has then changed nothing: the state is not what the last digest described.
+
+    Only a replica that steps ahead raises it. It means the same as a digest that differs from the version's.
+    """
+
+    def __init__(self) -> None:
+        super().__init__("The weights or the optimizer changed outside trainer.step: leave that to it.")
 
 
 class GradientSink(Protocol):

@@ -21,7 +21,7 @@ from torch.optim import (
     RMSprop,
     SparseAdam,
 )
-from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from headrace.trainer.gradients import as_real
 from headrace.wire import snapshot
@@ -93,6 +93,15 @@ def only_reads_gradients(optimizer: Optimizer) -> bool:
     )
 
 
+def has_step_hooks(optimizer: Optimizer) -> bool:
+    """Also true if this instance's `step` has been replaced, by anybody but a scheduler."""
+    own = vars(optimizer).get("step")
+    by_scheduler = getattr(own, "__globals__", {}).get("__name__") == LRScheduler.__module__ and (
+        getattr(own, "__wrapped__", None) is type(optimizer).step
+    )
+    return any(_step_hook_tables(optimizer)) or not (own is None or by_scheduler)
+
+
 def _is_stock(step: Any) -> bool:
     """Whether it is PyTorch's own function, inside none but PyTorch's own wrappers, such as a scheduler's."""
     while step is not None:
@@ -117,14 +126,15 @@ def wake_vector_math() -> None:
     torch.ones(1, dtype=torch.float32, device="cpu").sqrt()
 
 
-def step_on_one_thread(optimizer: Optimizer) -> None:
+@contextmanager
+def on_one_thread() -> Iterator[None]:
     threads = torch.get_num_threads()
     if threads == 1:  # setting the count is not free: it empties PyTorch's cache of kernels
-        optimizer.step()
+        yield
         return
     torch.set_num_threads(1)
     try:
-        optimizer.step()
+        yield
     finally:
         torch.set_num_threads(threads)
 

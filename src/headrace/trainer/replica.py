@@ -3,6 +3,7 @@
 The vector is the gradients (`gradients.py`), then each buffer's change (`buffers.py`). Replicas run
 the optimizer themselves, so the constructor first proves that it is a function of the saved state and
 the gradient alone: a few known steps must give the same bits twice, once through a save and a load.
+A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
 """
 
 import copy
@@ -10,7 +11,7 @@ import ctypes
 import threading
 import warnings
 import weakref
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -24,14 +25,17 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
 from headrace.trainer import optimizing
+from headrace.trainer.ahead import StepAhead, check_fitness
 from headrace.trainer.buffers import Buffer, persistent_buffers
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
 from headrace.wire import snapshot
 
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
+LOUD = 1 << 16  # times a known value, this still fits in half precision
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
 # An optimizer that has trained would give another result, so a second Trainer takes the first one's.
@@ -46,8 +50,11 @@ class TorchReplica:
         scheduler: Any = None,
         clip_norm: float | None = None,
         wire_dtype: str = "float32",
+        step_ahead: bool = False,
     ) -> None:
         _check_arguments(model, optimizer, scheduler, clip_norm)
+        if step_ahead:
+            check_fitness(optimizer, [*model.parameters(), *model.buffers()], clip_norm)
         self._model, self._optimizer, self._scheduler = model, optimizer, scheduler
         self._clip_norm = clip_norm
         optimized = optimizing.parameters_of(optimizer)
@@ -88,6 +95,8 @@ class TorchReplica:
                 [type(optimizer).__name__, type(scheduler).__name__],
             ]
         )
+        self.steps_ahead = step_ahead
+        self._ahead = StepAhead(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         self.spec = ModelSpec(
             elements, "float64" if double else "float32", self._fingerprint(), self._gradients.pairs
@@ -96,9 +105,25 @@ class TorchReplica:
         _return_freed_memory()
 
     def digest(self) -> int:
+        """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
+        if self._ahead:
+            return self._ahead.digest(self._digested, trusting=False) or 1
+        return self.device.digest(self._digested()) or 1
+
+    def check_digest(self) -> int:
+        """Good enough to offer a gradient or to `apply`, but not to save.
+
+        It reads every weight. A replica that steps ahead may miss a change to the optimizer's state here,
+        but that change is then either undone by `apply`, or makes it raise `StateChanged`.
+        """
+        if self._ahead:
+            return self._ahead.digest(self._digested, trusting=True) or 1
+        return self.digest()
+
+    def _digested(self) -> list[Any]:
         settled = [buffer.settled for buffer, _ in self._buffers]
         model = [*self._parameters, *settled, *self._constants, *self._extras.values()]
-        return self.device.digest([self._structure, model, self._optimizing_state()]) or 1
+        return [self._structure, model, self._optimizing_state()]
 
     def require_gradient(self) -> None:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
@@ -143,6 +168,8 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
+        if self._ahead:
+            self._ahead.close()
 
     def discard(self) -> None:
         self._stream.discard()
@@ -152,26 +179,34 @@ class TorchReplica:
         for module, extra in self._extras.items():
             module.set_extra_state(copy.deepcopy(extra))
 
-    steps_ahead = False
-    check_digest = digest
-
     def mean_ready(self, token: int, vector: NDArray[Any], ranges: list[tuple[int, int]]) -> None:
-        """Only a replica that steps ahead is told."""
+        """These ranges of the mean's elements are in place. A new token voids all work under the last."""
+        if self._ahead:
+            self._ahead.mean_ready(token, vector, ranges)
 
     def apply(self, vector: NDArray[Any], loss: float, token: int = 0) -> None:
+        """What was stepped ahead is used only if `token` is the last that `mean_ready` got, and not 0."""
+        if self._ahead:
+            self._ahead.finish(vector, token)
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
         self.discard()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         with optimizing.random_numbers_from(seed):
-            self._step_optimizer(vector)
-            optimizing.step_scheduler(self._scheduler, loss)
+            if self._ahead:
+                self._ahead.flip()
+            else:
+                self._step_optimizer(vector)
+            with self._ahead.watching() if self._ahead else nullcontext():
+                optimizing.step_scheduler(self._scheduler, loss)
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
 
     def start(self) -> None:
         """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
         self._check_entries()
+        if self._ahead:
+            self._ahead.void()
         self._settle()
         self.discard()
 
@@ -191,6 +226,8 @@ class TorchReplica:
         state = snapshot.loads(data, like=own)
         if not isinstance(state, dict) or state.keys() != own.keys() or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model, optimizer or scheduler")
+        if self._ahead:
+            self._ahead.void()
         self.discard()
         entries = self._model.state_dict()  # carries the modules' versions, which loading looks at
         entries.update(state["model"])
@@ -264,11 +301,8 @@ class TorchReplica:
     def _step_optimizer(self, vector: NDArray[Any]) -> None:
         try:
             self._gradients.install(vector, self._clip_norm, optimizing.only_reads_gradients(self._optimizer))
-            with optimizing.as_written():
-                if self._thread_proof:
-                    self._optimizer.step()
-                else:
-                    optimizing.step_on_one_thread(self._optimizer)
+            with optimizing.as_written(), nullcontext() if self._thread_proof else optimizing.on_one_thread():
+                self._optimizer.step()
         finally:
             self._clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
@@ -289,6 +323,9 @@ class TorchReplica:
                 direct = self._trial(reload=False)
                 self.load(original)
                 reloaded = self._trial(reload=True)
+                if self._ahead and direct == reloaded:
+                    self.load(original)
+                    self._try_ahead(self._ahead, direct)
             except HeadraceError:
                 raise
             except Exception as error:
@@ -316,11 +353,9 @@ class TorchReplica:
         places = [parameter.device.type for parameter in self._parameters]
         return [self._structure, self._clip_norm and float(self._clip_norm), places]
 
-    def _trial(self, reload: bool) -> int:
+    def _trial(self, reload: bool, ahead: StepAhead | None = None) -> int:
         """The digest after known steps from known weights."""
-        trained = self._gradients.parameters
-        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
-        known = np.resize(_PATTERN, length).astype(self._gradients.dtype)
+        trained, known = self._gradients.parameters, self._known_values()
         for parameter in trained:
             _fill(parameter, known)
         for value in optimizing.shaped_like_weights(self._optimizer):  # it may have started as a copy of them
@@ -329,10 +364,40 @@ class TorchReplica:
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
                 self.load(self.save())
-            self._step_optimizer(known[step:])
+            if ahead:
+                ahead.finish(known[step:], token=0)
+                ahead.flip()
+            else:
+                self._step_optimizer(known[step:])
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
         return self.device.digest([*self._setting(), trained, self._optimizing_state()])
+
+    def _try_ahead(self, ahead: StepAhead, expected: int) -> None:
+        """Raises unless stepping tensor by tensor gives the bits of the whole step."""
+        refusal = unfit(f"{type(self._optimizer).__name__} does not step each parameter on its own")
+        try:
+            if self._trial(reload=False, ahead=ahead) != expected:
+                raise refusal
+            # The known gradients are small, so they may not have set off a clipping of all together.
+            mean = self._known_values()
+            mean[: self._gradients.elements_of(0).stop] *= LOUD
+            ahead.finish(mean, token=0)
+        except HeadraceError:
+            raise
+        except Exception as error:
+            raise refusal from error
+        self._step_optimizer(mean)
+        whole = self.device.digest(self._digested())
+        ahead.flip()  # writes over that result with its own
+        self._gradients.flags_in(mean)[:] = 0
+        self._step_optimizer(mean)  # with no gradients, which must change nothing
+        if self.device.digest(self._digested()) != whole:
+            raise refusal
+
+    def _known_values(self) -> NDArray[Any]:
+        length = self._gradients.elements + self._gradients.pairs + TRIAL_STEPS
+        return np.resize(_PATTERN, length).astype(self._gradients.dtype)
 
 
 def _return_freed_memory() -> None:

@@ -1,0 +1,440 @@
+"""A replica that steps ahead must be, bit for bit and in all that the loop can see, an ordinary one."""
+
+import random
+import subprocess
+import sys
+import threading
+from itertools import pairwise
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+
+from headrace import HeadraceError
+from headrace.trainer import digest as digesting
+from headrace.trainer import shadow
+from headrace.trainer.interfaces import StateChanged
+from headrace.trainer.replica import TorchReplica
+from tests.trainer.test_replica import SCHEDULERS, Zoo
+
+pytestmark = pytest.mark.filterwarnings("error")
+WIDTH = 131  # odd, and a square of it is a large tensor
+
+
+@pytest.fixture(autouse=True)
+def few_threads():
+    """More would only slow these small steps down."""
+    threads = torch.get_num_threads()
+    torch.set_num_threads(2)
+    yield
+    torch.set_num_threads(threads)
+
+
+def layers():
+    return nn.Sequential(*(nn.Linear(WIDTH, WIDTH) for _ in range(3)))
+
+
+def varied():
+    model = Zoo()
+    model.odd[-1] = 1  # which is drawn at random
+    model.large = layers()
+    model.large_wave = nn.Parameter(torch.randn(WIDTH, WIDTH, dtype=torch.complex64))
+    model.large_brain = nn.Parameter(torch.randn(2 * WIDTH, WIDTH).bfloat16())
+    model.large_turned = nn.Parameter(torch.randn(WIDTH, WIDTH).t())
+    model.empty, model.scalar = nn.Parameter(torch.empty(0)), nn.Parameter(torch.tensor(0.5))
+    return model
+
+
+class Rig:
+    def __init__(self, ahead, build=layers, optimizer=optim.Adam, scheduler=lambda o: None, **options):
+        torch.manual_seed(0)
+        self.model = build()
+        first, *rest = self.model.named_parameters()
+        self.optimizer = optimizer([{"params": [first], "lr": 0.02}, {"params": rest}], lr=0.01)
+        self.scheduler = scheduler(self.optimizer)
+        self.replica = TorchReplica(self.model, self.optimizer, self.scheduler, step_ahead=ahead, **options)
+        self.weight = self.optimizer.param_groups[0]["params"][0]
+        self.replica.digest()
+
+    def mean(self, seed, unused=()):
+        spec, layout = self.replica.spec, self.replica._gradients
+        mean = np.zeros(spec.elements, spec.dtype)
+        values = torch.from_numpy(np.random.default_rng(seed).standard_normal(layout.count, np.float32))
+        layout.values_in(mean)[:] = values.bfloat16().view(torch.uint16) if spec.pairs else values
+        layout.flags_in(mean)[:] = [number not in unused for number in range(len(layout.parameters))]
+        return mean
+
+    def arrive(self, token, mean):
+        self.replica.mean_ready(token, mean, [(0, len(mean))])
+        self.rest()
+
+    def rest(self):
+        """Returns once the background threads have done all that they were given."""
+        for threads in (self.replica._ahead._steppers, self.replica._ahead._copier):
+            together = threading.Barrier(threads._max_workers)
+            for call in [threads.submit(together.wait, 30) for _ in range(together.parties)]:
+                call.result()
+
+    def step(self, seed, token=0, unused=()):
+        self.replica.apply(self.mean(seed, unused), 0.5, token)
+        return self.replica.digest()
+
+    @property
+    def moment(self):
+        return self.optimizer.state[self.weight]["exp_avg"]
+
+
+def pair(**options):
+    """After one step, so that the optimizer has a state."""
+    plain, ahead = Rig(False, **options), Rig(True, **options)
+    assert plain.replica.spec == ahead.replica.spec and plain.step(0) == ahead.step(0)
+    ahead.rest()
+    return plain, ahead
+
+
+def with_options(kind, **options):
+    return lambda groups, lr: kind(groups, lr=lr, **options)
+
+
+class KeepsAliases(optim.Optimizer):
+    """It writes to its gradients, keeps them and a view of the weights, and counts in a plain integer."""
+
+    def __init__(self, groups, lr):
+        super().__init__(groups, {"lr": lr})
+
+    def step(self):
+        for group in self.param_groups:
+            for p in (p for p in group["params"] if p.grad is not None):
+                state = self.state[p]
+                state["count"] = state.get("count", 0) + 1
+                p.data = p.data - p.grad.add_(state.get("last", 0)) * (group["lr"] / state["count"])
+                state["last"], state["view"] = p.grad, p.data
+
+
+CASES = {
+    "adam": (varied, optim.Adam, SCHEDULERS[4], "float32"),
+    "halved": (varied, with_options(optim.AdamW, amsgrad=True), SCHEDULERS[1], "bfloat16"),
+    "fused": (
+        layers,
+        with_options(optim.Adam, fused=True),
+        lambda o: schedules.OneCycleLR(o, 0.1, 99),
+        "float32",
+    ),
+    "nesterov": (
+        layers,
+        with_options(optim.SGD, momentum=0.9, nesterov=True, foreach=True),
+        SCHEDULERS[2],
+        "float32",
+    ),
+    "nadam": (varied, optim.NAdam, SCHEDULERS[6], "float32"),
+    "adagrad": (lambda: layers().double(), optim.Adagrad, SCHEDULERS[0], "float32"),
+    "adafactor": (layers, optim.Adafactor, SCHEDULERS[3], "bfloat16"),
+    "sparse": (lambda: nn.Sequential(*(nn.Embedding(WIDTH, WIDTH) for _ in range(2))), optim.SparseAdam),
+    "tensor_rate": (
+        layers,
+        lambda groups, lr: optim.Adam(groups, torch.tensor(lr)),
+        SCHEDULERS[4],
+        "float32",
+    ),
+    "aliases": (layers, KeepsAliases),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_every_version_is_that_of_an_ordinary_replica_however_the_mean_arrives(case):
+    build, optimizer, scheduler, wire = (*CASES[case], lambda o: None, "float32")[:4]
+    options = {"build": build, "optimizer": optimizer, "scheduler": scheduler, "wire_dtype": wire}
+    plain, ahead = Rig(False, **options), Rig(True, **options)
+    assert plain.replica.spec == ahead.replica.spec
+    draw, token, replica = random.Random(case), 0, ahead.replica
+    slot = np.empty(replica.spec.elements, replica.spec.dtype)
+    for version in range(40):
+        before = plain.replica.digest()
+        mean = ahead.mean(version, unused=draw.sample(range(6), draw.choice([0, 0, 1, 6])))
+        for attempt in [*(ahead.mean(99) for _ in range(draw.choice([0, 0, 1, 2]))), mean]:
+            token += 1
+            slot[:] = np.nan  # under the feet of the last attempt's threads
+            cuts = [0, *sorted(draw.sample(range(len(slot)), 9)), len(slot)]
+            pieces = draw.sample([*pairwise(cuts)], draw.choice([10, 10, 7]))
+            for start, stop in [*pieces, pieces[0]]:
+                slot[start:stop] = attempt[start:stop]
+                replica.mean_ready(token, slot, [(start, stop)])
+            draw.choice([ahead.rest, ahead.rest, replica.discard])()
+            assert draw.choice([replica.digest, replica.check_digest])() == before
+        slot[:] = mean
+        replica.apply(slot, version % 3, draw.choice([token, token, token, token - 1, 0]))
+        plain.replica.apply(mean, version % 3)
+        assert slot.tobytes() == mean.tobytes()
+        assert replica.digest() == plain.replica.digest() == replica.digest(), version
+        if draw.random() < 0.1:
+            replica.load(plain.replica.save())
+    assert replica.save() == plain.replica.save()
+
+
+@pytest.fixture
+def work(monkeypatch):
+    """The shadows that get stepped, and the large arrays that digests read."""
+    steps, read, step, hash_arrays = [], [], shadow.Shadow.step, digesting.hash_arrays
+
+    def counted_step(self, *arguments):
+        steps.append(self.parameter)
+        step(self, *arguments)
+
+    def counted_hashes(arrays):
+        read.extend(array.ctypes.data for array in arrays if array.nbytes > shadow.LARGE_BYTES)
+        return hash_arrays(arrays)
+
+    monkeypatch.setattr(shadow.Shadow, "step", counted_step)
+    monkeypatch.setattr(digesting, "hash_arrays", counted_hashes)
+    return steps, read
+
+
+def test_the_work_is_done_as_the_mean_arrives_and_not_again(work):
+    (plain, ahead), (steps, read) = pair(scheduler=SCHEDULERS[1]), work
+    mean, weights, expected = ahead.mean(1), [layer.weight for layer in ahead.model], plain.step(1)
+    ahead.model(torch.randn(2, WIDTH)).sum().backward()
+    steps.clear()
+    ahead.replica.mean_ready(7, mean, [(0, WIDTH**2 - 1)])
+    ahead.rest()
+    assert not steps
+    ahead.replica.mean_ready(7, mean, [(WIDTH**2 - 1, WIDTH**2)])
+    ahead.rest()
+    assert [*map(id, steps)] == [id(ahead.weight)]
+    ahead.arrive(7, mean)
+    read.clear()
+    ahead.replica.check_digest()
+    assert read == [weight.data_ptr() for weight in weights]
+    read.clear()
+    changes = ahead.weight._version
+    ahead.replica.discard()
+    assert ahead.step(1, token=7) == expected
+    assert len(steps) == 6 and not read and ahead.weight._version > changes
+    ahead.replica.digest()
+    assert len(read) == 9
+
+
+def test_views_that_the_loop_has_kept_follow_the_versions_and_see_no_shadow():
+    plain, ahead = pair()
+    kept = [ahead.weight.detach().numpy(), ahead.model.state_dict()["1.weight"], ahead.moment]
+    for version in (1, 2, 3):
+        for applied in (False, True):
+            if applied:
+                assert ahead.step(version, token=version) == plain.step(version)
+            else:
+                ahead.arrive(version, ahead.mean(version))
+            wanted = plain.weight.detach(), plain.model[1].weight, plain.moment
+            assert all(torch.equal(torch.as_tensor(a), b) for a, b in zip(kept, wanted, strict=True))
+
+
+@pytest.mark.parametrize("what", ["weights", "rate"])
+def test_a_change_that_is_taken_back_before_the_step_leaves_no_trace(what):
+    plain, ahead = pair()
+    ahead.arrive(1, ahead.mean(9))  # so the copies have to be made again
+    group, weights = ahead.optimizer.param_groups[0], ahead.weight.detach().clone()
+    ahead.weight.data.add_(what == "weights")
+    group["lr"] = 1.0 if what == "rate" else 0.02
+    ahead.arrive(2, ahead.mean(1))
+    ahead.weight.data.copy_(weights)
+    group["lr"] = 0.02
+    assert ahead.replica.check_digest() == plain.replica.digest()
+    assert ahead.step(1, token=2) == plain.step(1)
+
+
+MEDDLING = {
+    "weights": lambda rig: rig.weight.data[3, 3].add_(1),
+    "moment": lambda rig: rig.moment[3, 3].add_(1),
+    "new_moment": lambda rig: rig.optimizer.state[rig.weight].update(exp_avg=rig.moment + 1),
+    "count": lambda rig: rig.optimizer.state[rig.weight]["step"].data.add_(1),
+    "rate": lambda rig: rig.optimizer.param_groups[1].update(lr=1.0),
+}
+
+
+@pytest.mark.parametrize("meddle", MEDDLING.values(), ids=MEDDLING)
+def test_a_check_sees_meddling_after_the_shadow_was_stepped(meddle):
+    plain, ahead = pair()
+    before = ahead.replica.digest()
+    ahead.arrive(1, ahead.mean(1))
+    meddle(ahead)
+    meddle(plain)
+    assert before != ahead.replica.check_digest() == plain.replica.digest()
+    assert ahead.step(1, token=1) == plain.step(1)
+
+
+@pytest.mark.parametrize("then", ["flipped", "abandoned", "unused", "saved"])
+def test_a_change_that_a_check_misses_never_survives(then):
+    plain, ahead = pair()
+    before = ahead.replica.digest()
+    ahead.arrive(1, ahead.mean(1))
+    ahead.moment.data[3, 3] += 1
+    assert ahead.replica.check_digest() == before
+    if then == "flipped":
+        assert ahead.step(1, token=1) == plain.step(1) == ahead.replica.digest()
+    elif then == "saved":
+        assert ahead.replica.digest() != before
+    else:
+        saved = ahead.replica.save()
+        for _ in range(2):
+            with pytest.raises(StateChanged):
+                ahead.step(2) if then == "abandoned" else ahead.step(1, token=1, unused=[0])
+        assert ahead.replica.save() == saved
+        ahead.replica.load(plain.replica.save())
+        assert ahead.step(2) == plain.step(2)
+
+
+def test_a_load_voids_the_shadows():
+    plain, ahead = pair()
+    ahead.arrive(1, ahead.mean(8))
+    plain.step(1)
+    ahead.replica.load(plain.replica.save())
+    assert ahead.step(2, token=1) == plain.step(2)
+
+
+@pytest.mark.parametrize("through", ["data", "kept_view", "state_dict_hook"])
+def test_the_digest_after_a_step_sees_what_a_scheduler_or_a_hook_did(through):
+    rigs = pair(scheduler=lambda o: schedules.LambdaLR(o, lambda _: 1))
+    for rig in rigs:
+        view = rig.weight.detach().numpy() if through == "kept_view" else None
+
+        def change(_, rig=rig, view=view):
+            (rig.weight.data if view is None else view)[3, 3] = 7
+
+        if through == "state_dict_hook":
+            rig.optimizer.register_state_dict_pre_hook(change)
+        else:
+            rig.scheduler.lr_lambdas[0] = lambda step, change=change: change(step) or 1
+    assert rigs[0].step(1) == rigs[1].step(1) and rigs[1].weight[3, 3] == 7
+
+
+class Fussy(optim.SGD):
+    def step(self):
+        if any(p.grad is not None and p.grad.isnan().any() for g in self.param_groups for p in g["params"]):
+            raise FloatingPointError
+        super().step()
+
+
+def test_an_optimizers_error_reaches_the_caller_only_if_the_mean_is_decided():
+    plain, ahead = pair(optimizer=Fussy)
+    bad = np.full_like(ahead.mean(1), np.nan)
+    ahead.arrive(1, bad)
+    with pytest.raises(FloatingPointError):
+        ahead.replica.apply(bad, 0.5, 1)
+    ahead.arrive(2, ahead.mean(1))
+    assert ahead.step(1, token=2) == plain.step(1)
+
+
+def test_the_threads_treat_denormals_as_the_loop_does():
+    plain, ahead = pair()
+    mean = ahead.mean(1, unused=[0])
+    for rig in (plain, ahead):
+        rig.optimizer.state[rig.model[0].bias]["exp_avg"].fill_(1e-39)
+        rig.replica.digest()
+    mean[WIDTH**2 : WIDTH**2 + WIDTH] = 0
+    assert torch.set_flush_denormal(True)
+    try:
+        ahead.arrive(1, mean)
+        for rig in (plain, ahead):
+            rig.replica.apply(mean, 0.5, 1)
+    finally:
+        torch.set_flush_denormal(False)
+    assert not ahead.optimizer.state[ahead.model[0].bias]["exp_avg"].any()
+    assert ahead.replica.digest() == plain.replica.digest()
+
+
+class ClipsTogether(optim.SGD):
+    def step(self):
+        nn.utils.clip_grad_norm_([p for group in self.param_groups for p in group["params"]], 1e3)
+        super().step()
+
+
+class DecaysUnused(optim.SGD):
+    def step(self):
+        for parameter in (p for group in self.param_groups for p in group["params"]):
+            parameter.data.mul_(0.99)
+        super().step()
+
+
+class CountsInGroups(optim.SGD):
+    def step(self):
+        self.param_groups[0]["steps"] = self.param_groups[0].get("steps", 0) + 1
+        super().step()
+
+
+class KeepsLists(optim.SGD):
+    def step(self):
+        for parameter in self.param_groups[0]["params"]:
+            self.state[parameter]["history"] = [parameter.data.clone()]
+        super().step()
+
+
+def hooked(groups, lr):
+    optimizer = optim.SGD(groups, lr)
+    optimizer.register_step_post_hook(lambda *_: None)
+    return optimizer
+
+
+def wrapped(groups, lr):
+    optimizer = optim.SGD(groups, lr)
+    optimizer.step = lambda: optim.SGD.step(optimizer)
+    return optimizer
+
+
+def sharing():
+    model, flat = layers(), torch.zeros(2, WIDTH)
+    model[0].bias.data, model[1].bias.data = flat
+    return model
+
+
+@pytest.mark.parametrize(
+    ("options", "reason"),
+    [
+        ({"clip_norm": 1.0}, "clip_norm"),
+        ({"optimizer": hooked}, "step hook"),
+        ({"optimizer": wrapped}, "wrapped step"),
+        ({"build": sharing}, "shares its memory"),
+        ({"build": lambda: layers().share_memory()}, "shares its memory"),
+        ({"optimizer": ClipsTogether}, "on its own"),
+        ({"optimizer": DecaysUnused}, "on its own"),
+        ({"optimizer": CountsInGroups}, "each parameter's own state"),
+        ({"optimizer": KeepsLists}, "dense tensors and numbers"),
+    ],
+)
+def test_what_cannot_step_ahead_is_refused_with_its_reason(options, reason):
+    assert not Rig(False, **options).replica.steps_ahead
+    with pytest.raises(HeadraceError, match=f"step_ahead=True cannot be used, because .*{reason}"):
+        Rig(True, **options)
+
+
+def test_a_hook_that_is_added_later_is_refused_and_never_sees_a_shadow():
+    (_, ahead), calls = pair(), []
+    ahead.optimizer.register_step_pre_hook(lambda *_: calls.append(1))
+    ahead.arrive(1, ahead.mean(1))
+    with pytest.raises(HeadraceError, match="step hook"):
+        ahead.step(1, token=1)
+    assert not calls
+
+
+def test_the_threads_leave_pytorchs_count_alone_and_end_with_the_replica():
+    counts, before = [], set(threading.enumerate())
+    plain, ahead = pair()
+    (later := threading.Thread(target=lambda: counts.append(torch.get_num_threads()))).start()
+    later.join()
+    stepping = ahead.replica._ahead._steppers.submit(torch.get_num_threads).result()
+    assert (counts, torch.get_num_threads(), stepping) == ([2], 2, 1)
+    ahead.replica.close()
+    assert set(threading.enumerate()) <= before and ahead.step(1) == plain.step(1)
+
+
+def test_a_process_can_exit_while_shadows_are_stepped_and_still_apply_at_exit():
+    script = """
+import atexit, numpy as np, torch
+from headrace.trainer.replica import TorchReplica
+model = torch.nn.Sequential(*(torch.nn.Linear(400, 400) for _ in range(8)))
+replica = TorchReplica(model, torch.optim.Adam(model.parameters()), step_ahead=True)
+mean, before = np.ones(replica.spec.elements, np.float32), replica.digest()
+atexit.register(lambda: print(replica.apply(mean, 0.0) or replica.digest() != before))
+replica.mean_ready(1, mean, [(0, len(mean))])
+"""
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=120)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "True\n", "")
