@@ -121,10 +121,6 @@ class Follower(Generic[BatchT]):
     def holds_batches(self) -> bool:
         return bool(self._held)
 
-    @property
-    def has_next(self) -> bool:
-        return self._next is not None
-
     def could_count(self, batch: BatchT) -> bool:
         """False if this batch's gradient will miss whatever it is."""
         return not self._spoiled and any(held is batch for _, held in self._held)

@@ -119,6 +119,8 @@ class GradientStream:
         with self._lock:
             if (pending := self._pending) is None or pending.discarded:
                 return False
+            if pending.ready and pending.writer.finite and not pending.finished:
+                self._stream(pending, [])  # every hook may have run before the slot came
             pending.announcer.announce(pending.writer.landed(wait=False))
             return pending.writer.is_copying()
 

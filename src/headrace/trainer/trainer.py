@@ -287,12 +287,12 @@ class Trainer:
             self._in_use.release()
 
     def _fetch_ahead(self) -> None:
-        """While a GPU finishes the backward pass, send the next batch on its way there."""
+        """While a GPU finishes the backward pass, announce its gradients and send the next batch to it."""
         with self._starting_over_if_interrupted():
             for received in [received for received in self._deferred if isinstance(received[0], Deal)]:
                 self._deferred.remove(received)
                 self._follower.on_message(*received)
-            while self._connection and self._device.busy() and not self._follower.has_next:
+            while self._connection and (self._replica.poll_hooks() or self._device.busy()):
                 self._poll(Slot | MeanArrived | Deal)
 
     @contextlib.contextmanager
