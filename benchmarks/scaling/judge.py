@@ -26,8 +26,9 @@ from benchmarks.harness.evidence import Claims, Evidence, Notebooks, gather_rank
 from benchmarks.harness.faults import Strike
 from benchmarks.harness.records import Desk, Record
 from benchmarks.harness.watcher import Sweep
-from benchmarks.harness.workload import MB, Workload
+from benchmarks.harness.workload import MB, Peer, Workload
 from benchmarks.scaling.machine import FEEDERS_A_MACHINE, ROLES, Report
+from benchmarks.sst.goodput import summarize as summarize_peer
 from headrace.ledger.history import Version
 
 TIMES = {"began", "ended", "asked", "dealt", "offered", "time"}  # the fields of records that are moments
@@ -53,6 +54,10 @@ class Machine:
         ]
 
     def pauses(self) -> Iterator[Strike]:
+        """The workload's, and those of the whole machine from outside."""
+        for strike in self.report.strikes:
+            began, ended = (moment - self.report.opens_at for moment in (strike.began, strike.ended))
+            yield dataclasses.replace(strike, began=began, ended=ended)
         for before, after in pairwise(self.sweeps):
             if after.time - before.time > FROZEN_S and 0 < before.time < self.workload.seconds:
                 yield Strike("pause", list(self.report.starts), before.time, after.time)
@@ -102,9 +107,11 @@ def without_the_destroyed(evidence: Evidence, destroyed: int) -> tuple[Evidence,
     return dataclasses.replace(evidence, claims=claims), found
 
 
-def absences(machines: dict[str, list[Machine]], workload: Workload, destroyed: int) -> Iterator[str]:
+def absences(
+    machines: dict[str, list[Machine]], workload: Workload, destroyed: int, with_keepers: bool = True
+) -> Iterator[str]:
     simulating = math.ceil(workload.simulation.feeders / FEEDERS_A_MACHINE)
-    expected = (workload.keepers, simulating, workload.training.trainers - destroyed)
+    expected = (workload.keepers if with_keepers else 0, simulating, workload.training.trainers - destroyed)
     for role, count in zip(ROLES, expected, strict=True):
         if len(machines[role]) != count:
             yield f"{len(machines[role])} {role} machines left records, not {count}"
@@ -146,10 +153,52 @@ def machine_figures(machines: list[Machine]) -> dict[str, Any]:
     }
 
 
+def paused(machines: list[Machine]) -> list[list[Any]]:
+    strikes = sorted((s for machine in machines for s in machine.pauses()), key=lambda strike: strike.began)
+    return [[s.names[0], round(s.began, 1), round(s.ended, 1)] for s in strikes]
+
+
+def judge_peer(
+    machines: dict[str, list[Machine]], workload: Workload, notebooks: Notebooks
+) -> dict[str, Any]:
+    everyone = machines["simulation"] + machines["training"]
+    failed = [*absences(machines, workload, 0, with_keepers=False), *(m.report.error for m in everyone)]
+    sweeps = [sweep for machine in everyone for sweep in machine.sweeps]
+    return summarize_peer(workload, notebooks, 0.0, sweeps, list(filter(None, failed))) | {
+        "machines": {role: machine_figures(machines[role]) for role in ("simulation", "training")},
+        "paused": paused(machines["training"]),
+        "late": sorted(name for machine in everyone for name in machine.report.late),
+    }
+
+
+def common_workload(records: Path) -> Workload:
+    """A run's workload, less the settings that belong to one of the two systems."""
+    workload = Machine(records / "simulation-0.zip").workload
+    return replace(
+        workload, training=replace(workload.training, trainer_options={}), settings={}, peer=Peer()
+    )
+
+
+def compare(our_records: Path, peer_records: Path) -> dict[str, Any]:
+    """There is no ratio if either run went wrong, or had not set itself up when its window opened."""
+    ours, theirs = judge(our_records, 0), judge(peer_records, 0)
+    failed = [f"Headrace: {text}" for text in ours["failures"]]
+    failed += [f"the peer: {text}" for text in theirs["failures"]]
+    if ours["late"] or theirs["late"] or ours["joined_at_opening"]["trainers"] != ours["trainers"]:
+        failed.append("not every process had joined when the window opened: give a later --start")
+    if common_workload(our_records) != common_workload(peer_records):
+        failed.append("the two runs had different workloads")
+    sound = theirs["goodput_mb_s"] > 0 and not failed
+    ratio = round(ours["goodput_mb_s"] / theirs["goodput_mb_s"], 3) if sound else None
+    return {"peer_ratio": ratio, "failures": failed, "ours": ours, "peer": theirs}
+
+
 def judge(records: Path, destroyed: int) -> dict[str, Any]:
     machines = {role: [Machine(path) for path in records.glob(f"{role}-*.zip")] for role in ROLES}
     everyone = [machine for some in machines.values() for machine in some]
     workload, notebooks = everyone[0].workload, [book for machine in everyone for book in machine.notebooks]
+    if everyone[0].report.system == "peer":
+        return judge_peer(machines, workload, notebooks)
     evidence = Evidence(
         workload=workload,
         opens_at=0.0,
@@ -178,6 +227,8 @@ def judge(records: Path, destroyed: int) -> dict[str, Any]:
     raw_ms, own_ms = figures.blocks_ms(evidence)
     return {
         "trainers": workload.training.trainers,
+        "goodput_mb_s": round(goodput / MB, 2),
+        "versions": len(figures.version_times(evidence)),
         "goodput_mb_s_a_trainer": round(goodput / MB / workload.training.trainers, 3),
         "goodput_share": round(goodput / min(offered, workload.capacity_bytes_s), 4),
         "drop_rate": round(1 - goodput / offered, 4),  # of the window: what was not used by its end
@@ -193,7 +244,8 @@ def judge(records: Path, destroyed: int) -> dict[str, Any]:
         "goodput_mb_s_over_time": diagnostics["goodput over time, MB/s"],
         "samples": diagnostics["samples"],
         "dropped": diagnostics["dropped"],
-        "paused": [[s.names[0], round(s.began, 1), round(s.ended, 1)] for s in evidence.strikes],
+        "paused": paused(machines["training"]),
+        "late": sorted(name for machine in everyone for name in machine.report.late),
         "destroyed": destroyed,
         "restarts": evidence.restarts(),
         "gloo": gloo_figures(records),

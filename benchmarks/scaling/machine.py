@@ -2,6 +2,7 @@
 
 It has a desk and a run directory of its own, and hears from no other machine. The first keeper's machine
 also follows the run's status, and at the end reads the ledger, so that the ledger itself need not travel.
+Every machine draws the same victims for the workload's pauses, and pauses those that are its own.
 """
 
 import argparse
@@ -20,18 +21,20 @@ import numpy as np
 from msgspec import Struct
 
 import headrace
-from benchmarks.harness.records import Desk
+from benchmarks.harness.faults import Saboteur, Strike
+from benchmarks.harness.records import Desk, Ready, sleep_until
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
+from benchmarks.scaling import peer
+from benchmarks.scaling.peer import Command
 
 ROOT = Path(__file__).parents[2]
 ROLES = ("keeper", "simulation", "training")
 FEEDERS_A_MACHINE = 32
 END_PATIENCE_S = 90.0
 STATUS_EVERY_S, RESTART_AFTER_S = 2.0, 0.5
+STOP_AFTER_S, DRAIN_S = 3.0, 10.0  # from the window's end, for a run that is not left to drain
 LOG_TAIL_BYTES = 20_000
-
-Command = tuple[list[str], dict[str, str]]  # with what it adds to the environment
 
 
 class Report(Struct):
@@ -44,6 +47,9 @@ class Report(Struct):
     starts: dict[str, int]
     sweeps: list[dict[str, Any]]
     statuses: list[dict[str, Any]]  # each with `at_s`, from the window's opening
+    system: str = "headrace"
+    strikes: list[Strike] = []  # the workload's pauses of this machine's processes
+    late: list[str] = []  # the ranks and trainers that were not ready when the window opened
 
 
 def commands(workload: Workload, desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
@@ -52,7 +58,8 @@ def commands(workload: Workload, desk: Desk, options: argparse.Namespace) -> dic
 
     def pair(service: str, user: str, number: int, **env: str) -> dict[str, Command]:
         node, name = f"{service}-{number}", f"{user}-{number}"
-        script = [sys.executable, "-m", f"benchmarks.harness.{user}", str(desk.directory), name]
+        module = "layered_trainer" if user == "trainer" and workload.training.layers else user
+        script = [sys.executable, "-m", f"benchmarks.harness.{module}", str(desk.directory), name]
         return {
             node: verb(service, "--node", node, *(["--host", options.host] if options.host else [])),
             name: (script, {"HEADRACE_RUN": str(desk.run), "HEADRACE_NODE": node, **env}),
@@ -79,6 +86,9 @@ class Processes:
 
     def pids(self) -> dict[str, int]:
         return {name: process.pid for name, process in list(self.running.items())}
+
+    def pid(self, name: str) -> int | None:
+        return self.pids().get(name)
 
     def tend(self) -> None:
         for name, process in list(self.running.items()):
@@ -132,30 +142,68 @@ def pack_claims(archive: ZipFile, desk: Desk, workload: Workload) -> None:
     archive.writestr("claims", msgspec.msgpack.encode(claims | {"reasons": dict(claims["reasons"])}))
 
 
+def see_headrace_out(processes: Processes, closes_at: float) -> str:
+    """Returns when the run has closed, with what went wrong."""
+    while processes.running and time.monotonic() < closes_at + END_PATIENCE_S:
+        time.sleep(RESTART_AFTER_S)
+        processes.tend()
+    return f"{', '.join(list(processes.running)[:4])} did not end" if processes.running else ""
+
+
+def see_peer_out(processes: Processes, closes_at: float) -> str:
+    """The peer's processes never end by themselves, and one that dies cannot be started again."""
+    sleep_until(closes_at)
+    dead = [name for name, process in processes.running.items() if process.poll() is not None]
+    time.sleep(STOP_AFTER_S)  # so that no other machine sees a link break inside its window
+    return f"{', '.join(dead[:4])} died" if dead else ""
+
+
+def stop_early(run: Path, closes_at: float) -> None:
+    """With seconds of compute a batch, the samples that are left would take minutes to train on."""
+    sleep_until(closes_at + STOP_AFTER_S)
+    headrace.stop(run, patience_s=DRAIN_S, wait=False)
+
+
 def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, Any]:
-    if not os.environ.get("HEADRACE_SECRET"):
+    ours = options.system == "headrace"
+    if ours and not os.environ.get("HEADRACE_SECRET"):
         raise SystemExit("Set HEADRACE_SECRET, to the same on every machine.")
+    if not ours and options.role == "keeper":
+        return {"error": ""}  # the peer has none
     desk, logs = Desk(options.directory.resolve()), options.directory / "logs"
     desk.set_up(workload)
     logs.mkdir()
-    write_settings(workload, desk.run, options.keepers)
     desk.announce(opens_at := options.start - time.time() + time.monotonic())
-    reads_ledger, statuses = (options.role, options.index) == ("keeper", 0), []
-    if reads_ledger:
+    closes_at, statuses, late = opens_at + workload.seconds, [], []
+    if ours:
+        write_settings(workload, desk.run, options.keepers)
+    if reads_ledger := (options.role, options.index) == ("keeper", 0):
         threading.Thread(target=follow_status, args=(desk.run, opens_at, statuses), daemon=True).start()
+        if workload.training.layers:
+            threading.Thread(target=stop_early, args=(desk.run, closes_at), daemon=True).start()
 
-    processes = Processes(commands(workload, desk, options), logs)
+    processes = Processes(commands(workload, desk, options) if ours else peer.prepare(desk, options), logs)
+    saboteur = Saboteur(workload, processes)
+
+    def play_window() -> None:
+        sleep_until(opens_at)
+        ready = {name for name, records in desk.notebooks() if any(isinstance(r, Ready) for r in records)}
+        late.extend(
+            name for name in processes.starts.keys() - ready if name.startswith(("rank-", "trainer-"))
+        )
+        saboteur.play(opens_at)
+
     try:
+        threading.Thread(target=play_window, daemon=True).start()
         with Watcher(processes.pids) as watcher:
-            while processes.running and time.monotonic() < opens_at + workload.seconds + END_PATIENCE_S:
-                time.sleep(RESTART_AFTER_S)
-                processes.tend()
+            error = (see_headrace_out if ours else see_peer_out)(processes, closes_at)
     finally:
         processes.kill()
-    error = f"{', '.join(list(processes.running)[:4])} did not end" if processes.running else ""
 
     sweeps = [{k: dict(v) if isinstance(v, dict) else v for k, v in vars(s).items()} for s in watcher.sweeps]
     report = Report(options.role, options.index, opens_at, error, processes.starts, sweeps, statuses)
+    report.system, report.late = options.system, late
+    report.strikes = [strike for strike in saboteur.strikes if set(strike.names) & set(processes.starts)]
     options.records.mkdir(parents=True, exist_ok=True)
     with ZipFile(options.records / f"{options.role}-{options.index}.zip", "w", ZIP_LZMA) as archive:
         archive.writestr("report", msgspec.msgpack.encode(report))

@@ -5,6 +5,9 @@ Each leaves one small archive. Collect those in one directory, and `judge` it. A
 `training` machines, N / 4 `simulation` machines of 32 feeders, and one `keeper` machine for each address.
 `gloo`, on each training machine, leaves a file that `judge` reads too. The machines' clocks should agree
 within a few tens of milliseconds.
+
+With `--system peer`, the same machines run ADIOS2 SST into DDP instead. That needs a layered workload with
+one simulation machine, such as machines.toml. `compare` judges a run of each system, and gives their ratio.
 """
 
 import argparse
@@ -13,20 +16,37 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from benchmarks.harness.workload import WORKLOADS, Workload, load_workload
+from benchmarks.harness.workload import WORKLOADS, Workload, load_workload, parse_options
 from benchmarks.scaling.machine import FEEDERS_A_MACHINE, ROLES, run_machine
 
 
 def sized(options: argparse.Namespace) -> Workload:
     workload = load_workload(options.workload)
     feeders = workload.simulation.feeders // workload.training.trainers * options.trainers
+    trainer_options = workload.training.trainer_options | parse_options(options.trainer_options)
+    if any((fault.action, fault.role) != ("pause", "node") for fault in workload.faults):
+        raise SystemExit("Give a workload whose only faults are pauses of nodes.")
+    if options.system == "peer" and not (workload.training.layers and feeders <= FEEDERS_A_MACHINE):
+        raise SystemExit(f"Give the peer a layered workload with at most {FEEDERS_A_MACHINE} ranks.")
     return replace(
         workload,
+        faults=() if options.no_faults else workload.faults,
+        peer=replace(workload.peer, gloo=replace(workload.peer.gloo, **parse_options(options.gloo))),
         seconds=options.seconds or workload.seconds,
         keepers=len(options.keepers),
         simulation=replace(workload.simulation, ranks=feeders, feeders=feeders),
-        training=replace(workload.training, trainers=options.trainers, stagers=options.trainers),
+        training=replace(
+            workload.training,
+            trainers=options.trainers,
+            stagers=options.trainers,
+            trainer_options=trainer_options,
+        ),
     )
+
+
+def address(text: str) -> tuple[str, int]:
+    host, _, port = text.rpartition(":")
+    return host, int(port)
 
 
 def parse(argv: list[str]) -> argparse.Namespace:
@@ -35,6 +55,9 @@ def parse(argv: list[str]) -> argparse.Namespace:
     machine = verbs.add_parser("machine", help="play one machine's part in a run")
     gloo = verbs.add_parser("gloo", help="play one machine's part in Gloo's all-reduce")
     judge = verbs.add_parser("judge", help="check a run's collected records, and give its figures")
+    compare = verbs.add_parser("compare", help="judge a run of Headrace and one of the peer")
+    compare.add_argument("ours", type=Path, help="the directory of Headrace's records")
+    compare.add_argument("peer", type=Path, help="the directory of the peer's records")
     for verb in (machine, gloo, judge):
         verb.add_argument("records", type=Path, help="the directory of records")
     for verb in (machine, gloo):
@@ -51,20 +74,42 @@ def parse(argv: list[str]) -> argparse.Namespace:
     machine.add_argument("--directory", type=Path, required=True, help="a new one, to work in")
     machine.add_argument("--host", help="the address by which the others reach this machine")
     machine.add_argument("--seconds", type=float, help="another length of window, for a quick look")
+    machine.add_argument("--no-faults", action="store_true", help="leave out the workload's pauses")
+    machine.add_argument("--system", choices=("headrace", "peer"), default="headrace")
+    machine.add_argument(
+        "--meet", metavar="HOST:PORT", help="for the peer: a free port on training machine 0"
+    )
+    machine.add_argument(
+        "--relay",
+        type=address,
+        metavar="HOST:PORT",
+        help="for the peer: a free port on the simulation machine",
+    )
+    for flag, meaning in {
+        "--trainer-options": "more arguments for a layered workload's Trainer, with values as in TOML",
+        "--gloo": "the peer's settings for DDP, such as bucket_mb=8 links=2",
+        "--sst": "the peer's settings for SST",
+    }.items():
+        machine.add_argument(flag, nargs="+", default=[], metavar="KEY=VALUE", help=meaning)
     gloo.add_argument("--meet", required=True, metavar="HOST:PORT", help="a free port on machine 0")
     judge.add_argument("--destroyed", type=int, default=0, help="training machines that left no records")
-    return parser.parse_args(argv)
+    options = parser.parse_args(argv)
+    if options.verb == "machine" and options.system == "peer" and not (options.meet and options.relay):
+        machine.error("give the peer --meet and --relay")
+    return options
 
 
 def main(argv: list[str]) -> dict[str, Any]:
     options = parse(argv)
     if options.verb == "machine":
         return run_machine(sized(options), options)
-    # These two import PyTorch, which simulation machines need not have.
+    # The rest import PyTorch, which simulation machines need not have.
     if options.verb == "gloo":
         from benchmarks.scaling.gloo import all_reduce
 
         return all_reduce(load_workload(options.workload).training.parameters, options)
-    from benchmarks.scaling.judge import judge
+    from benchmarks.scaling.judge import compare, judge
 
+    if options.verb == "compare":
+        return compare(options.ours, options.peer)
     return judge(options.records, options.destroyed)

@@ -11,11 +11,11 @@ from typing import Any
 import numpy as np
 
 from benchmarks.harness.drive import NOTICE_S
-from benchmarks.harness.evidence import gather_trainers, join
+from benchmarks.harness.evidence import Notebooks, gather_trainers, join
 from benchmarks.harness.faults import Saboteur
 from benchmarks.harness.records import Call, Desk
 from benchmarks.harness.samples import Contents
-from benchmarks.harness.watcher import Watcher
+from benchmarks.harness.watcher import Sweep, Watcher
 from benchmarks.harness.workload import MB, Workload
 from benchmarks.sst.launch import PeerRun, Tuning
 
@@ -34,13 +34,20 @@ def measure(workload: Workload, directory: Path, tuning: Tuning) -> dict[str, An
         desk.announce(opens_at)
         Saboteur(workload, run).play(opens_at)
         failed = run.failures()
-    notebooks, closes_at = desk.notebooks(), opens_at + workload.seconds
+    return summarize(workload, desk.notebooks(), opens_at, watcher.sweeps, failed)
+
+
+def summarize(
+    workload: Workload, notebooks: Notebooks, opens_at: float, sweeps: list[Sweep], failed: list[str]
+) -> dict[str, Any]:
+    """`failed` is what is known to have gone wrong already."""
+    closes_at = opens_at + workload.seconds
     trainers = gather_trainers(notebooks)
     offers = [o for trainer in trainers for o in trainer.offers if o.step and o.step.ended <= closes_at]
     fresh = join(offer.fresh_keys for offer in offers)
     used = np.unique(fresh)
 
-    failed += [problem for trainer in trainers for problem in trainer.problems][:3]
+    failed = failed + [problem for trainer in trainers for problem in trainer.problems][:3]
     if len(used) < len(fresh):
         failed.append(f"{len(fresh) - len(used)} samples were fresh twice")
     states = {(weights.version, weights.digest) for trainer in trainers for weights in trainer.weights}
@@ -58,7 +65,7 @@ def measure(workload: Workload, directory: Path, tuning: Tuning) -> dict[str, An
     return {
         "goodput_mb_s": round(int(Contents(workload).nbytes(used).sum()) / workload.seconds / MB, 2),
         "max_block_ms": round(1000 * max(blocked_s.values(), default=0), 1),
-        "max_sockets": max(max(sweep.sockets.values(), default=0) for sweep in watcher.sweeps),
+        "max_sockets": max(max(sweep.sockets.values(), default=0) for sweep in sweeps),
         "versions": max((offer.version for offer in offers), default=0),
         "replayed_share": round(1 - len(fresh) / max(1, sum(offer.size for offer in offers)), 3),
         "median_wait_ms": median_ms([step.dealt - step.asked for step in steps]),

@@ -6,14 +6,16 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 from typing import Self
 
 import msgspec
 import numpy as np
 
-from benchmarks.harness.drive import ROOT, START_PATIENCE_S
 from benchmarks.harness.records import Desk, Ready
 
+# Not taken from harness/drive.py, which would bring PyTorch into every rank.
+ROOT, START_PATIENCE_S = Path(__file__).parents[2], 180.0
 PR_SET_PDEATHSIG = 1
 ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
@@ -29,6 +31,7 @@ ENVIRONMENT = {
 class Tuning(msgspec.Struct):
     piece_kb: int = 4096
     parameters: dict[str, str] = {}  # SST's own, over those in `for_engine`
+    meet: str = ""  # the URL at which a layered workload's trainers meet; by default, a file on the desk
 
     def for_engine(self) -> dict[str, str]:
         usual = {
@@ -46,6 +49,9 @@ class Tuning(msgspec.Struct):
         parameters = defaults | dict(setting.split("=", 1) for setting in settings)
         return cls(int(parameters.pop("piece_kb", cls().piece_kb)), parameters)
 
+    def write(self, desk: Desk) -> None:
+        (desk.directory / "tuning.json").write_bytes(msgspec.json.encode(self))
+
     @classmethod
     def at(cls, desk: Desk) -> Self:
         return msgspec.json.decode((desk.directory / "tuning.json").read_bytes(), type=cls)
@@ -57,7 +63,7 @@ class PeerRun:
     def __init__(self, desk: Desk, module: list[str], tuning: Tuning) -> None:
         self._desk, self._module = desk, module
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        (desk.directory / "tuning.json").write_bytes(msgspec.json.encode(tuning))
+        tuning.write(desk)
 
     def __enter__(self) -> Self:
         workload, directory = self._desk.workload(), self._desk.directory

@@ -10,6 +10,7 @@ import numpy as np
 from benchmarks.harness.rank import Stopwatch
 from benchmarks.harness.records import Delivery, Desk, Problem, Ready, Stepped, Weights, sleep_until
 from benchmarks.harness.samples import Contents, Source, Verifier
+from benchmarks.sst.launch import Tuning
 from benchmarks.sst.loader import Loader
 from benchmarks.sst.writer import Writer
 
@@ -77,7 +78,7 @@ def train_layered(desk: Desk, name: str, number: int) -> None:
 
     workload, notebook = desk.workload(), desk.notebook(name)
     learner, gloo = Learner(workload, notebook, name), workload.peer.gloo
-    meet = f"file://{desk.directory}/gloo"
+    meet = Tuning.at(desk).meet or f"file://{desk.directory}/gloo"
     ddp = wrap_in_ddp(learner.model, gloo, meet, number, workload.training.trainers)
     learner.warm_up(ddp)
     choose_congestion_control(gloo.congestion_control)

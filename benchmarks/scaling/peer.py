@@ -1,0 +1,114 @@
+"""What SST into DDP needs to run on machines that share no file system.
+
+On one machine, a reader finds each stream by its contact file, and learns from shared counters how many
+pieces each rank has published (see sst/loader.py). Here the one simulation machine serves both over TCP, and
+each training machine keeps a copy on its own desk. So the peer's ranks, loaders and trainers run unchanged.
+"""
+
+import argparse
+import socket
+import sys
+import threading
+import time
+from contextlib import suppress
+from multiprocessing.connection import Connection
+
+import msgspec
+import numpy as np
+import psutil
+
+from benchmarks.harness.records import Desk
+from benchmarks.sst.launch import ENVIRONMENT, Tuning, await_stream
+
+POLL_S = 0.005
+PID_RANGE = 512  # more than the processes that a machine starts, plus the seconds for which they start
+
+Address = tuple[str, int]
+Command = tuple[list[str], dict[str, str]]  # with what it adds to the environment
+
+
+def prepare(desk: Desk, options: argparse.Namespace) -> dict[str, Command]:
+    """Start this machine's end of the relay, and return the commands of its processes."""
+    workload, interface = desk.workload(), interface_of(options.host or socket.gethostname())
+    tuning = Tuning.parse([f"NetworkInterface={interface}", *options.sst], piece_kb=workload.peer.piece_kb)
+    tuning.meet = f"tcp://{options.meet}"
+    tuning.write(desk)
+    trainers = workload.training.trainers
+    if options.role == "simulation":
+        names, place = [f"rank-{rank}" for rank in range(workload.simulation.ranks)], trainers
+        listener = socket.create_server(("", options.relay[1]), backlog=trainers)
+        threading.Thread(target=serve_streams, args=(desk, listener), daemon=True).start()
+    else:
+        names, place = [f"trainer-{options.index}"], options.index
+        for name in "pids", "opened":  # this machine's loader has no other to take turns with
+            desk.counters(name, trainers).fill(1)
+        threading.Thread(target=mirror_streams, args=(desk, options.relay), daemon=True).start()
+    advance_pids(place, trainers + 1)
+    env = ENVIRONMENT | {"GLOO_SOCKET_IFNAME": interface}
+    script = [sys.executable, "-m", "benchmarks.sst.roles", str(desk.directory)]
+    return {name: ([*script, name], env) for name in names}
+
+
+def interface_of(host: str) -> str:
+    """The name of the network interface that has this address, which is how SST and Gloo are told."""
+    address = socket.gethostbyname(host)
+    for name, addresses in psutil.net_if_addrs().items():
+        if any(each.address == address for each in addresses):
+            return name
+    raise SystemExit(f"Give --host an address of this machine: no interface has {address}.")
+
+
+def advance_pids(place: int, places: int) -> None:
+    """Use up process ids until the next ones are in a range that is this machine's alone.
+
+    SST names a process by its pid plus the time, and crashes on twins. Machines that were started from one
+    image hand out the same pids at the same time.
+    """
+    while True:
+        thread = threading.Thread()
+        thread.start()
+        thread.join()
+        if 0 <= thread.native_id % (places * PID_RANGE) - place * PID_RANGE < PID_RANGE // 8:
+            return
+
+
+def serve_streams(desk: Desk, listener: socket.socket) -> None:
+    """Send each machine that connects the contact files, and then the counters whenever they change."""
+    ranks = desk.workload().simulation.ranks
+    published = desk.counters("published", ranks)
+
+    def serve(connection: Connection) -> None:
+        await_stream(desk, ranks - 1)  # the ranks open their streams in order
+        files = [(desk.directory / f"stream-{rank}.sst").read_bytes() for rank in range(ranks)]
+        with connection, suppress(OSError):
+            connection.send_bytes(msgspec.msgpack.encode(files))
+            sent = b""
+            while True:
+                if (counts := published.tobytes()) != sent:
+                    connection.send_bytes(sent := counts)
+                time.sleep(POLL_S)
+
+    while True:
+        sock, _ = listener.accept()
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        threading.Thread(target=serve, args=(Connection(sock.detach()),), daemon=True).start()
+
+
+def mirror_streams(desk: Desk, relay: Address) -> None:
+    """Keep this desk's contact files and counters like the simulation machine's, until that one ends."""
+    published = desk.counters("published", desk.workload().simulation.ranks)
+    with _dial(relay) as connection, suppress(EOFError, ConnectionError):
+        for rank, contact in enumerate(msgspec.msgpack.decode(connection.recv_bytes(), type=list[bytes])):
+            draft = desk.directory / "contact.draft"
+            draft.write_bytes(contact)
+            draft.rename(desk.directory / f"stream-{rank}.sst")
+        while True:
+            published[:] = np.frombuffer(connection.recv_bytes(), np.int64)
+
+
+def _dial(address: Address) -> Connection:
+    while True:
+        try:
+            return Connection(socket.create_connection(address).detach())
+        except OSError:  # that machine has not started yet
+            time.sleep(0.5)

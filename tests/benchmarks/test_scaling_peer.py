@@ -1,0 +1,30 @@
+"""The relay that stands in for a shared file system when the peer runs on separate machines."""
+
+import socket
+import threading
+import time
+
+from benchmarks.harness.records import Desk
+from benchmarks.harness.workload import WORKLOADS, load_workload
+from benchmarks.scaling import peer
+
+
+def test_a_training_machine_gets_the_contact_files_and_follows_the_counters(tmp_path):
+    workload = load_workload(WORKLOADS / "machines.toml")
+    ranks, simulation, training = workload.simulation.ranks, Desk(tmp_path / "a"), Desk(tmp_path / "b")
+    for desk in simulation, training:
+        desk.set_up(workload)
+    listener = socket.create_server(("127.0.0.1", 0))
+    threading.Thread(target=peer.serve_streams, args=(simulation, listener), daemon=True).start()
+    threading.Thread(target=peer.mirror_streams, args=(training, listener.getsockname()), daemon=True).start()
+    for rank in range(ranks):
+        draft = simulation.directory / "draft"
+        draft.write_text(f"contact {rank}")
+        draft.rename(simulation.directory / f"stream-{rank}.sst")
+
+    for pieces in 3, 8:
+        simulation.counters("published", ranks)[5] = pieces
+        while training.counters("published", ranks)[5] != pieces:
+            time.sleep(0.01)
+    copies = [(training.directory / f"stream-{rank}.sst").read_text() for rank in range(ranks)]
+    assert copies == [f"contact {rank}" for rank in range(ranks)]
