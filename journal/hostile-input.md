@@ -9,6 +9,7 @@ match the ranks' and trainers' own notes, sample for sample.
 | Attacker | Test | Found |
 |---|---|---|
 | No secret, or damaged bytes | `test_strangers.py` | Only that bad roll calls were not logged |
+| A relay on a stopped process's port | `test_relay.py` | It could take the model and close the run: see [relay-and-tls.md](relay-and-tls.md) |
 | Another user (needs root to run) | `test_other_user.py` | Nothing |
 | Files with good checksums | `test_files.py` | One bad page made the whole ledger unreadable |
 | The secret, but no sense | `test_insiders.py` | Three crashes, a lasting stall, a stopped run, and 320 and 778 MB of growth |

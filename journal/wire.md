@@ -54,7 +54,8 @@ These were reasoned out and then tested for behaviour; the alternatives were not
 
 ## Not protected
 
-The handshake proves who opened a link. Frames are checksummed against accidents, but neither encrypted nor signed: whoever
+Control and file links have since been put under TLS, and the others can be: see [relay-and-tls.md](relay-and-tls.md). On a plain link,
+the handshake proves who opened it. Frames are checksummed against accidents, but neither encrypted nor signed: whoever
 can read or rewrite packets between the nodes can read or rewrite samples. TLS would have cost about 70% of the throughput.
 
 ## What the tests found
