@@ -215,7 +215,7 @@ class Workload(Section, frozen=True):
 
 
 def parse_options(words: list[str]) -> dict[str, Any]:
-    """From a command line's words such as `shard_optimizer=true`. Each value is written as in TOML."""
+    """From a command line's words such as `step_ahead=true`. Each value is written as in TOML."""
     try:
         return tomllib.loads("\n".join(words))
     except ValueError as error:

@@ -13,7 +13,7 @@ from benchmarks.step.runs import Run
 from benchmarks.step.setup import Setup, merge_settings
 from benchmarks.step.timing import time_versions
 
-CAN_SHARD = "shard_optimizer" in inspect.signature(headrace.Trainer).parameters
+CAN_STEP_AHEAD = "step_ahead" in inspect.signature(headrace.Trainer).parameters
 Results = dict[str, dict[str, Any]]
 
 
@@ -53,10 +53,10 @@ SIZES = ("1m", "25m", "100m")
 
 # Cases with equal setups share one run, in this order.
 CASES = {f"general_{size}": Case(PEERS[size], time_versions, size) for size in SIZES}
-if CAN_SHARD:
+if CAN_STEP_AHEAD:
     for size in SIZES:
-        sharded = replace(PEERS[size], trainer_options={"shard_optimizer": True})
-        CASES[f"sharded_{size}"] = Case(sharded, time_versions, size)
+        ahead = replace(PEERS[size], trainer_options={"step_ahead": True})
+        CASES[f"ahead_{size}"] = Case(ahead, time_versions, size)
 CASES |= {
     "real_25m": Case(_REAL, time_versions, "real_25m"),
     "shared_node_25m": Case(replace(_25M, stagers=2, settings={}), time_versions, "25m"),
@@ -83,7 +83,7 @@ def headline(ours: Results, peers: Results) -> dict[str, Any]:
 
     figures = {}
     for size in SIZES:
-        paths_ms = [get(ours, f"{path}_{size}", "full_ms") for path in ("general", "sharded")]
+        paths_ms = [get(ours, f"{path}_{size}", "full_ms") for path in ("general", "ahead")]
         faster_ms = min(filter(None, paths_ms), default=None)
         figures[f"ddp_ratio_{size}"] = ratio(faster_ms, get(peers, f"ddp_{size}", "ms"))
         figures[f"each_bucket_ratio_{size}"] = ratio(faster_ms, get(peers, f"ddp_each_bucket_{size}", "ms"))

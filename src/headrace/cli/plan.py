@@ -65,7 +65,7 @@ class Prediction(Struct):
     warnings: list[str]
 
 
-Stage = Counter[tuple[int, int]]  # how many slices go from one stager to another
+Stage = Counter[tuple[int, int]]  # the bytes that go from one stager to another, with each message's own cost
 
 
 def predict(config: Config, job: Job, network: Network) -> Prediction:
@@ -73,8 +73,8 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     members = [Member(number + 1, "", "", "") for number in range(job.trainers)]
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
-    stages = _stages(routes)
-    sum_s, decide_s = _sum_and_decide_s(routes, stages, network)
+    stages = _stages(routes, network)
+    sum_s, decide_s = _sum_and_decide_s(stages, network)
     round_s = sum_s + decide_s + 4 * job.parameters / REPLICA_BYTES_S
     cycle_s = job.compute_s + round_s
 
@@ -133,27 +133,31 @@ def describe(prediction: Prediction) -> str:
     return "\n".join(["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings])
 
 
-def _sum_and_decide_s(routes: Routes, stages: tuple[Stage, Stage], network: Network) -> tuple[float, float]:
-    slice_s = routes.model.nbytes / routes.slices / network.link_bytes_s + MESSAGE_S
+def _sum_and_decide_s(stages: tuple[Stage, Stage], network: Network) -> tuple[float, float]:
     hop_s = network.round_trip_s / 2 + MESSAGE_S
     # The mean comes back the way that the gradients went.
-    sum_s = 2 * sum(_busiest(stage) * slice_s + hop_s for stage in stages if stage)
+    sum_s = 2 * sum(_busiest(stage) / network.link_bytes_s + hop_s for stage in stages if stage)
     return sum_s, CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
 
 
-def _stages(routes: Routes) -> tuple[Stage, Stage]:
+def _stages(routes: Routes, network: Network) -> tuple[Stage, Stage]:
     """From members to owners, and from owners to roots."""
     rows, columns = Stage(), Stage()
     for group in routes.groups:
-        owners = [routes.owner(group, piece) for piece in range(routes.slices)]
-        for owner, count in Counter(owners).items():
-            rows.update({(member, owner): count for member in routes.present[group] if member != owner})
-        columns.update((o, root) for piece, o in enumerate(owners) if o != (root := routes.root(piece)))
+        owned = Counter[int]()
+        for piece in range(routes.slices):
+            (lo, hi), owner, root = routes.bounds(piece), routes.owner(group, piece), routes.root(piece)
+            cost = 4 * (hi - lo) + round(MESSAGE_S * network.link_bytes_s)
+            owned[owner] += cost
+            if owner != root:
+                columns[owner, root] += cost
+        for owner, cost in owned.items():
+            rows.update({(member, owner): cost for member in routes.present[group] if member != owner})
     return rows, columns
 
 
 def _busiest(stage: Stage) -> int:
-    """The most slices that one stager sends, or receives."""
+    """The most that one stager sends, or receives."""
     sent, received = Counter[int](), Counter[int]()
     for (sender, receiver), count in stage.items():
         sent[sender] += count

@@ -8,7 +8,7 @@ node sends about twice the model's size.
 
 import math
 from collections.abc import Iterable
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Literal
 
 from msgspec import Struct
@@ -16,7 +16,8 @@ from msgspec import Struct
 from headrace.core.bounds import Name, Process
 
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
-MAX_SLICE_BYTES = 1 << 20  # above this, the stages of the sum no longer overlap
+MAX_SLICE_BYTES = 4 << 20  # above this, the stages of the sum no longer overlap
+GROWTH = 4  # of a large model's slices, from one turn of the grid to the next
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
@@ -75,14 +76,27 @@ def arrange(
     return tuple(tuple(kept or next(movers) for kept in row) for row in places)
 
 
-def count_slices(model_bytes: int, width: int, groups: int) -> int:
-    affordable = max(1, model_bytes // MIN_SLICE_BYTES)
-    if affordable < width:
-        return affordable
-    grid = width * groups
-    if affordable < grid:
-        return affordable // width * width
-    return grid * -(-model_bytes // (grid * MAX_SLICE_BYTES))
+@lru_cache(maxsize=4)
+def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most: int) -> list[int]:
+    """The slices' edges, in elements. `least` and `most` are a slice's usual limits, in bytes.
+
+    Large slices cost fewer messages, but the round ends with the slices that are written last: the first
+    layers', at the vector's start, and the flags at its end. So in a large model those are small. Sizes
+    change only after a whole turn of the grid, so that every stager has as much to do.
+    """
+    itemsize, grid = model.nbytes // model.elements, width * groups
+    edges, size = [0], 2 * least // itemsize
+    while 0 < size * itemsize < most and model.elements - edges[-1] >= GROWTH * size * grid:
+        edges += range(edges[-1] + size, edges[-1] + size * grid + 1, size)
+        size *= GROWTH
+    start, stop = edges[-1], model.elements - (edges[1] // GROWTH if len(edges) > 1 else 0)
+    count = affordable = max(1, (stop - start) * itemsize // least)
+    if affordable >= grid:
+        count = grid * -(-(stop - start) * itemsize // (grid * most))
+    elif affordable >= width:
+        count = affordable // width * width
+    edges += (start + (stop - start) * piece // count for piece in range(1, count + 1))
+    return edges if stop == model.elements else [*edges, model.elements]
 
 
 class Routes:
@@ -96,12 +110,14 @@ class Routes:
         self.present = [[member for member in row if member] for row in self._rows]
         self.groups = [g for g, row in enumerate(self.present) if row]
         self._width = max(map(len, self._rows))
-        self.slices = count_slices(self.model.nbytes, self._width, len(self._rows))
+        self._edges = cut_into_slices(
+            self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
+        )
+        self.slices = len(self._edges) - 1
 
     def bounds(self, piece: int) -> tuple[int, int]:
         """The elements of a slice."""
-        elements = self.model.elements
-        return elements * piece // self.slices, elements * (piece + 1) // self.slices
+        return self._edges[piece], self._edges[piece + 1]
 
     def owner(self, group: int, piece: int) -> int:
         turn, column = divmod(piece, self._width)

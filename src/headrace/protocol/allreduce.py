@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from pyroaring import BitMap
 
+from headrace.core.columns import checksum
 from headrace.core.layout import Routes
 from headrace.core.messages import Message, Order, Slice, WantSlices, Withdrawn
 from headrace.core.records import Decision
@@ -114,8 +115,8 @@ class AllReduce:
                 self._forget_inputs(base, partial)
             case Received(peer, WantSlices(number, held, part, parts)) if number in self._attempts:
                 means, held_there = self._attempts[number].means, set(held)
-                lacking = [means[lo] for lo in sorted(means) if lo not in held_there]
-                effects += [Send(peer, *mean) for mean in lacking if _turn_of(mean.header) % parts == part]
+                ours = [lo for lo in sorted(means) if _donor_of(lo, parts) == part]
+                effects += [Send(peer, *means[lo]) for lo in ours if lo not in held_there]
             case LinkRestored(peer):
                 effects += [s for own in self._own.values() for s in own.sent.values() if s.peer == peer]
                 effects += [s for attempt in self._attempts.values() for s in attempt.sent if s.peer == peer]
@@ -314,6 +315,6 @@ class AllReduce:
             effects += [CancelStale(), *map(DropResult, stale)]
 
 
-def _turn_of(header: Slice) -> int:
-    """A slice's number, or near enough to share slices out among donors."""
-    return (header.lo + header.hi) // (2 * (header.hi - header.lo))
+def _donor_of(lo: int, donors: int) -> int:
+    """Shares slices out among donors, who cannot tell each other which ones they have."""
+    return checksum(lo.to_bytes(8, "little")) % donors

@@ -60,6 +60,7 @@ class Trainer:
         *,
         clip_norm: float | None = None,
         scaler: Any = None,
+        step_ahead: bool = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
         evaluate: Evaluate | None = None,
@@ -72,7 +73,7 @@ class Trainer:
         self._vigil = Vigil(self._run, f"`headrace stager` on node {self._node}")
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
-        self._replica = replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype)
+        self._replica = replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead)
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
         placement = self._device.placement if fetch_to_device else Placement

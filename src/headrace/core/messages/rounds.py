@@ -155,7 +155,7 @@ class Withdrawn(Message):
 
 
 class WantSlices(Message):
-    """Send what you have of this attempt's mean, but only every `parts`-th slice, as others are asked too."""
+    """Send what you have of this attempt's mean, but only one of `parts` parts, as others are asked too."""
 
     attempt: int
     held: list[int]  # the first elements of the slices that the asker has
