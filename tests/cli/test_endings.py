@@ -72,3 +72,21 @@ def test_stop_gives_up_at_its_deadline_though_versions_keep_coming(tmp_path):
     assert totals["dropped"] == {"run_ended": SAMPLES - totals["used"]} and ledger.audit() == []
     assert ledger.committed == ledger.versions()[-1].version
     assert seen["succeeded"] and seen["verdict"]["headline"].startswith("Finished")
+
+
+def test_a_launcher_sees_its_processes_out_without_reading_the_ledger(tmp_path, monkeypatch):
+    """The rank and the trainer both outlast the close, and both did their part, so both are waited for."""
+    monkeypatch.setattr("headrace.launch.aftermath.GRACE_S", 0.1)
+    linger = f"import os\nwhile not os.path.exists('{tmp_path}/go'): time.sleep(0.02)\ntime.sleep(1)"
+    *python, loop = training()
+    with headrace.LocalRun(
+        tmp_path, simulation=simulation(then=linger), training=[*python, loop + linger]
+    ) as run:
+        wait_until(lambda: run.status().get("version", 0) > 0)
+        headrace.stop(tmp_path)
+        wait_until(lambda: "keeper-0" in run.exit_codes())
+        for segment in tmp_path.glob("keeper-*/segment/*"):
+            segment.unlink()
+        (tmp_path / "go").touch()
+        run.wait()
+        assert (run.exit_codes()["rank-0"], run.exit_codes()["trainer-0"]) == (0, 0)

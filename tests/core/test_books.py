@@ -1,3 +1,4 @@
+from headrace.core.attendance import FinalAttendance
 from headrace.core.books import FIGURES_KEY, Books
 from headrace.core.layout import Layout, Member
 from headrace.core.records import Bundle, Contribution, Decision, Joined, Lost, Page, Version
@@ -32,3 +33,13 @@ def test_pages_and_versions_change_only_the_figures():
     books.enter(Page(7, 1, b"", {"holding": 4}, [], [], False))
     books.enter(version(3, 7, trainer=30))
     assert [key for key, value in books.pack().items() if value != before[key]] == [FIGURES_KEY]
+
+
+def test_the_attendance_has_each_ranks_latest_life_and_each_names_latest_gradient():
+    books = busy_books()
+    books.enter(Page(9, 2, b"", {}, [1, 2], [], False, failed_ranks=(0,), trainers=((30, "t"), (40, "idle"))))
+    books.enter(Version(Decision(3), version(3, 7, trainer=30).bundles, 5.0))
+    books = Books.unpack(books.pack())
+    final = FinalAttendance.unpack(books.attendance.at_close(books.applied_at))
+    assert list(final.unfinished_ranks(declared=4)) == [1, 2, 3]
+    assert final.trained_at == {"t": 5.0}

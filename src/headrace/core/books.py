@@ -15,6 +15,7 @@ from msgspec import Struct, field, msgpack
 from msgspec.structs import replace
 from pyroaring import BitMap
 
+from headrace.core.attendance import Attendance
 from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
@@ -30,6 +31,7 @@ from headrace.core.records import (
 )
 
 LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
+ATTENDANCE_KEY = "books/attendance"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
 
@@ -71,6 +73,8 @@ class Books(Struct):
     stop_deadline: float | None = None  # a time of day
     scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
+    attendance: Attendance = field(default_factory=Attendance)
+    applied_at: dict[int, float] = field(default_factory=dict)  # by trainer: the time of its last_applied
 
     @property
     def closed(self) -> bool:
@@ -109,10 +113,14 @@ class Books(Struct):
     def pack(self) -> dict[str, bytes]:
         trainers = sorted(self.last_applied)
         rest = replace(self, layout=Layout(), accounts={}, last_applied={})
+        rest.attendance = Attendance()
+        # By place in the list of ids, since the ids themselves would not compress.
+        rest.applied_at = {n: self.applied_at[id] for n, id in enumerate(trainers) if id in self.applied_at}
         figures = rest, list(self.accounts.values()), [self.last_applied[trainer] for trainer in trainers]
         return {
             LAYOUT_KEY: msgpack.encode(self.layout),
             IDS_KEY: msgpack.encode((list(self.accounts), trainers)),
+            ATTENDANCE_KEY: msgpack.encode(self.attendance),
             FIGURES_KEY: zlib.compress(msgpack.encode(figures), 1),
         }
 
@@ -127,6 +135,9 @@ class Books(Struct):
         books.layout = msgpack.decode(keys[LAYOUT_KEY], type=Layout)
         books.accounts = dict(zip(writers, accounts, strict=True))
         books.last_applied = dict(sorted(zip(trainers, applied, strict=True), key=lambda item: item[1][1]))
+        books.applied_at = {trainers[place]: at for place, at in books.applied_at.items()}
+        if ATTENDANCE_KEY in keys:
+            books.attendance = msgpack.decode(keys[ATTENDANCE_KEY], type=Attendance)
         return books
 
     def enter(self, entry: Entry) -> None:
@@ -158,6 +169,7 @@ class Books(Struct):
         for process, account in list(self.accounts.items()):
             if not account.live and account.ended_at < horizon and process not in members:
                 del self.accounts[process]
+        self.attendance.forget_names(keep=set(self.last_applied))
 
     def _enter_page(self, page: Page) -> None:
         account = self.accounts[page.writer]
@@ -166,6 +178,7 @@ class Books(Struct):
         if page.last:
             account.signed_off, account.ended_at = True, self.segments
         self._add(page.counts)
+        self.attendance.enter(page)
         for score in page.scores:
             self._enter_score(score)
         for rank, stream, number, is_step in page.relayed:
@@ -205,10 +218,13 @@ class Books(Struct):
             for contribution in bundle.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number
+                self.applied_at[contribution.trainer] = version.time
         for stager, bundles in used.items():
             self.accounts[stager].used = bundles
         while len(self.last_applied) > MAX_TRAINERS_REMEMBERED:
-            del self.last_applied[next(iter(self.last_applied))]
+            oldest = next(iter(self.last_applied))
+            del self.last_applied[oldest]
+            self.applied_at.pop(oldest, None)
         self._add(counts)
         self.uncommitted.append((number, counts["used"]))
         if len(self.uncommitted) > 256:  # a checkpoint is always of a recent version

@@ -13,6 +13,7 @@ from headrace.core.records import (
     Relayed,
     Row,
     SignedOff,
+    TrainerEvent,
     pack_rows,
 )
 from headrace.core.tickets import Span
@@ -21,7 +22,7 @@ MAX_BYTES = 8 << 20
 PAGE_OVERHEAD_BYTES = 512
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make a page that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
-_TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated, Relayed)
+_TOLD_ON_THE_PAGE = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
 
 
 class Diary:
@@ -97,6 +98,7 @@ class Diary:
         failed: set[int] = set()
         scores = []
         relayed = []
+        trainers = {}
         for row in self._rows:
             if not isinstance(row, _TOLD_ON_THE_PAGE):
                 continue
@@ -111,6 +113,8 @@ class Diary:
                 scores.append(row)
             elif isinstance(row, Relayed):
                 relayed.append((row.rank, row.stream, row.number, row.step is not None))
+            elif isinstance(row, TrainerEvent):
+                trainers[row.trainer] = row.name
         page = Page(
             self.writer,
             self.open_page,
@@ -124,6 +128,7 @@ class Diary:
             puts=tuple(self._puts.values()),
             complete_to=self.complete_to,
             failed_ranks=tuple(sorted(failed)),
+            trainers=tuple(trainers.items()),
         )
         self._waiting.append(page)
         self._waiting_bytes += len(page.rows) + PAGE_OVERHEAD_BYTES

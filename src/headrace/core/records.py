@@ -207,6 +207,7 @@ class Page(Record):
     # A feeder's pages, up to this one, name every rank that had come to it when this segment was filed.
     complete_to: Natural = 0
     failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again on this page
+    trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
 
 
 # Entries, written by the active keeper.
@@ -330,6 +331,7 @@ class Head(Struct, frozen=True):
     state: int = 0  # that version's digest, or 0 while it is not on record
     commit: Commit | None = None
     segment: FileRef | None = None
+    attendance: bytes = b""  # while the run is closed: see attendance.py
 
     def to_json(self) -> bytes:
         """A loss may be NaN or infinite, which msgspec's JSON would turn into a null that it cannot read."""

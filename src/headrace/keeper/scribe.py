@@ -173,6 +173,7 @@ class Scribe:
             _version_key(entry) for entry in entries if isinstance(entry, Version) and entry.decision.version
         ]
         snapshot = self._snapshot()
+        attendance = self.books.attendance.at_close(self.books.applied_at) if self.books.closed else b""
 
         def named() -> None:
             self._unarchived -= len(archived)
@@ -180,7 +181,7 @@ class Scribe:
 
         def stored() -> None:
             self._stored = file.number
-            self._change(Change(partial(_with_segment, file, entries), named, changed, archived))
+            self._change(Change(partial(_with_segment, file, entries, attendance), named, changed, archived))
 
         before, self._packed_books = self._packed_books, self.books.pack()
         changed = {key: value for key, value in self._packed_books.items() if value != before.get(key)}
@@ -302,11 +303,11 @@ def _with_state(head: Head, version: int, state: int) -> Head:
     return replace(head, state=state) if head.decision and head.decision.version == version else head
 
 
-def _with_segment(file: FileRef, entries: list[Entry], head: Head) -> Head:
+def _with_segment(file: FileRef, entries: list[Entry], attendance: bytes, head: Head) -> Head:
     for entry in entries:
         if isinstance(entry, Commit):
             head = replace(head, commit=entry, decision=head.decision or Decision(0, restores=0))
             head = _with_state(head, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
             head = replace(head, phase=entry.phase)
-    return replace(head, segment=file)
+    return replace(head, segment=file, attendance=attendance)

@@ -2,7 +2,8 @@
 
 A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for.
 But a trainer that was still starting would wait for a stager for ever, and a simulation that was
-stopped from outside might never end. The ledger tells them apart.
+stopped from outside might never end. The head of a closed run tells them apart. Every node of a job
+comes here at once, so none may read the ledger.
 """
 
 import contextlib
@@ -10,8 +11,10 @@ import os
 import time
 from pathlib import Path
 
+from headrace.core.attendance import FinalAttendance
 from headrace.launch.supervisor import Child, Supervisor
-from headrace.ledger.ledger import Ledger
+from headrace.ledger.source import Source, await_keepers
+from headrace.wire.run import Run
 
 GRACE_S = 3.0
 IDLE_S = 20.0  # one that took part but missed the news, say while frozen, shows only by doing nothing
@@ -32,9 +35,11 @@ def see_out(supervisor: Supervisor, directory: Path) -> None:
     supervisor.stop_restarting()
     if not (left := left_after(GRACE_S)):
         return
-    ledger = Ledger.open(directory)
+    run = Run.open(directory)
+    head = Source(run, await_keepers(run)).head
+    attendance = FinalAttendance.unpack(head.attendance) if head and head.attendance else None
     for child in left:
-        if not _did_its_part(child, ledger):
+        if not _did_its_part(child, attendance, run.config.simulation.ranks):
             supervisor.end(child)
     while left:
         before = {child.name: _cpu_s(supervisor.pid(child)) for child in left}
@@ -44,16 +49,17 @@ def see_out(supervisor: Supervisor, directory: Path) -> None:
         left = left_after(0.1)
 
 
-def _did_its_part(child: Child, ledger: Ledger) -> bool:
+def _did_its_part(child: Child, attendance: FinalAttendance | None, declared_ranks: int) -> bool:
     if child.is_role:
         return False
+    if attendance is None:  # with no closed head in sight, it is given the benefit of the doubt
+        return True
     if "HEADRACE_RANK" in child.env:
-        return int(child.env["HEADRACE_RANK"]) not in ledger.unfinished_ranks()
+        return int(child.env["HEADRACE_RANK"]) not in attendance.unfinished_ranks(declared_ranks)
     if "HEADRACE_RANKS" in child.env:  # it started them all
-        return not ledger.unfinished_ranks()
-    ids = {event.trainer for event in ledger.trainer_events() if event.name == child.env["HEADRACE_NAME"]}
+        return not attendance.unfinished_ranks(declared_ranks)
     started = time.time() - (time.monotonic() - child.started_at)
-    return any(c.trainer in ids for v in ledger.versions() if v.time > started for c in v.contributions)
+    return attendance.trained_at.get(child.env["HEADRACE_NAME"], 0.0) > started
 
 
 def _cpu_s(group: int | None) -> float:
