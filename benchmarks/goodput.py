@@ -61,6 +61,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     parser.add_argument("--seconds", type=float, help="another length of window, for a quick look")
     parser.add_argument("--no-faults", action="store_true", help="leave out the workload's faults")
     parser.add_argument("--watched", action="store_true", help="with the dashboard open meanwhile")
+    parser.add_argument("--trace", action="store_true", help="trace mid-window, into DIR/goodput.json")
     parser.add_argument("--no-peer", action="store_true", help="leave out SST into DDP")
     parser.add_argument("--sst", nargs="+", default=[], metavar="KEY=VALUE", help="the peer's settings")
     parser.add_argument(
@@ -86,7 +87,8 @@ def main(argv: list[str]) -> dict[str, Any]:
     directory = Path(tempfile.mkdtemp(prefix="goodput-", dir=options.under))
     print(f"Running {options.workload.name} for {workload.seconds:g} s in {directory}", flush=True)
 
-    evidence = run_workload(workload, directory, options.watched)
+    trace_to = options.under / "goodput.json" if options.trace else None
+    evidence = run_workload(workload, directory, options.watched, trace_to=trace_to)
     result = summarize(evidence) | {"workload": options.workload.name}
     if trainer_options:
         result["trainer_options"] = trainer_options

@@ -7,6 +7,7 @@ run drains and commits in its own time.
 
 import os
 import sys
+import threading
 import time
 from collections.abc import Callable
 from contextlib import nullcontext
@@ -18,6 +19,7 @@ from benchmarks.harness.faults import Saboteur
 from benchmarks.harness.onlooker import looking_on
 from benchmarks.harness.rank import LINGER_S
 from benchmarks.harness.records import Desk, Ready, sleep_until
+from benchmarks.harness.tracing import start_trace
 from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
 
@@ -29,7 +31,11 @@ LAYERED_TRAINER = ["benchmarks.harness.layered_trainer"]
 
 
 def run_workload(
-    workload: Workload, directory: Path, watched: bool = False, drain_s: float | None = None
+    workload: Workload,
+    directory: Path,
+    watched: bool = False,
+    drain_s: float | None = None,
+    trace_to: Path | None = None,
 ) -> Evidence:
     """With `drain_s`, training is stopped that long after the ranks have finished, at the latest."""
     desk = Desk(directory.resolve())
@@ -40,6 +46,9 @@ def run_workload(
         with looking_on(desk.run) if watched else nullcontext([]) as verdicts:
             opens_at = time.monotonic() + NOTICE_S
             desk.announce(opens_at)
+            if trace_to:
+                delay_s = NOTICE_S + workload.seconds / 3
+                threading.Timer(delay_s, lambda: start_trace(desk.run, trace_to).wait()).start()
             saboteur = Saboteur(workload, run)
             saboteur.play(opens_at)
         pss_bytes = watcher.pss_bytes()

@@ -20,6 +20,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from benchmarks.harness.drive import ROOT
+from benchmarks.harness.tracing import start_trace
 from benchmarks.harness.workload import parse_options
 from benchmarks.step.cases import CASES, PEERS, Results, headline
 from benchmarks.step.replay import check_means
@@ -31,11 +32,17 @@ PEER_SYSTEMS = ("ddp", "ddp_each_bucket")
 Measures = dict[str, Callable[[Run], dict[str, Any]]]
 
 
-def take(start: AbstractContextManager[Run], measures: Measures, failures: list[str]) -> Results:
+def take(
+    start: AbstractContextManager[Run], measures: Measures, failures: list[str], trace: bool = False
+) -> Results:
     """Take each measure from one run, and check its means. A run that went wrong gives no results."""
     results, began = {}, time.monotonic()
     try:
         with start as run:
+            if trace and hasattr(run, "local"):  # first, so that no measure includes it
+                start_trace(
+                    run.directory / "run", run.directory.parents[1] / f"{run.directory.name}.json"
+                ).wait()
             for name, measure in measures.items():
                 results[name] = measure(run)
                 print(f"{name}: {json.dumps(results[name])}", flush=True)
@@ -83,6 +90,7 @@ def parse(argv: list[str]) -> argparse.Namespace:
         "--setup": "other sizes for every case (see setup.py), such as compute_ms=100",
     }.items():
         parser.add_argument(flag, nargs="+", default=[], metavar="KEY=VALUE", help=f"{meaning}; as in TOML")
+    parser.add_argument("--trace", action="store_true", help="trace each run first, into DIR/CASE.json")
     parser.add_argument("--keep", action="store_true", help="keep the runs' directories even if all is well")
     parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put them")
     return parser.parse_args(argv)
@@ -96,7 +104,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     ours, peers, failures, compared = {}, {}, [], set()
 
     def in_own_directory(name: str, start: Callable[[Path], Any], measures: Measures) -> Results:
-        results = take(start(directory / name), measures, failures)
+        results = take(start(directory / name), measures, failures, options.trace)
         if results and not options.keep:
             shutil.rmtree(directory / name)  # now, since each run's etcd takes 400 MB
         return results

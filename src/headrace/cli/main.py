@@ -223,6 +223,30 @@ def tensorboard(
 
 
 @app.command()
+def trace(
+    run_dir: RunDir,
+    output: Annotated[
+        Path | None, Option("--output", "-o", help="A JSON file; RUN_DIR/trace.json by default.")
+    ] = None,
+    rounds: Annotated[int, Option(min=1, max=1000)] = 5,
+    longest_s: Annotated[float, Option(min=0, max=3600, help="Stop recording after this long.")] = 60,
+) -> None:
+    """Record a few rounds of a live run for Perfetto, and print where their time went."""
+    from headrace.watch import critical_path, timeline
+
+    recording, output = (
+        timeline.record(Run.open(run_dir), rounds, longest_s),
+        output or run_dir / "trace.json",
+    )
+    print(critical_path.describe(recording))
+    try:
+        timeline.write_for_perfetto(recording, output)
+    except OSError as error:
+        raise HeadraceError(f"Cannot write {output} ({error.strerror}): choose another --output.") from None
+    print(f"Wrote {output}: open it at ui.perfetto.dev.")
+
+
+@app.command()
 def stop(
     run_dir: RunDir,
     patience_s: Annotated[

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.host import Host, Link, Receiver
-from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile
+from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile, WantTrace
 from headrace.core.records import Head, Phase
 from headrace.keeper.election import Election
 from headrace.keeper.interfaces import Contents, Disk, Store
@@ -59,7 +59,7 @@ class Keeper(Receiver):
                 self._peers.on_message(link, message, payload)
             case WantFile() | FileChunk():
                 self._vault.serve(link, message, payload)
-            case Knock() | Adopt() | Ask() | Stop():
+            case Knock() | Adopt() | Ask() | Stop() | WantTrace():
                 if self.term and not self.term.ended:
                     self.term.on_request(link, message)
                 else:

@@ -5,13 +5,14 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.layout import Member
-from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
+from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status, Trace
 from headrace.core.vitals import Vitals
 from headrace.keeper.balance import Handovers, appetites, find_laggards
 from headrace.keeper.donors import Donors
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
+from headrace.keeper.tracing import Tracer
 
 HEADS = 2
 INVITE_AFTER_S = 0.8
@@ -28,9 +29,10 @@ class Orders(Receiver):
         rounds: Rounds,
         clock: Callable[[], float],
         on_vitals: Callable[[int, Vitals], None],
+        tracer: Tracer,
     ) -> None:
         self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
-        self._clock, self._on_vitals = clock, on_vitals
+        self._clock, self._on_vitals, self._tracer = clock, on_vitals, tracer
         self.links: dict[int, Link] = {}  # to the heads
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the beat of the last order that each was sent
@@ -43,7 +45,12 @@ class Orders(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, GroupReport):
             self._heard[link] = self._roster.beat
+            if self._tracer.trace:
+                for status in message.statuses:
+                    self._rounds.recorder.note_status(status.stager, status.number)
             self._rounds.on_statuses([status for status in message.statuses if self._roster.hear(status)])
+        elif isinstance(message, Trace):
+            self._tracer.pass_on(message)
         elif isinstance(message, Pages) and self._roster.is_member(message.writer):
             self._scribe.file_pages(message.writer, message.durable, message.pages)
             if message.vitals:
@@ -68,6 +75,7 @@ class Orders(Receiver):
         scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
         assert published is not None
         self._serial += 1
+        rounds.recorder.note_assignment(self._serial)
         statuses = {status.stager: status for status in rounds.statuses()}
         answering = {status.stager: status for status in roster.answering()} if rounds.quiet else statuses
         silent, quiet, donors = roster.silent(), sorted(rounds.quiet), Donors(answering, scribe.head)
@@ -101,6 +109,7 @@ class Orders(Receiver):
                 quiet=quiet,
                 plan=rounds.plan_for(g),
                 cutoff=rounds.cutoff,
+                trace=self._tracer.trace,
                 closes_in_s=rounds.closes_in_s,
                 used=[bundle for member in members for bundle in scribe.books.accounts[member].used],
                 verdicts=self._verdicts(own),

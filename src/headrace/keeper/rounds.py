@@ -12,6 +12,7 @@ from headrace.core.host import Host
 from headrace.core.layout import Layout, Routes
 from headrace.core.messages import Plan, Status
 from headrace.core.records import Bundle, Decision, Version
+from headrace.core.trace import Recorder
 from headrace.keeper.outcasts import Outcasts
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
@@ -42,7 +43,9 @@ class Rounds:
         config: Config,
         clock: Callable[[], float],
         announce: Callable[[], None],
+        recorder: Recorder | None = None,
     ) -> None:
+        self.recorder = recorder or Recorder()
         self._host, self._scribe, self._roster, self._clock = host, scribe, roster, clock
         self._announce, self._config = announce, config
         # Every stager must derive the same routes, so these two stand still while an attempt is planned.
@@ -105,9 +108,9 @@ class Rounds:
         changed, planned = False, self._round.planned
         if planned and (self.frozen or self._is_doomed(planned)):
             self._failures += 1
-            changed = self._step(PlanFailed())
+            changed = self._step(PlanFailed(), "frozen" if self.frozen else "a stager or a link failed")
         if self._round.can_be_rerouted(self._clock()) and self._refresh():
-            self._step(PlanFailed())
+            self._step(PlanFailed(), "the routes changed")
             changed = True
         return self._survey() or changed
 
@@ -123,17 +126,21 @@ class Rounds:
         """Make the next version the latest checkpoint's state."""
         commit = self._scribe.head.commit
         assert commit is not None and not self.deciding
-        self._step(PlanFailed())
+        self._step(PlanFailed(), "a restore")
         self._decide(Decision(self.version + 1, restores=commit.file.number), [], commit.state, done)
 
     def _open(self) -> None:
         grace_s, lost_after_s = self._config.training.grace_ms / 1000, self._config.run.lost_after_s
         self._round, self._recording = Round(self.version, self._history, grace_s, lost_after_s), False
+        self.recorder.enter(self._round.phase.name)
 
-    def _step(self, event: Event) -> bool:
-        """True if the stagers must be told something at once."""
-        broadcast = False
-        for effect in self._round.step(event, self._clock()):
+    def _step(self, event: Event, why: str = "it lost a partial sum") -> bool:
+        """True if the stagers must be told something at once. `why` is for the trace, if the plan goes."""
+        broadcast, before = False, self._round.planned
+        effects = self._round.step(event, self._clock())
+        if self.recorder.on:
+            self._trace(before, why)
+        for effect in effects:
             match effect:
                 case Broadcast():
                     broadcast = True
@@ -146,6 +153,18 @@ class Rounds:
                 case Propose(decision, partials):
                     self._decide(decision, partials, 0, lambda: None)
         return broadcast
+
+    def _trace(self, before: Planned | None, why: str) -> None:
+        planned = self._round.planned
+        if before and not planned:
+            self.recorder.mark("plan dropped", why)
+        elif planned and planned is not before:
+            if before is None:
+                why = "first"
+            else:
+                why = "some left out" if before.partials.keys() - planned.partials.keys() else "newcomers"
+            self.recorder.mark("plan", f"{why}: {len(planned.partials)} partial sums")
+        self.recorder.enter(self._round.phase.name)
 
     def _survey(self) -> bool:
         scribe, roster, now = self._scribe, self._roster, self._clock()
@@ -227,6 +246,7 @@ class Rounds:
         self, decision: Decision, bundles: list[Bundle], state: int, done: Callable[[], None]
     ) -> None:
         def decided() -> None:
+            self.recorder.mark("swapped", base=decision.version - 1)
             self.deciding, self.decided_at, self._failures = False, self._clock(), 0
             self._open()
             self._refresh()

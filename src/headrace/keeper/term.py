@@ -6,8 +6,20 @@ from typing import Any
 
 from headrace.core.config import Config
 from headrace.core.host import AwakeClock, Host, Link, Receiver, T
-from headrace.core.messages import Adopt, Answer, Ask, Dismiss, Expelled, Knock, Redirect, Stop, Unavailable
+from headrace.core.messages import (
+    Adopt,
+    Answer,
+    Ask,
+    Dismiss,
+    Expelled,
+    Knock,
+    Redirect,
+    Stop,
+    Unavailable,
+    WantTrace,
+)
 from headrace.core.records import Phase
+from headrace.core.trace import Recorder
 from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.election import UNHEARD_SILENCE_S
 from headrace.keeper.ending import Ending
@@ -22,6 +34,7 @@ from headrace.keeper.report import describe
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
+from headrace.keeper.tracing import Tracer
 from headrace.keeper.vault import Vault
 
 TICK_S = 0.02
@@ -72,10 +85,13 @@ class Term:
         self._clock = clock = AwakeClock(host, 3 * TICK_S)
         self.scribe = scribe = Scribe(host, store, vault, peers, contents, self._on_published, self.end)
         self._roster = roster = Roster(scribe, config, clock)
-        self._rounds = rounds = Rounds(host, scribe, roster, config, clock, self._announce)
+        recorder = Recorder(host.now, lambda: self._rounds.version)
+        self._rounds: Rounds = Rounds(host, scribe, roster, config, clock, self._announce, recorder)
+        rounds = self._rounds
+        self._tracer = Tracer(host, rounds, recorder)
         self._feeders = Feeders(host, scribe, rounds, config, clock)
         self._monitor = Monitor(host, scribe, vault, roster, rounds, self._feeders, clock)
-        self._orders = Orders(host, scribe, roster, rounds, clock, self._monitor.hear)
+        self._orders = Orders(host, scribe, roster, rounds, clock, self._monitor.hear, self._tracer)
         self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
         self._ending = Ending(
             host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock, held_open
@@ -96,14 +112,17 @@ class Term:
     def end(self) -> None:
         self._host.ended = self.scribe.stopped = True
         self._orders.close()
+        self._tracer.close()
         self._checkpoints.close()
         self._feeders.children.drop_all()
 
-    def on_request(self, link: Link, message: Knock | Adopt | Ask | Stop) -> None:
+    def on_request(self, link: Link, message: Knock | Adopt | Ask | Stop | WantTrace) -> None:
         if not self._serving:
             return turn_away(link, message)
         if isinstance(message, Adopt):
             self._feeders.children.adopt(link, message)
+        elif isinstance(message, WantTrace):
+            self._tracer.serve(link, message)
         elif isinstance(message, Knock):
             self._on_knock(link, message)
             link.finish()
@@ -160,6 +179,7 @@ class Term:
     def _tick(self) -> None:
         self._host.after(TICK_S, self._tick)
         scribe, roster, now = self.scribe, self._roster, self._clock()
+        self._tracer.tick()
         urgent = self._rounds.review()
         beat = now >= self._beat_at - TICK_S / 4
         if beat and scribe.books.phase is Phase.RUNNING:
@@ -193,7 +213,7 @@ class Term:
             )
 
 
-def turn_away(link: Link, message: Knock | Adopt | Ask | Stop, error: str = "") -> None:
+def turn_away(link: Link, message: Knock | Adopt | Ask | Stop | WantTrace, error: str = "") -> None:
     """The answer of a keeper that is not in charge."""
     link.send(Redirect("") if isinstance(message, Adopt) else Unavailable(error))
     link.finish()

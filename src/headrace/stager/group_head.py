@@ -10,7 +10,7 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.layout import Layout, Member
-from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status
+from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status, Trace
 from headrace.stager.view import View
 
 MAX_BACKLOG_BYTES = 1 << 20  # beyond this a peer is not reading, and the next message will do as well
@@ -39,7 +39,7 @@ class GroupHead(Receiver):
                 self._regroup(layout)
             case Order() if link is self.keeper and self._placed and message.epoch == self._layout.epoch:
                 self._pass_down(message)
-            case Status() | Pages():
+            case Status() | Pages() | Trace():
                 self.pass_up(message)
 
     def on_down(self, link: Link) -> None:
@@ -54,8 +54,8 @@ class GroupHead(Receiver):
         for link in self._links.values():
             link.finish()
 
-    def pass_up(self, message: Status | Pages) -> None:
-        if isinstance(message, Pages):
+    def pass_up(self, message: Status | Pages | Trace) -> None:
+        if not isinstance(message, Status):
             if self.keeper.backlog < 8 * MAX_BACKLOG_BYTES:
                 self.keeper.send(message)
             return

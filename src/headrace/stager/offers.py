@@ -171,6 +171,7 @@ class Offers:
             receipt=pack_spans([draw.span for draw in fresh]),
         )
         self.bundles.append(bundle)
+        self._view.recorder.mark("partial sum sealed")
         self._report()
 
     def _hit(self, pending: Pending) -> None:

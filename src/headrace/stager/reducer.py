@@ -37,6 +37,7 @@ from headrace.stager.view import View
 
 RESEND_S = 0.05
 FAR_AHEAD = 1024  # versions, or terms
+STAGES = ("stage 0 (to owners)", "stage 1 (to roots)", "stage 2 (the mean)")  # for the trace
 
 
 @dataclass
@@ -67,6 +68,7 @@ class Reducer:
         self._events: deque[Event] = deque()
         self._broken: set[int] = set()
         self._unhurried: list[Send] = []
+        self._traced: dict[str, int] = {}  # the last attempt for which each mark was made
 
     @property
     def newest(self) -> Result | None:
@@ -113,10 +115,31 @@ class Reducer:
                 self._unhurried = [send for send in self._unhurried if self.machine.is_current(send.message)]
                 self.links.cancel(self.machine.is_current)
             case Report():
+                self._trace_holding()
                 self._report()
             case Deliver(decision):
                 result = self._results[decision.attempt]
+                self._view.recorder.mark("update delivered", base=decision.version - 1)
                 self._on_update(decision, result.vector, result.token)
+
+    def _trace_holding(self) -> None:
+        recorder, result = self._view.recorder, self.newest
+        if recorder.on and result:
+            attempt, update, share = self.machine.holding()
+            for name in [name for name, held in (("share", share), ("whole result", update)) if held]:
+                if self._traced.get(name) != attempt:
+                    self._traced[name] = attempt
+                    recorder.mark(f"holds its {name}", base=result.base)
+
+    def _trace_slice(self, message: Message, how: str) -> None:
+        if self._view.recorder.on and isinstance(message, Slice) and 0 <= message.stage <= MEAN:
+            self._view.recorder.stretch(f"{STAGES[message.stage]} {how}", message.base)
+
+    def _timed(
+        self, work: Callable[[Sum, Vector, ModelSpec], Summed], job: Sum, out: Vector, model: ModelSpec
+    ) -> Summed:
+        with self._view.recorder.span(f"sum for stage {job.stage}" if work is _sum else "copy of the mean"):
+            return work(job, out, model)
 
     @property
     def _model(self) -> ModelSpec:
@@ -129,6 +152,8 @@ class Reducer:
             out = self._results[job.tag].vector[job.lo : job.hi]
         elif len(job.terms) > 1:
             out = view.memory.scratch(out.nbytes).view(model.dtype)
+        if view.recorder.on:
+            work = partial(self._timed, work)
         if view.uses_threads:
             view.host.in_thread(partial(work, job, out, model), self.step)
         else:
@@ -138,6 +163,7 @@ class Reducer:
 
     def _send(self, send: Send) -> None:
         if send.peer not in self._broken:
+            self._trace_slice(send.message, "queued")
             self.links.send(send.peer, send.message, send.payload)
 
     def _send_unhurried(self) -> None:
@@ -184,6 +210,7 @@ class Reducer:
         if not isinstance(message, Slice):
             self.step(Received(peer, message))
         elif self._fits(message, len(payload)):
+            self._trace_slice(message, "received")
             result = self._results.get(message.attempt)
             in_place = result is not None and result.placed.get(message.lo) is payload
             self.step(Received(peer, message, payload.view(self._model.dtype), in_place))

@@ -7,7 +7,7 @@ from headrace.core.columns import Bytes
 from headrace.core.config import MB, Config
 from headrace.core.host import Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
-from headrace.core.messages import Hello, Message, Order, Status
+from headrace.core.messages import Hello, Message, Order, Status, Trace, Tracing
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
 from headrace.stager.ebb import Ebb
@@ -49,6 +49,7 @@ class Stager(Receiver):
             self._offers,
             self._log,
             lambda *saved: self._donor.on_saved(*saved),
+            lambda trace: self._uplink.send_trace(trace),
         )
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)
@@ -60,7 +61,9 @@ class Stager(Receiver):
         self._peak_fill = self._overflow = 0.0
 
     def start(self, name: str, address: str, intake: str) -> None:
-        self._uplink = Uplink(self.view, Member(self.view.me, name, address, intake), self._obey, self._end)
+        self._uplink: Uplink = Uplink(
+            self.view, Member(self.view.me, name, address, intake), self._obey, self._end
+        )
         self._tick()
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -80,6 +83,7 @@ class Stager(Receiver):
 
     def _obey(self, order: Order, layout: Layout) -> None:
         view, before = self.view, self.view.order
+        self._trace(before.trace if before else 0, order)
         view.adopt(order, layout)
         view.diary.confirm(order.durable.get(view.me, 0), view.clock())
         self._offers.on_order()
@@ -100,6 +104,23 @@ class Stager(Receiver):
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (order.term, order.beat) != (before.term, before.beat):
             self._changed()
+
+    def _trace(self, running: int, order: Order) -> None:
+        view, recorder = self.view, self.view.recorder
+        if order.trace != running:
+            if running:
+                name = view.members[view.me].name
+                self._uplink.send_trace(Trace(running, "stager", name, view.me, recorder.finish()))
+            if order.trace:
+                recorder.start()
+            for link in self.trainers.seats:
+                link.send(Tracing(order.trace))
+        if recorder.on:
+            recorder.note_assignment(order.serial)
+            if order.decision and order.decision.version != view.version:
+                recorder.mark("decision heard", base=order.decision.version - 1)
+            elif order.plan and view.order and order.plan != view.order.plan:
+                recorder.mark("plan heard")
 
     def _on_update(self) -> None:
         self.trainers.send_updates()

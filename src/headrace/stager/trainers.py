@@ -27,6 +27,8 @@ from headrace.core.messages import (
     Score,
     Snapshot,
     StartBy,
+    Trace,
+    Tracing,
     Update,
     Verdict,
     WantBatch,
@@ -65,7 +67,9 @@ class Trainers(Receiver):
         offers: Offers,
         log: UpdateLog,
         on_saved: Callable[[Snapshot, Bytes], None],
+        on_trace: Callable[[Trace], None],
     ) -> None:
+        self._on_trace = on_trace
         self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
         self._gate, self._exams, self._on_saved = gate, exams, on_saved
         self.seats: dict[Link, Seat] = {}
@@ -254,6 +258,9 @@ class Trainers(Receiver):
                 self._on_abandon(seat, seat.batches.pop(batch), why)
             case WantExam() | Score():
                 return self._exams.on_message(seat, message)
+            case Trace():
+                message.role, message.name, message.stager = "trainer", seat.name, view.me
+                return self._on_trace(message)
             case Reached():
                 self._on_reached(seat, message)
             case Snapshot() if seat.saving:
@@ -306,6 +313,8 @@ class Trainers(Receiver):
         self._write(seat, "attached", seat.version)
         link.send(Committed(self._committed))
         if self._view.order:
+            if self._view.order.trace:
+                link.send(Tracing(self._view.order.trace))
             self.on_order()
         self._view.changed()
 

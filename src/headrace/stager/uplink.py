@@ -8,7 +8,7 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.layout import Layout, Member
-from headrace.core.messages import Dismiss, Expelled, Knock, Message, NewLayout, Order, Pages, Status
+from headrace.core.messages import Dismiss, Expelled, Knock, Message, NewLayout, Order, Pages, Status, Trace
 from headrace.core.vitals import Vitals
 from headrace.stager.group_head import MAX_BACKLOG_BYTES, GroupHead
 from headrace.stager.view import View
@@ -51,6 +51,7 @@ class Uplink(Receiver):
 
     def send_status(self, status: Status) -> None:
         """A beat is answered through both heads. Between beats the first will do, while it is heard."""
+        self._view.recorder.note_status(status.stager, status.number)
         first = self._view.order.first_head if self._view.order else 0
         links = [
             link
@@ -75,6 +76,12 @@ class Uplink(Receiver):
             send = way.pass_up if isinstance(way, GroupHead) else way.send
             if isinstance(way, GroupHead) or way.backlog < MAX_BACKLOG_BYTES:
                 send(Pages(diary.writer, diary.durable, pages, vitals))
+
+    def send_trace(self, trace: Trace) -> None:
+        if isinstance(way := self._quickest, GroupHead):
+            way.pass_up(trace)
+        elif way and way.backlog < 8 * MAX_BACKLOG_BYTES:
+            way.send(trace)
 
     def tick(self, has_trainers: bool) -> None:
         view, now = self._view, self._view.clock()

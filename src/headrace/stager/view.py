@@ -8,6 +8,7 @@ from headrace.core.host import AwakeClock, Host, Link, Memory, Receiver
 from headrace.core.layout import Layout, Member, Routes
 from headrace.core.messages import Hello, Lane, Order
 from headrace.core.records import Phase
+from headrace.core.trace import Recorder
 
 TICK_S = 0.1
 THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes
@@ -21,6 +22,7 @@ class View:
         self.diary = Diary(me)
         self.order: Order | None = None
         self.version = -1
+        self.recorder = Recorder(host.now, lambda: self.version)
         self.opened_at = 0.0  # when this stager learnt of that version
         self.layout = Layout()
         self.members: dict[int, Member] = {}

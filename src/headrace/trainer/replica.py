@@ -24,6 +24,7 @@ from torch.optim import Optimizer
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
+from headrace.core.trace import Recorder
 from headrace.trainer import optimizing
 from headrace.trainer.ahead import StepAhead, check_fitness
 from headrace.trainer.buffers import Buffer, persistent_buffers
@@ -142,6 +143,9 @@ class TorchReplica:
 
     def _has_gradient(self) -> bool:
         return any(parameter.grad is not None for parameter in self._gradients.parameters)
+
+    def trace_hooks(self, recorder: Recorder) -> None:
+        self._stream.recorder = recorder
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._stream.begin(sink)

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
+from headrace.core.trace import Recorder
 from headrace.trainer.forecast import UNUSED, Backoff, Firings, Mode
 from headrace.trainer.gradients import Gradients
 from headrace.trainer.interfaces import GradientSink
@@ -94,6 +95,7 @@ class GradientStream:
         self._gradients, self._new_writer = gradients, new_writer
         self._firings, self._backoff = Firings(len(gradients.parameters)), Backoff()
         self._pending: _Pending | None = None
+        self.recorder = Recorder()
         # Hooks may run on other threads. It is reentrant because the sink may call back.
         self._lock = threading.RLock()
         self._pid = os.getpid()
@@ -174,6 +176,7 @@ class GradientStream:
                 return
             pending.fired[number] += 1
             is_first, pending.has_fired = not pending.has_fired, True
+            self.recorder.enter("backward")
             if pending.mode is Mode.PROBE and pending.fired[number] >= expected[number]:
                 pending.writer.probe(number)
             elif pending.mode is Mode.STREAM and pending.writer.finite:
@@ -194,7 +197,8 @@ class GradientStream:
         if slot is None or pending.discarded or pending is not self._pending:  # the sink may have called back
             return
         numbers, pending.ready, pending.ready_bytes, pending.slot = pending.ready, [], 0, slot
-        pending.announcer.announce(pending.writer.stream(numbers, *slot))
+        with self.recorder.span("hook's write"):
+            pending.announcer.announce(pending.writer.stream(numbers, *slot))
 
     def _check_slot(self, pending: _Pending, vector: NDArray[Any], samples: int) -> None:
         if pending.slot and (pending.slot[0].ctypes.data, pending.slot[1]) != (vector.ctypes.data, samples):

@@ -19,8 +19,20 @@ from typing import Any, NoReturn
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING, new_id
-from headrace.core.messages import Deal, MeanArrived, Message, Slot
+from headrace.core.messages import (
+    Begin,
+    Deal,
+    MeanArrived,
+    Message,
+    Offer,
+    Slot,
+    Trace,
+    Tracing,
+    Update,
+    Verdict,
+)
 from headrace.core.messages.trainers import MOST_OUTSTANDING
+from headrace.core.trace import Recorder
 from headrace.ledger.vigil import LOOK_EVERY_S, Vigil
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.evaluation import Evaluate, examiner_for
@@ -28,6 +40,7 @@ from headrace.trainer.follower import Follower, Outcome
 from headrace.trainer.modes import outside_modes
 from headrace.trainer.replica import TorchReplica
 from headrace.trainer.scaling import Scaling
+from headrace.trainer.tracing import with_spans
 from headrace.wire.blocking import Connection
 from headrace.wire.logs import offer_logging
 from headrace.wire.memory import ArenaView
@@ -79,10 +92,12 @@ class Trainer:
         placement = self._device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
         offer_logging("trainer", f"{name}@{self._node}")
+        self._recorder, self._tracing = Recorder(time.monotonic, lambda: self.version), 0
+        replica.trace_hooks(self._recorder)
         self._follower = Follower(
             self.id,
             name,
-            replica,
+            with_spans(replica, self._recorder),
             time.monotonic,
             lambda deal, memory: Batch(deal, memory, seed, placement()),
             on_version,
@@ -123,6 +138,7 @@ class Trainer:
         `batch` is the one that the gradient came from. It may be left out if no other is outstanding.
         """
         follower, batch = self._follower, self._resolve(batch, "step(loss, batch)")
+        self._recorder.enter("step")
         if could_count := follower.could_count(batch):
             self._replica.require_gradient()
         if self._device.busy():
@@ -143,6 +159,7 @@ class Trainer:
                     )
                 self._receive(None)
             self._resume()
+        self._recorder.enter("between steps")
         return outcome
 
     @outside_modes
@@ -228,6 +245,7 @@ class Trainer:
                 if (batch := self._next_batch(size)) is None:
                     return
                 self._outstanding.append(batch)
+            self._recorder.enter("forward")
             yield batch
 
     @outside_modes
@@ -235,6 +253,7 @@ class Trainer:
         follower = self._follower
         if self._closed or follower.dismissed:
             return None
+        self._recorder.enter("waiting for a batch")
         follower.want(size)
         if self._outstanding:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
@@ -333,8 +352,31 @@ class Trainer:
         """Handle one message; False if none came."""
         received = self._deferred.popleft() if self._deferred else self._read(timeout_s)
         if received:
+            if self._recorder.on or isinstance(received[0], Tracing):
+                self._trace(received[0])
             self._follower.on_message(*received)
         return received is not None
+
+    def _trace(self, message: Message) -> None:
+        """Of a message in either direction."""
+        recorder = self._recorder
+        match message:
+            case Tracing(trace):
+                running, self._tracing, timeline = self._tracing, trace, recorder.finish()
+                if running and running != trace:
+                    self._send(Trace(running, "trainer", "", 0, timeline))
+                if trace:
+                    recorder.start()
+            case Begin(base) if base >= 0:
+                recorder.mark("Begin")
+            case Offer():
+                recorder.mark("Offer")
+                recorder.enter("waiting for the verdict")
+            case Verdict(_, version):
+                recorder.mark("verdict: applied" if version else "verdict: missed")
+                recorder.enter("after the verdict")
+            case Update():
+                recorder.mark("Update")
 
     def _read(self, timeout_s: float | None) -> tuple[Message, Bytes] | None:
         connection = self._connection or self._connect()
@@ -346,6 +388,8 @@ class Trainer:
             return None
 
     def _send(self, message: Message, *payload: Any) -> None:
+        if self._recorder.on:
+            self._trace(message)
         # What the stager said before it went is still to be read; reading then finds the link down.
         if self._connection:
             with contextlib.suppress(OSError):
@@ -380,6 +424,8 @@ class Trainer:
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None
         self._deferred.clear()
+        self._tracing = 0
+        self._recorder.finish()
         self._follower.disconnected()
         if connection:
             connection.close()

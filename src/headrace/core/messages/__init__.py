@@ -50,6 +50,7 @@ from headrace.core.messages.trainers import (
     Written,
 )
 from headrace.core.messages.keepers import Answer, Ask, FileChunk, Pulse, Stop, Stored, WantFile
+from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 
 __all__ = [
     "ATTEMPT_BITS",
@@ -102,6 +103,8 @@ __all__ = [
     "Stop",
     "Stored",
     "Taken",
+    "Trace",
+    "Tracing",
     "Unavailable",
     "Update",
     "Verdict",
@@ -110,6 +113,7 @@ __all__ = [
     "WantFile",
     "WantSlices",
     "WantSnapshot",
+    "WantTrace",
     "WantUpdates",
     "Withdrawn",
     "Written",

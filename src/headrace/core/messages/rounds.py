@@ -81,6 +81,7 @@ class Order(Message):
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
     cutoff: bool = False  # the round waits no longer: seal what has been offered, without the rest
     closes_in_s: Seconds | None = None  # a gradient that takes longer than this will miss the round
+    trace: int = 0  # while it is not 0, record a timeline under this name
 
 
 class Status(Message):
