@@ -16,10 +16,10 @@ SAMPLE_BYTES = 1024
 class Shop:
     """A buffer, and a record of what it drops."""
 
-    def __init__(self, unseen_mb: float = 64, reservoir_mb: float = 64) -> None:
+    def __init__(self, unseen_mb: float = 64, reservoir_mb: float = 64, seed: int = 1) -> None:
         config = Config(staging=StagingSettings(unseen_mb, reservoir_mb))
         self.dropped: list[tuple[Draw, Reason]] = []
-        self.buffer = ReplayBuffer(config, Random(1), lambda *drop: self.dropped.append(drop))
+        self.buffer = ReplayBuffer(config, Random(seed), lambda *drop: self.dropped.append(drop))
 
     def add(self, rank: int, step: int, count: int, block: int, width: int = SAMPLE_BYTES) -> None:
         schema = encode_schema([("x", np.dtype("u1"), (width,), False)])
@@ -160,3 +160,64 @@ def test_the_grain_is_that_of_the_blocks_with_most_of_the_bytes():
     assert shop.buffer.grain == pytest.approx(1 / 16, rel=0.02)
     shop.buffer.drop_born_before(2, Reason.TOO_OLD)
     assert shop.buffer.grain == 0
+
+
+def bursts(shop: Shop, random: Random, thin: bool) -> tuple[np.ndarray, np.ndarray]:
+    """Ranks shed at a rate that changes, and some batches miss. Gives steps' estimated and true counts."""
+    schema = encode_schema([("x", np.dtype("u1"), (SAMPLE_BYTES,), False)])
+    counts, estimates = np.array([80, 80, 800, 800, 80, 80]), np.zeros(6)
+
+    def train() -> None:
+        draws = shop.buffer.draw(16)
+        if thin and shop.buffer.ready > 60:
+            shop.buffer.thin_to(40 * SAMPLE_BYTES)
+        if random.random() < 0.3:
+            return shop.buffer.give_back(draws)
+        shop.buffer.mark_used(draws, 1)
+        for draw in draws:
+            estimates[draw.span.lot.step] += draw.fresh * len(draw.span) / draw.chance
+
+    for step, (count, share) in enumerate(zip(counts.tolist(), (1, 0.5, 0.5, 0.2, 0.2, 0.5), strict=True)):
+        for lo in range(0, round(share * count), 4):
+            columns = Columns(schema, 4, np.empty(4 * SAMPLE_BYTES, np.uint8))
+            shop.buffer.add(Span(Lot(0, 1, step, "k", count), lo, lo + 4), columns, 1, step, share)
+        for _ in range(5):
+            train()
+    while shop.buffer.ready:
+        train()
+    return estimates, counts
+
+
+@pytest.mark.parametrize("thin", [True, False], ids=["thinned", "overflowed"])
+def test_samples_weighted_by_their_chances_add_up_to_what_was_offered_in_every_step(thin):
+    ratios = []
+    for seed in range(500):
+        shop = Shop(unseen_mb=64 if thin else 0.08, seed=seed)
+        estimates, counts = bursts(shop, Random(-seed), thin)
+        assert shop.dropped
+        ratios.append(estimates / counts)
+    errors = np.std(ratios, axis=0) / np.sqrt(len(ratios))
+    assert errors.max() < 0.03
+    assert (np.abs(np.mean(ratios, axis=0) - 1) < 3.5 * errors).all()
+
+
+def test_thinning_keeps_large_samples_as_often_as_small_ones():
+    kept = Counter()
+    for seed in range(300):
+        shop = Shop(seed=seed)
+        shop.add(0, 0, 40, 1, width=1024)
+        shop.add(1, 0, 10, 1, width=16 * 1024)
+        shop.buffer.thin_to(40 * 1024)
+        kept.update({0: 40, 1: 10})
+        kept.subtract(draw.span.lot.rank for draw, _ in shop.dropped)
+    assert [kept[0] / 12000, kept[1] / 3000] == pytest.approx([0.2, 0.2], abs=0.02)
+
+
+def test_overdue_samples_are_drawn_first():
+    shop = Shop()
+    for step in (5, 1, 4, 2, 6):
+        shop.add(0, step, 64, 1)
+    shop.buffer.hurry(born_before=3)
+    shop.add(1, 0, 64, 1)
+    steps = [step for _ in range(6) for _, step, _ in tickets(shop.buffer.draw(64))]
+    assert sum(step < 3 for step in steps) >= 192 - 16  # the rest are in open blocks

@@ -9,6 +9,7 @@ from typing import Annotated
 from msgspec import Meta
 
 MAX_AMOUNT = 1e30
+LEAST_CHANCE = 1e-30
 
 Natural = Annotated[int, Meta(ge=0, le=1 << 62)]  # ids, serial numbers and sizes
 Process = Annotated[int, Meta(ge=1, le=1 << 62)]  # see host.new_id
@@ -16,5 +17,6 @@ Weight = Annotated[int, Meta(ge=1, le=1 << 48)]  # a count that may be divided b
 Int31 = Annotated[int, Meta(ge=0, lt=1 << 31)]
 Tally = Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)]  # leaves room to add many up in 64 bits
 Amount = Annotated[float, Meta(ge=0, le=MAX_AMOUNT)]
+Chance = Annotated[float, Meta(ge=LEAST_CHANCE, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 Name = Annotated[str, Meta(max_length=1024)]

@@ -8,13 +8,14 @@ from collections import deque
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
 
+from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns
 from headrace.core.diary import Diary
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import Lot, Span
 from headrace.feeder.cutter import Cutter
 from headrace.feeder.reader import RingReader
-from headrace.producer.ring import ChunkEntry
+from headrace.producer.ring import ChunkEntry, LotEntry
 
 MIN_BLOCK_BYTES, MAX_BLOCK_BYTES = 16 << 10, 1 << 20
 FEW_SAMPLES, FEW_SAMPLES_BYTES = 8, 256 << 10
@@ -61,13 +62,16 @@ class HeldLot:
         reader: RingReader,
         lot: Lot,
         schema: bytes,
-        put_at: float,
+        entry: LotEntry,
         chunks: list[Chunk],
         on_gone: Callable[[bool], None],
     ) -> None:
         """`on_gone(all_taken)` is called once the last ticket's row has been written."""
         self._diary, self._reader, self._lot, self._on_gone = diary, reader, lot, on_gone
-        self.schema, self.put_at = schema, put_at
+        self.schema, self.put_at = schema, entry.put_at
+        # If the deadline or the ring cut the copy short, that decided each sample's chance.
+        chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, lot.count)
+        self.chance = min(1.0, max(LEAST_CHANCE, chance))
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)

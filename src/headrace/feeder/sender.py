@@ -195,7 +195,9 @@ class Sender(Receiver):
         lane.retired = lane.sent_bytes >= turn_bytes and len(self._layout.groups[group]) > 1
         self._shares.paid(group, parcel.nbytes + len(parcel.span))
         age_s = max(0.0, self._host.now() - parcel.lot.put_at)
-        block = Block(checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s, direct)
+        block = Block(
+            checksum(*parcel.parts), parcel.span, parcel.lot.schema, 1, age_s, direct, parcel.lot.chance
+        )
         lane.link.send(block, *parcel.parts)
         return parcel.chunk.whole
 

@@ -230,7 +230,7 @@ class Source:
         if recipe:
             self._take_whole(place, entry, lot, recipe, unsent, on_gone)
         elif unsent:
-            self._backlog.add(HeldLot(diary, reader, lot, schema, entry.put_at, unsent, on_gone))
+            self._backlog.add(HeldLot(diary, reader, lot, schema, entry, unsent, on_gone))
         else:
             on_gone(True)
 
@@ -280,7 +280,7 @@ class Source:
         copy = Copy(lot, recipe, data, entry.put_at, on_unused)
         if unsent:
             self._pairs.add(
-                copy, HeldLot(self._diary, reader, lot, recipe.schema, entry.put_at, unsent, copy.finish)
+                copy, HeldLot(self._diary, reader, lot, recipe.schema, entry, unsent, copy.finish)
             )
         else:
             self._pairs.add(copy, None)

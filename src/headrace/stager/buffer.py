@@ -1,7 +1,8 @@
 """The replay buffer: unseen samples, and a reservoir of seen ones, each bounded in bytes.
 
-Both hold whole blocks. When the unseen part is full the block with the worst tickets goes, and is
-reported. The reservoir keeps the blocks with the lowest random keys, which is a uniform draw from the
+Both hold whole blocks. When the unseen part is full, or is thinned, the blocks with the worst tickets go
+(see thinning.py), and are reported.
+The reservoir keeps the blocks with the lowest random keys, which is a uniform draw from the
 whole run. A batch takes a few samples from each of many blocks, in proportion to their sizes: a block
 may have one sample or thousands, and it is the samples that must have equal chances.
 """
@@ -18,8 +19,9 @@ import numpy as np
 from headrace.core.columns import Columns
 from headrace.core.config import MB, Config
 from headrace.core.records import Reason
-from headrace.core.tickets import Lottery, Span
-from headrace.stager.strata import Strata
+from headrace.core.tickets import Span
+from headrace.stager.strata import DrawOrder
+from headrace.stager.thinning import Thresholds, threshold_for
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # where many of them are small
@@ -35,11 +37,21 @@ class Stock:
     columns: Columns
     hop: int
     born: float
-    ticket: float  # of one of its samples, at random, so that small blocks are judged like large ones
+    ticket: float  # see thinning.py
     luck: float
     unseen: list[tuple[int, int]]
     seen: list[tuple[int, int]] = field(default_factory=list)
     used_in: int = 0  # the last version that took fresh samples from it
+    chance: float = 1.0  # that each of its samples had of getting here
+    weight: float = 1.0  # in the drop policy
+    thinnings: int = 0  # how many the buffer had had when it came
+    # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
+    used: int = 0
+    stands_for: float = 0.0
+
+    def bytes_of(self, samples: int) -> float:
+        """If they are of the block's mean size."""
+        return len(self.columns.data) * samples / len(self.span)
 
     @property
     def nbytes(self) -> int:
@@ -52,6 +64,13 @@ class Draw:
     lo: int
     hi: int
     fresh: bool
+    fresh_chance: float = 1.0
+
+    @property
+    def chance(self) -> float:
+        """That each of these samples had of being kept until its first use."""
+        stock = self.stock
+        return stock.used / stock.stands_for if stock.used and not self.fresh else self.fresh_chance
 
     @property
     def span(self) -> Span:
@@ -154,17 +173,25 @@ class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
         self._config, self._random, self._drop = config, random, drop
         self._unseen = Shelf(config.staging.unseen_mb * MB, lambda stock: stock.ticket)
-        self._strata: Strata[Stock] = Strata(random)  # the same blocks
+        self._order: DrawOrder[Stock] = DrawOrder(random)  # those of them that are not open
+        self._thresholds = Thresholds()
         self._reservoir = Reservoir(config.staging.reservoir_mb * MB)
         self._open: dict[Stock, int] = {}  # being drawn from, and their sizes; few, so that few are half used
         self.ready = 0  # unseen samples that can be drawn
         self.dealt = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
+        self.used_bytes = 0.0  # of fresh samples, ever
+        self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
 
     @property
     def fill(self) -> float:
         return self._unseen.nbytes / self._unseen.capacity
+
+    @property
+    def ready_bytes(self) -> float:
+        """Of the samples in `ready`. Unlike `fill`, it leaves out what has been drawn from open blocks."""
+        return max(0.0, self._ready_bytes) if self.ready else 0.0
 
     @property
     def payload(self) -> float:
@@ -180,14 +207,31 @@ class ReplayBuffer:
     def reservoir_fill(self) -> float:
         return self._reservoir.nbytes / self._reservoir.capacity
 
-    def add(self, span: Span, columns: Columns, hop: int, born: float) -> None:
-        lot = span.lot
-        drawn = min(span.hi - 1, int(self._random.uniform(span.lo, span.hi)))
-        ticket = Lottery(self._config.run.seed, lot).share_to_win(drawn)
-        ticket /= self._config.drops.weight(lot.rank, lot.kind)
+    def add(self, span: Span, columns: Columns, hop: int, born: float, chance: float = 1.0) -> None:
+        lot, random = span.lot, self._random.random
+        weight = self._config.drops.weight(lot.rank, lot.kind)
+        stock = Stock(span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))])
+        stock.chance, stock.weight, stock.thinnings = chance, weight, self._thresholds.count
         self.schemas[lot.kind] = columns.schema
-        self.ready += len(span)
-        self._shelve(Stock(span, columns, hop, born, ticket, self._random.random(), [(0, len(span))]))
+        self._count_ready(stock, len(span))
+        self._shelve(stock)
+
+    def hurry(self, born_before: float) -> None:
+        """From now on, samples that were put before this time are drawn ahead of the others."""
+        self._order.hurry(born_before)
+
+    def thin_to(self, nbytes: float) -> None:
+        """Drop unseen blocks at random, so that about this much is left."""
+        if self.ready_bytes <= nbytes:
+            return
+        stocks = list(self._unseen.stocks)
+        sizes = np.array([stock.bytes_of(sum(hi - lo for lo, hi in stock.unseen)) for stock in stocks])
+        bounds = np.array([self._chance(stock) / stock.weight for stock in stocks])
+        threshold = threshold_for(nbytes, sizes, bounds)
+        self._thresholds.add(threshold)
+        for stock in stocks:
+            if stock.ticket >= threshold:
+                self._evict(stock)
 
     def fresh_in(self, size: int) -> int:
         """How many of a batch's samples should be fresh."""
@@ -206,7 +250,10 @@ class ReplayBuffer:
 
     def mark_used(self, draws: list[Draw], version: int) -> None:
         for draw in self._settle(draws):
-            draw.stock.used_in = version
+            stock, count = draw.stock, draw.hi - draw.lo
+            stock.used_in, stock.used = version, stock.used + count
+            stock.stands_for += count / draw.chance
+            self.used_bytes += stock.bytes_of(count)
             if self._config.training.replay_share:
                 self._reservoir.note_seen(draw.stock, draw.lo, draw.hi)
         for stock in self._reservoir.overflow():
@@ -219,9 +266,13 @@ class ReplayBuffer:
 
     def give_back(self, draws: list[Draw]) -> None:
         for draw in self._settle(draws):
-            draw.stock.unseen.append((draw.lo, draw.hi))
-            self.ready += draw.hi - draw.lo
-            self._shelve(draw.stock)
+            stock = draw.stock
+            if stock.ticket >= self._thresholds.lowest_since(stock.thinnings):
+                self._drop(draw, Reason.BUFFER_FULL)  # its block was evicted meanwhile, or would have been
+                continue
+            stock.unseen.append((draw.lo, draw.hi))
+            self._count_ready(stock, draw.hi - draw.lo)
+            self._shelve(stock)
 
     def discard(self, draws: list[Draw], reason: Reason) -> None:
         for draw in self._settle(draws):
@@ -244,18 +295,29 @@ class ReplayBuffer:
     def _shelve(self, stock: Stock) -> None:
         if stock not in self._unseen:
             self._unseen.add(stock)
-            self._strata.add(stock, stock.span.lot)
+            self._order.add(stock, stock.span.lot, stock.born)
         for worst in self._unseen.overflow():
             self.evicted_bytes += worst.nbytes
-            for draw in self._empty(worst):
-                self._drop(draw, Reason.BUFFER_FULL)
+            self._thresholds.add(worst.ticket)
+            self._evict(worst)
+
+    def _evict(self, stock: Stock) -> None:
+        for draw in self._empty(stock):
+            self._drop(draw, Reason.BUFFER_FULL)
+
+    def _chance(self, stock: Stock) -> float:
+        return min(stock.chance, stock.weight * self._thresholds.lowest_since(stock.thinnings))
+
+    def _count_ready(self, stock: Stock, more: int) -> None:
+        self.ready += more
+        self._ready_bytes += stock.bytes_of(more)
 
     def _empty(self, stock: Stock) -> list[Draw]:
-        draws = [Draw(stock, lo, hi, True) for lo, hi in stock.unseen]
+        draws = [Draw(stock, lo, hi, True, self._chance(stock)) for lo, hi in stock.unseen]
         stock.unseen = []
-        self.ready -= _count(draws)
+        self._count_ready(stock, -_count(draws))
         self._unseen.remove(stock)
-        self._strata.remove(stock)
+        self._order.discard(stock)
         self._open.pop(stock, None)
         return draws
 
@@ -283,20 +345,19 @@ class ReplayBuffer:
         while len(opened) < min(MOST_OPEN, len(stocks)) and (
             len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
         ):
-            while (stock := self._strata.pick()) in opened:
-                pass
+            stock = self._order.take()
             opened[stock] = len(stock.span)
 
     def _take(self, stock: Stock, most: int) -> Draw:
         lo, hi = stock.unseen.pop()
         stop = min(hi, lo + most)
-        self.ready -= stop - lo
+        self._count_ready(stock, lo - stop)
         self.dealt += stop - lo
         if stop < hi:
             stock.unseen.append((stop, hi))
         elif not stock.unseen:
             self._empty(stock)
-        return Draw(stock, lo, stop, True)
+        return Draw(stock, lo, stop, True, self._chance(stock))
 
 
 def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]:

@@ -14,6 +14,9 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
@@ -239,7 +242,7 @@ class Dealer:
                 self._keep(arrival)
                 continue
             block = arrival.block
-            onward = Block(block.check, block.span, block.schema, 2, view.host.now() - arrival.born)
+            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take()
 
@@ -296,7 +299,7 @@ class Dealer:
         diary.write(Held(block.span, block.hop, self._view.me))
         if not self.exam_pool.claim(block.span, arrival.columns):
             diary.counts["holding"] += len(block.span)
-            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born)
+            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance)
         arrival.inlet.take()
         self._on_samples()
 
@@ -311,9 +314,8 @@ class Dealer:
                 stock = draw.stock
                 parts = stock.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stock.born
-                outlet.send(
-                    Block(checksum(*parts), draw.span, stock.columns.schema, stock.hop + 1, age_s), *parts
-                )
+                block = Block(checksum(*parts), draw.span, stock.columns.schema, stock.hop + 1, age_s)
+                outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
                 view.diary.counts["holding"] -= draw.hi - draw.lo
 
     def _drop(self, draw: Draw, reason: Reason) -> None:

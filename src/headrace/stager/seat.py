@@ -35,7 +35,7 @@ def lay_out(
         columns = draw.stock.columns
         at = memory.locate(columns.data) if len(columns.data) else 0
         extents = [(at + start, at + stop) for start, stop in columns.extents(draw.lo, draw.hi)]
-        parts.append(Part(draw.span, draw.fresh, extents))
+        parts.append(Part(draw.span, draw.fresh, extents, draw.chance))
         schemas[draw.stock.span.lot.kind] = columns.schema
     return parts, schemas
 

@@ -4,11 +4,16 @@ A block's samples travel together, so independent picks would mix worse than a s
 blocks lie in rows, by kind and band of ranks, each row in order of arrival. The picks follow a sequence that
 covers a square evenly: one coordinate chooses the row, by its size, and the other the place in it. The
 sequence starts at random, so every block has the same chance.
+
+Random picks alone leave a few blocks waiting many times the mean. So `DrawOrder` picks among the blocks that
+are overdue, while there are any.
 """
 
 from bisect import bisect_right
 from collections.abc import Hashable
-from itertools import accumulate
+from heapq import heappop, heappush
+from itertools import accumulate, count
+from math import inf
 from random import Random
 from typing import Generic, TypeVar
 
@@ -31,6 +36,12 @@ class Strata(Generic[Block]):
         self._places: dict[Block, tuple[Lot, int]] = {}  # in order of arrival
         self._rows: list[list[Block | None]] = []
         self._sizes: list[int] = []  # without gaps
+
+    def __len__(self) -> int:
+        return len(self._places)
+
+    def __contains__(self, block: Block) -> bool:
+        return block in self._places
 
     def add(self, block: Block, lot: Lot) -> None:
         if (shift := lot.rank.bit_length() - BAND_BITS) > self._shift:
@@ -76,3 +87,49 @@ class Strata(Generic[Block]):
     def _append(self, row: list[Block | None], block: Block, lot: Lot) -> None:
         self._places[block] = lot, len(row)
         row.append(block)
+
+
+class DrawOrder(Generic[Block]):
+    """The blocks that wait to be drawn from."""
+
+    def __init__(self, random: Random) -> None:
+        self._recent: Strata[Block] = Strata(random)
+        self._overdue: Strata[Block] = Strata(random)
+        self._overdue_before = -inf
+        # The heap holds serial numbers, since an entry that outlives its block must not keep that in memory.
+        self._by_age: list[tuple[float, int]] = []
+        self._serials: dict[Block, int] = {}
+        self._blocks: dict[int, tuple[Block, Lot, float]] = {}
+        self._counter = count()
+
+    def add(self, block: Block, lot: Lot, born: float) -> None:
+        if born < self._overdue_before:
+            return self._overdue.add(block, lot)
+        self._recent.add(block, lot)
+        self._serials[block] = serial = next(self._counter)
+        self._blocks[serial] = block, lot, born
+        heappush(self._by_age, (born, serial))
+        if len(self._by_age) > 2 * len(self._blocks) + 64:
+            self._by_age = sorted((born, serial) for serial, (_, _, born) in self._blocks.items())
+
+    def discard(self, block: Block) -> None:
+        if block in self._overdue:
+            self._overdue.remove(block)
+        elif block in self._recent:
+            self._recent.remove(block)
+            del self._blocks[self._serials.pop(block)]
+
+    def take(self) -> Block:
+        """Call while there is one."""
+        block = (self._overdue or self._recent).pick()
+        self.discard(block)
+        return block
+
+    def hurry(self, born_before: float) -> None:
+        """Blocks that were born before this time are overdue."""
+        self._overdue_before = born_before
+        while self._by_age and self._by_age[0][0] < born_before:
+            if waiting := self._blocks.get(heappop(self._by_age)[1]):
+                block, lot, _ = waiting
+                self.discard(block)
+                self._overdue.add(block, lot)

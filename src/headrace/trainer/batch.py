@@ -96,6 +96,11 @@ class Samples:
         return self._each([part.fresh for part in self._parts], np.bool_)
 
     @cached_property
+    def chance(self) -> NDArray[np.float64]:
+        """That each sample had of being kept. A mean weighted by its inverse is that of all that was put."""
+        return self._each([part.chance for part in self._parts], np.float64)
+
+    @cached_property
     @outside_modes
     def index(self) -> NDArray[np.int64]:
         spans = [part.span for part in self._parts]

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from headrace.core.bounds import Amount, Int31, Natural
+from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.tickets import Span
 
@@ -28,6 +28,7 @@ class Block(Cargo):
     hop: Int31  # the receiver's: 1 when it comes from a feeder
     age_s: Amount
     direct: bool = False  # its feeder goes round every stager, so it need not be dealt
+    chance: Chance = 1.0  # that each sample had of being kept so far
 
 
 class Taken(Message):

@@ -33,6 +33,7 @@ class Part(Struct, array_like=True, gc=False):
     span: Span
     fresh: bool
     extents: list[tuple[int, int]]  # (start, stop) of each column
+    chance: float = 1.0  # that each sample had of being kept
 
 
 class Deal(Message):
