@@ -1,0 +1,198 @@
+------------------------------ MODULE Recovery ------------------------------
+(* What lies between rounds: the vote on a version's digest, replicas, commits, restores and terms.
+
+   Round.tla has the inside of a round. Here it is one step, which needs one replica with the agreed digest.
+   A state is the set of the updates that made it, with a mark if it went wrong, and a digest is the state
+   itself. The vote may go to any replica and a restore may begin at any time, which covers every timer.
+
+   Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
+EXTENDS Integers, Sequences, FiniteSets
+
+CONSTANTS Replicas, MaxVersion, MaxCommits,
+          Faults, MaxFaults,  \* which kinds of fault may happen, and how many in all
+          Bug
+
+VARIABLES log,       \* in etcd: the decision of each version from 1
+          recorded,  \* in etcd: the latest version's digest, or None until that is known
+          commits,   \* in etcd is only the last; version 0 is the first
+          keepers,   \* by term; the last is in charge, and the others do not know that they are not
+          replica,
+          named,     \* for the invariants: each <<version, state>> that was recorded, built on, saved or copied
+          moves,     \* for the invariants: each kind of step that a replica has made
+          faults
+
+etcd == <<log, recorded, commits>>
+vars == <<etcd, keepers, replica, named, moves, faults>>
+
+Guard(name, condition) == Bug = name \/ condition
+Fault(kind) == kind \in Faults /\ faults < MaxFaults /\ faults' = faults + 1
+FaultIf(condition, kind) == IF condition THEN Fault(kind) ELSE UNCHANGED faults
+
+Term == Len(keepers)
+Last(sequence) == sequence[Len(sequence)]
+
+Fresh == {}
+None == {-99}
+Spoiled(state) == state \cup {-1}
+NoSnapshot == [version |-> -1, state |-> None, copies |-> 0]
+
+\* `version`, `recorded` and `commit` are its copy of etcd's head, and `entered` is the commit on its way there.
+NewKeeper == [version |-> Len(log), recorded |-> recorded, commit |-> Last(commits), entered |-> Last(commits),
+              voted |-> None, storing |-> NoSnapshot, restoring |-> NoSnapshot, swap |-> <<>>]
+
+Init ==
+    /\ log = <<>> /\ recorded = Fresh /\ commits = <<[version |-> 0, state |-> Fresh, copies |-> 2]>>
+    /\ keepers = <<NewKeeper>>
+    \* `state` is what it has, and `digest` what it believes that it has.
+    /\ replica = [r \in Replicas |-> [version |-> 0, state |-> Fresh, digest |-> Fresh]]
+    /\ named = {<<0, Fresh>>} /\ moves = {} /\ faults = 0
+
+IsRestore(v) == v > 0 /\ log[v].restores >= 0
+
+\* A version's digest is on record in the head while it is the latest, and then in the next decision.
+OnRecord(v) == IF v = Len(log) THEN recorded ELSE log[v + 1].base
+
+-----------------------------------------------------------------------------
+(* Replicas. *)
+
+Intact(r) == replica[r].state = replica[r].digest
+
+Apply(r) ==
+    \E v \in 1..Len(log), right \in BOOLEAN :
+        LET me == replica[r]
+            state == IF right THEN me.state \cup {v} ELSE Spoiled(me.state \cup {v})
+        IN  /\ ~IsRestore(v)
+            /\ Guard("applies_out_of_turn", v = me.version + 1)
+            /\ Guard("applies_to_another_state", me.digest = log[v].base) /\ Guard("applies_unchecked", Intact(r))
+            /\ FaultIf(~right, "misstep")
+            /\ replica' = [replica EXCEPT ![r] = [version |-> v, state |-> state, digest |-> state]]
+            /\ named' = named \cup {<<me.version, me.state>>}
+            /\ moves' = moves \cup {IF v = me.version + 1 THEN "step" ELSE "gap"}
+            /\ UNCHANGED <<etcd, keepers>>
+
+Corrupt(r) ==
+    /\ Fault("corrupt") /\ replica' = [replica EXCEPT ![r].state = Spoiled(@)]
+    /\ UNCHANGED <<etcd, keepers, named, moves>>
+
+\* A stager gives a snapshot out only if the trainer has checked it, and its digest is the one on record.
+CanDonate(r) ==
+    /\ Guard("donates_unchecked", Intact(r))
+    /\ Guard("donates_off_the_record", replica[r].digest = OnRecord(replica[r].version))
+
+\* From a peer or, after a restore, from the checkpoint. A replica that is behind or wrong starts again so.
+Load(r) ==
+    LET restored == {<<v, log[v].state>> : v \in {v \in 1..Len(log) : IsRestore(v)}}
+        donated == {<<replica[d].version, replica[d].state>> : d \in {d \in Replicas \ {r} : CanDonate(d)}}
+    IN  \E snapshot \in restored \cup donated :
+        /\ Guard("loads_an_older_version", snapshot[1] >= replica[r].version)
+        /\ replica' = [replica EXCEPT ![r] =
+                        [version |-> snapshot[1], state |-> snapshot[2], digest |-> snapshot[2]]]
+        /\ named' = named \cup {snapshot}
+        /\ moves' = IF snapshot[1] < replica[r].version THEN moves \cup {"back"} ELSE moves
+        /\ UNCHANGED <<etcd, keepers, faults>>
+
+-----------------------------------------------------------------------------
+(* The keeper of term k. Whatever reaches etcd is one swap, which only the last term can win. *)
+
+Deciding(k) == keepers[k].swap # <<>>
+Agreed(k) == IF keepers[k].recorded # None /\ Bug # "votes_over_the_record" THEN keepers[k].recorded
+             ELSE keepers[k].voted
+
+Vote(k) ==
+    \E r \in Replicas :
+        /\ replica[r].version = keepers[k].version /\ (Agreed(k) = None \/ Bug = "votes_twice")
+        /\ keepers' = [keepers EXCEPT ![k].voted = replica[r].digest]
+        /\ UNCHANGED <<etcd, replica, named, moves, faults>>
+
+Record(k) ==
+    /\ k = Term /\ recorded = None /\ keepers[k].voted # None
+    /\ recorded' = keepers[k].voted /\ keepers' = [keepers EXCEPT ![k].recorded = keepers[k].voted]
+    /\ named' = named \cup {<<Len(log), keepers[k].voted>>}
+    /\ UNCHANGED <<log, commits, replica, moves, faults>>
+
+Propose(k) ==
+    /\ keepers[k].version < MaxVersion /\ ~Deciding(k)
+    /\ \E r \in Replicas : replica[r].version = keepers[k].version /\ replica[r].digest = Agreed(k) /\ Intact(r)
+    /\ keepers' = [keepers EXCEPT ![k].swap = <<[restores |-> -1, base |-> Agreed(k), state |-> None]>>]
+    /\ UNCHANGED <<etcd, replica, named, moves, faults>>
+
+Decide(k) ==
+    /\ Deciding(k) /\ k = Term
+    /\ LET decision == keepers[k].swap[1] IN
+        /\ log' = Append(log, decision) /\ recorded' = decision.state
+        /\ named' = named \cup {IF decision.restores < 0 THEN <<Len(log), decision.base>>
+                                ELSE <<Len(log) + 1, decision.state>>}
+        /\ keepers' = [keepers EXCEPT ![k].version = @ + 1, ![k].recorded = decision.state, ![k].voted = None,
+                                      ![k].swap = <<>>, ![k].restoring = IF decision.restores < 0 THEN @ ELSE NoSnapshot]
+    /\ UNCHANGED <<commits, replica, moves, faults>>
+
+IsNew(k, snapshot) ==
+    /\ snapshot.version <= keepers[k].version
+    /\ Guard("commits_an_older_version", snapshot.version > keepers[k].entered.version)
+    /\ Guard("commits_an_undone_version", \A v \in 1..keepers[k].version : IsRestore(v) => snapshot.version > v)
+    /\ Guard("commits_while_restoring", keepers[k].restoring = NoSnapshot)
+
+TakeSnapshot(k) ==
+    \E r \in Replicas :
+        LET snapshot == [version |-> replica[r].version, state |-> replica[r].state, copies |-> 1] IN
+        /\ Len(commits) <= MaxCommits /\ keepers[k].storing = NoSnapshot /\ keepers[k].entered = keepers[k].commit
+        /\ CanDonate(r) /\ IsNew(k, snapshot)
+        /\ keepers' = [keepers EXCEPT ![k].storing = snapshot]
+        /\ UNCHANGED <<etcd, replica, named, moves, faults>>
+
+\* A second keeper has synced the file. Much may have happened meanwhile, so the snapshot is judged again.
+Enter(k) ==
+    LET stored == [keepers[k].storing EXCEPT !.copies = IF Bug = "commits_one_copy" THEN 1 ELSE 2] IN
+    /\ keepers[k].storing # NoSnapshot
+    /\ keepers' = [keepers EXCEPT ![k].storing = NoSnapshot,
+                                  ![k].entered = IF Guard("judges_a_snapshot_once", IsNew(k, stored)) THEN stored ELSE @]
+    /\ UNCHANGED <<etcd, replica, named, moves, faults>>
+
+Commit(k) ==
+    LET commit == keepers[k].entered IN
+    /\ commit # keepers[k].commit /\ Guard("commits_unfenced", k = Term)
+    /\ commits' = Append(commits, commit) /\ keepers' = [keepers EXCEPT ![k].commit = commit]
+    /\ named' = named \cup {<<commit.version, commit.state>>}
+    /\ UNCHANGED <<log, recorded, replica, moves, faults>>
+
+\* First the checkpoint is read, which takes time.
+BeginRestore(k) ==
+    /\ keepers[k].restoring = NoSnapshot /\ keepers[k].version \in 1..MaxVersion - 1 /\ Fault("restore")
+    /\ Guard("restores_past_a_commit", keepers[k].entered = keepers[k].commit)
+    /\ keepers' = [keepers EXCEPT ![k].restoring = keepers[k].commit]
+    /\ UNCHANGED <<etcd, replica, named, moves>>
+
+EndRestore(k) ==
+    LET commit == keepers[k].restoring IN
+    /\ commit # NoSnapshot /\ ~Deciding(k)
+    /\ \/ keepers' = [keepers EXCEPT ![k].restoring = NoSnapshot]  \* a replica has come back
+       \/ /\ keepers[k].version < MaxVersion
+          /\ keepers' = [keepers EXCEPT ![k].swap =
+                            <<[restores |-> commit.version, base |-> None, state |-> commit.state]>>]
+    /\ UNCHANGED <<etcd, replica, named, moves, faults>>
+
+TakeOver ==
+    /\ Fault("takeover") /\ keepers' = Append(keepers, NewKeeper)
+    /\ UNCHANGED <<etcd, replica, named, moves>>
+
+Next ==
+    \/ \E r \in Replicas : Apply(r) \/ Corrupt(r) \/ Load(r)
+    \/ \E k \in 1..Term : \/ Vote(k) \/ Record(k) \/ Propose(k) \/ Decide(k)
+                          \/ TakeSnapshot(k) \/ Enter(k) \/ Commit(k) \/ BeginRestore(k) \/ EndRestore(k)
+    \/ TakeOver
+
+-----------------------------------------------------------------------------
+(* Invariants. *)
+
+OneStateAVersion == \A a, b \in named : a[1] = b[1] => a[2] = b[2]
+
+Gapless == moves \subseteq {"step"}
+
+RECURSIVE History(_)
+History(v) == {v} \cup IF v = 0 THEN {} ELSE History(IF IsRestore(v) THEN log[v].restores ELSE v - 1)
+
+CommitsLast ==
+    \A n \in 1..Len(commits) :
+        /\ commits[n].copies >= 2 /\ commits[n].version \in History(Len(log))
+        /\ n > 1 => commits[n].version > commits[n - 1].version
+=============================================================================
