@@ -182,16 +182,16 @@ Next ==
     \/ TakeOver
 
 -----------------------------------------------------------------------------
-(* Invariants. *)
+(* The invariants, numbered as in docs/protocol.md, or after the promise that they are part of. *)
 
-OneStateAVersion == \A a, b \in named : a[1] = b[1] => a[2] = b[2]
+I3_OneStateAVersion == \A a, b \in named : a[1] = b[1] => a[2] = b[2]
 
-Gapless == moves \subseteq {"step"}
+P3_Gapless == moves \subseteq {"step"}
 
 RECURSIVE History(_)
 History(v) == {v} \cup IF v = 0 THEN {} ELSE History(IF IsRestore(v) THEN log[v].restores ELSE v - 1)
 
-CommitsLast ==
+P4_CommitsLast ==
     \A n \in 1..Len(commits) :
         /\ commits[n].copies >= 2 /\ commits[n].version \in History(Len(log))
         /\ n > 1 => commits[n].version > commits[n - 1].version

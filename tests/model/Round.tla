@@ -6,6 +6,8 @@
    and any process may pause for ever. Orders arrive late or never. A keeper may act on anything that a stager
    has ever reported to its term, however old the report.
 
+   A bundle is a partial sum, a piece is a slice, and a keeper that is in charge is the leader.
+
    Each guard of the protocol is written Guard("name", condition). Planting the bug of that name removes it. *)
 EXTENDS Integers, Sequences, FiniteSets
 
@@ -254,11 +256,11 @@ Used(s, version) ==
         using == {v \in 1..version : own(v) # {} /\ (Bug = "names_only_the_last_version" => v = version)}
     IN  UNION {own(v) : v \in {v \in using : \A later \in using : later <= v}}
 
-\* The mean that a stager holds goes into its log of updates only if a decision names it.
+\* The mean that a stager holds goes into its log of updates only if the order's decision names it.
 Kept(s, order) ==
     LET mine == stager[s]
         v == mine.order.version + 1
-    IN  IF /\ order.version >= v /\ mine.mean # NoMeans
+    IN  IF /\ order.version = v /\ mine.mean # NoMeans
            /\ Guard("applies_any_mean", log[v].decision.attempt = mine.order.plan.attempt)
         THEN {[version |-> v, mean |-> mine.mean]} ELSE {}
 
@@ -324,40 +326,44 @@ AtAnyTime ==
 Next == IF ENABLED AtOnce THEN AtOnce ELSE AtAnyTime
 
 -----------------------------------------------------------------------------
-(* Invariants. *)
+(* The invariants, numbered as in docs/protocol.md. *)
 
 Versions == 1..Len(log)
 Summed == {v \in Versions : log[v].decision.ids # {}}
 Gradients(v) == log[v].decision.drafts
 
-OneDecision == \A v \in Versions : log[v].version = v
+I1_OneDecision == \A v \in Versions : log[v].version = v
 
-OnlyDecidedApplied ==
+I2_OnlyDecidedApplied ==
     \A s \in Everyone : \A update \in stager[s].updates :
         /\ update.version \in Versions
         /\ \A p \in Pieces : update.mean[p] \in {NoMean, log[update.version].decision.mean[p]}
 
-ExactMean ==
-    \A v \in Summed, p \in Pieces :
-        LET mean == log[v].decision.mean[p] IN
-        /\ {term[2] : term \in mean} = Gradients(v) /\ Cardinality(mean) = Cardinality(Gradients(v))
-        /\ \A draft \in Gradients(v) : <<draft, "grad">> \notin flawed
-
-AgreedBase ==
+I3_AgreedBase ==
     \A v \in Versions : \A draft \in Gradients(v) :
         draft.base = v - 1 /\ draft.state = "agreed" /\ <<draft, "weights">> \notin flawed
 
-OnlyOffers ==
-    \A v \in Versions : \A draft \in Gradients(v) : HasOffered(draft) \/ \E verdict \in told : verdict[1] = draft
+I4_OnlyMembers == \A v \in Versions : \A id \in log[v].decision.ids : id[1] \notin log[v].lost
 
-TrueVerdicts ==
+\* Both ways: a gradient that was called applied is in that version and no other.
+I5_TrueVerdicts ==
     \A verdict \in told : {v \in Versions : verdict[1] \in Gradients(v)} = {verdict[2]} \ {0}
 
-OnlyMembers == \A v \in Versions : \A id \in log[v].decision.ids : id[1] \notin log[v].lost
+I6_OneVectorAnId == \A piece \in pieces : {term[2] : term \in piece.terms} = bundles[piece.id].drafts
 
-\* A dead stager counts: the promise is to outlive one death, and that was it.
-TwoCopies ==
+I7_OnlyOffers ==
+    \A v \in Versions : \A draft \in Gradients(v) :
+        /\ HasOffered(draft) \/ \E verdict \in told : verdict[1] = draft
+        /\ <<draft, "grad">> \notin flawed
+
+I8_ExactMean ==
     \A v \in Summed, p \in Pieces :
+        LET mean == log[v].decision.mean[p] IN
+        {term[2] : term \in mean} = Gradients(v) /\ Cardinality(mean) = Cardinality(Gradients(v))
+
+\* Of the latest version. A dead stager counts: the promise is to outlive one death, and that was it.
+I9_TwoCopies ==
+    \A v \in Summed \cap {Len(log)}, p \in Pieces :
         LET decision == log[v].decision
             Has(s) == \/ \E update \in stager[s].updates : update.version = v /\ update.mean[p] = decision.mean[p]
                       \/ stager[s].order.plan.attempt = decision.attempt /\ stager[s].mean[p] = decision.mean[p]

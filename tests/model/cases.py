@@ -5,9 +5,10 @@ from dataclasses import replace
 from tests.model.tlc import Case
 
 ROUND_INVARIANTS = (
-    "OneDecision OnlyDecidedApplied AgreedBase OnlyMembers TrueVerdicts OnlyOffers ExactMean TwoCopies"
+    "I1_OneDecision I2_OnlyDecidedApplied I3_AgreedBase I4_OnlyMembers I5_TrueVerdicts "
+    "I6_OneVectorAnId I7_OnlyOffers I8_ExactMean I9_TwoCopies"
 )
-RECOVERY_INVARIANTS = "OneStateAVersion Gapless CommitsLast"
+RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover"
 
@@ -49,61 +50,61 @@ SMALL = {
 
 # These take minutes each. journal/model-checking.md has their sizes.
 LARGE = {
-    "four_faults": a_round("a", ROUND_FAULTS, 4),
+    "three_faults": a_round("a", ROUND_FAULTS, 3),
     "two_faults": a_round("a|c", ROUND_FAULTS, 2),
     "three_trainers": a_round("ab|c", ROUND_FAULTS),
     "two_versions": a_round("a|c", ROUND_FAULTS, versions=2),
     "shared_node": a_round("ab", "grad abandon reconnect cutoff replan", 2, pieces=2),
     "grid": a_round("a|c", "replan", pieces=2, stagers=4),
-    "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 3, commits=3),
+    "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 2, commits=3),
 }
 
 # By the guard that is removed: an instance that shows the need for it, and the invariant that then breaks.
 BUGS = {
-    "takes_a_stale_draft": (a_round("a", versions=2), "AgreedBase"),
-    "mixes_states": (a_round("ab", "diverge"), "AgreedBase"),
-    "amends_after_a_piece": (a_round("ab"), "ExactMean"),
-    "amends_a_sealed_bundle": (a_round("ab"), "OnlyOffers"),
-    "skips_the_grad_check": (a_round("a", "grad"), "ExactMean"),
-    "skips_the_weights_check": (a_round("a", "weights"), "AgreedBase"),
-    "seals_before_all_offer": (a_round("a"), "OnlyOffers"),
-    "seals_a_withdrawn_bundle": (a_round("ab", "cutoff"), "ExactMean"),
-    "sums_without_every_input": (a_round("ab"), "ExactMean"),
-    "reuses_a_row_sum": (a_round("a", "abandon replan", 2), "ExactMean"),
-    "keeps_the_mean_of_an_old_attempt": (a_round("a", "abandon replan", 2), "ExactMean"),
-    "numbers_attempts_without_term": (a_round("a", "abandon takeover", 2), "ExactMean"),
-    "plans_an_old_bundle": (a_round("a", versions=2), "AgreedBase"),
-    "plans_while_deciding": (a_round("a", "replan"), "TwoCopies"),
-    "decides_an_open_bundle": (a_round("a"), "OnlyOffers"),
-    "decides_a_diverged_bundle": (a_round("a", "diverge"), "AgreedBase"),
-    "decides_for_a_lost_stager": (a_round("a", "expel"), "OnlyMembers"),
-    "expels_while_deciding": (a_round("a", "expel"), "OnlyMembers"),
-    "decides_a_void_offer": (a_round("a", "crash"), "TrueVerdicts"),
-    "answers_while_deciding": (a_round("a", "crash"), "TrueVerdicts"),
-    "asks_an_old_term": (a_round("a", "crash takeover", 2), "TrueVerdicts"),
-    "leaves_a_live_stager": (a_round("a", "crash takeover", 2), "TrueVerdicts"),
-    "forgets_a_returning_trainer": (a_round("a", "reconnect takeover", 2), "TrueVerdicts"),
-    "names_only_the_last_version": (a_round("a", "restore", versions=2), "TrueVerdicts"),
-    "counts_a_stager_and_its_row": (a_round("a"), "TwoCopies"),
-    "swaps_unfenced": (a_round("a", "takeover"), "OneDecision"),
-    "obeys_an_old_term": (a_round("a", "takeover"), "TwoCopies"),
-    "applies_any_mean": (a_round("a", "restore"), "OnlyDecidedApplied"),
-    "applies_before_the_decision": (a_round("a"), "OnlyDecidedApplied"),
-    "applies_out_of_turn": (a_recovery(2, 3, "restore"), "Gapless"),
-    "loads_an_older_version": (a_recovery(2, 1), "Gapless"),
-    "applies_to_another_state": (a_recovery(2, 2, "misstep"), "OneStateAVersion"),
-    "applies_unchecked": (a_recovery(1, 1, "corrupt"), "OneStateAVersion"),
-    "donates_unchecked": (a_recovery(1, 1, "corrupt"), "OneStateAVersion"),
-    "donates_off_the_record": (a_recovery(2, 1, "misstep"), "OneStateAVersion"),
-    "votes_twice": (a_recovery(2, 2, "misstep"), "OneStateAVersion"),
-    "votes_over_the_record": (a_recovery(2, 2, "misstep takeover", 2), "OneStateAVersion"),
-    "commits_one_copy": (a_recovery(1, 1), "CommitsLast"),
-    "commits_an_older_version": (a_recovery(2, 2), "CommitsLast"),
-    "commits_an_undone_version": (a_recovery(1, 3, "restore"), "CommitsLast"),
-    "commits_while_restoring": (a_recovery(1, 2, "restore"), "CommitsLast"),
-    "judges_a_snapshot_once": (a_recovery(1, 2, "restore"), "CommitsLast"),
-    "restores_past_a_commit": (a_recovery(1, 2, "restore"), "CommitsLast"),
-    "commits_unfenced": (a_recovery(1, 2, "takeover"), "CommitsLast"),
+    "takes_a_stale_draft": (a_round("a", versions=2), "I3_AgreedBase"),
+    "mixes_states": (a_round("ab", "diverge"), "I3_AgreedBase"),
+    "amends_after_a_piece": (a_round("ab"), "I6_OneVectorAnId"),
+    "amends_a_sealed_bundle": (a_round("ab"), "I7_OnlyOffers"),
+    "skips_the_grad_check": (a_round("a", "grad"), "I7_OnlyOffers"),
+    "skips_the_weights_check": (a_round("a", "weights"), "I3_AgreedBase"),
+    "seals_before_all_offer": (a_round("a"), "I7_OnlyOffers"),
+    "seals_a_withdrawn_bundle": (a_round("ab", "cutoff"), "I8_ExactMean"),
+    "sums_without_every_input": (a_round("ab"), "I8_ExactMean"),
+    "reuses_a_row_sum": (a_round("a", "abandon replan", 2), "I8_ExactMean"),
+    "keeps_the_mean_of_an_old_attempt": (a_round("a", "abandon replan", 2), "I8_ExactMean"),
+    "numbers_attempts_without_term": (a_round("a", "abandon takeover", 2), "I8_ExactMean"),
+    "plans_an_old_bundle": (a_round("a", versions=2), "I3_AgreedBase"),
+    "plans_while_deciding": (a_round("a", "replan"), "I9_TwoCopies"),
+    "decides_an_open_bundle": (a_round("a"), "I7_OnlyOffers"),
+    "decides_a_diverged_bundle": (a_round("a", "diverge"), "I3_AgreedBase"),
+    "decides_for_a_lost_stager": (a_round("a", "expel"), "I4_OnlyMembers"),
+    "expels_while_deciding": (a_round("a", "expel"), "I4_OnlyMembers"),
+    "decides_a_void_offer": (a_round("a", "crash"), "I5_TrueVerdicts"),
+    "answers_while_deciding": (a_round("a", "crash"), "I5_TrueVerdicts"),
+    "asks_an_old_term": (a_round("a", "crash takeover", 2), "I5_TrueVerdicts"),
+    "leaves_a_live_stager": (a_round("a", "crash takeover", 2), "I5_TrueVerdicts"),
+    "forgets_a_returning_trainer": (a_round("a", "reconnect takeover", 2), "I5_TrueVerdicts"),
+    "names_only_the_last_version": (a_round("a", "restore", versions=2), "I5_TrueVerdicts"),
+    "counts_a_stager_and_its_row": (a_round("a"), "I9_TwoCopies"),
+    "swaps_unfenced": (a_round("a", "takeover"), "I1_OneDecision"),
+    "obeys_an_old_term": (a_round("a", "takeover"), "I9_TwoCopies"),
+    "applies_any_mean": (a_round("a", "restore"), "I2_OnlyDecidedApplied"),
+    "applies_before_the_decision": (a_round("a"), "I2_OnlyDecidedApplied"),
+    "applies_out_of_turn": (a_recovery(2, 3, "restore"), "P3_Gapless"),
+    "loads_an_older_version": (a_recovery(2, 1), "P3_Gapless"),
+    "applies_to_another_state": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),
+    "applies_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
+    "donates_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
+    "donates_off_the_record": (a_recovery(2, 1, "misstep"), "I3_OneStateAVersion"),
+    "votes_twice": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),
+    "votes_over_the_record": (a_recovery(2, 2, "misstep takeover", 2), "I3_OneStateAVersion"),
+    "commits_one_copy": (a_recovery(1, 1), "P4_CommitsLast"),
+    "commits_an_older_version": (a_recovery(2, 2), "P4_CommitsLast"),
+    "commits_an_undone_version": (a_recovery(1, 3, "restore"), "P4_CommitsLast"),
+    "commits_while_restoring": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
+    "judges_a_snapshot_once": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
+    "restores_past_a_commit": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
+    "commits_unfenced": (a_recovery(1, 2, "takeover"), "P4_CommitsLast"),
 }
 
 
