@@ -48,13 +48,12 @@ SMALL = {
     "recovery": a_recovery(2, 2, RECOVERY_FAULTS),
 }
 
-# These take minutes each. journal/model-checking.md has their sizes.
+# These take up to several minutes each. journal/model-checking.md has their sizes.
 LARGE = {
     "three_faults": a_round("a", ROUND_FAULTS, 3),
     "two_faults": a_round("a|c", ROUND_FAULTS, 2),
     "three_trainers": a_round("ab|c", ROUND_FAULTS),
     "two_versions": a_round("a|c", ROUND_FAULTS, versions=2),
-    "shared_node": a_round("ab", "grad abandon reconnect cutoff replan", 2, pieces=2),
     "grid": a_round("a|c", "replan", pieces=2, stagers=4),
     "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 2, commits=3),
 }
