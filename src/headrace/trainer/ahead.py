@@ -17,6 +17,7 @@ Any thread may call the methods here, but only one at a time. The background thr
 
 import threading
 from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -37,6 +38,7 @@ from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.shadow import (
     LARGE_BYTES,
     WEIGHTS,
+    Flipped,
     Hashed,
     Original,
     Settings,
@@ -159,14 +161,47 @@ class StepAhead:
             self._attempt = None
             raise
 
-    def flip(self) -> None:
-        """Call it right after `finish`."""
+    def flip(self, user_code_follows: bool) -> None:
+        """Call it right after `finish`.
+
+        The user's code could write through a view unseen. So if any runs before the next digest, that reads
+        the tensors that have views again.
+        """
         self.void()
+        flipped: list[Flipped] = []
         for shadow, used in zip(self._shadows, self._used, strict=True):
             if used:
                 with shadow.lock:
-                    self._flipped += shadow.flip(self._optimizer)
+                    flipped += shadow.flip(self._optimizer)
+        self._copy_in([(each.tensor.detach(), each.to_copy) for each in flipped if each.to_copy is not None])
+        optimizer = self._optimizer
+        if (
+            user_code_follows
+            or optimizer._optimizer_state_dict_pre_hooks
+            or optimizer._optimizer_state_dict_post_hooks
+        ):
+            flipped = [each for each in flipped if each.to_copy is None]
+        self._flipped = [(each.tensor, Hashed.of(each.tensor, each.hash)) for each in flipped]
         vars(self._optimizer)["_opt_called"] = True  # or a scheduler would warn that it was stepped first
+
+    def _copy_in(self, pairs: list[tuple[Tensor, Tensor]]) -> None:
+        """The next batch waits for these copies, so the stepping threads share them with the caller."""
+        left = deque(pairs)
+
+        def copy() -> None:
+            with suppress(IndexError):  # none is left
+                while True:
+                    target, source = left.popleft()
+                    target.copy_(source)
+
+        helpers = []
+        with suppress(RuntimeError):  # the replica is closed or the process is exiting
+            helpers += [self._steppers.submit(copy) for _ in range(min(STEPPING_THREADS, len(pairs) - 1))]
+        try:
+            copy()
+        finally:
+            for helper in helpers:
+                helper.result()
 
     def void(self) -> None:
         """Forget the attempt and the last digest, because the state is about to change."""

@@ -199,7 +199,7 @@ class TorchReplica:
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         with optimizing.random_numbers_from(seed):
             if self._ahead:
-                self._ahead.flip()
+                self._ahead.flip(user_code_follows=self._scheduler is not None or bool(self._extras))
             else:
                 self._step_optimizer(vector)
             with self._ahead.watching() if self._ahead else nullcontext():
@@ -370,7 +370,7 @@ class TorchReplica:
                 self.load(self.save())
             if ahead:
                 ahead.finish(known[step:], token=0)
-                ahead.flip()
+                ahead.flip(user_code_follows=True)
             else:
                 self._step_optimizer(known[step:])
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
@@ -393,7 +393,7 @@ class TorchReplica:
             raise refusal from error
         self._step_optimizer(mean)
         whole = self.device.digest(self._digested())
-        ahead.flip()  # writes over that result with its own
+        ahead.flip(user_code_follows=True)  # writes over that result with its own
         self._gradients.flags_in(mean)[:] = 0
         self._step_optimizer(mean)  # with no gradients, which must change nothing
         if self.device.digest(self._digested()) != whole:

@@ -57,6 +57,14 @@ class Hashed(NamedTuple):
         return self.address == tensor.data_ptr() and self.changes == tensor._version
 
 
+class Flipped(NamedTuple):
+    """A large live tensor, and the hash of its stepped value."""
+
+    tensor: Tensor
+    hash: int
+    to_copy: Tensor | None  # that value, if the tensor has other views and so does not hold it yet
+
+
 class Original:
     """A parameter's entries as a digest found them."""
 
@@ -143,8 +151,8 @@ class Shadow:
                     large[key] = self._entries[key]
         self._hashes = dict(zip(large, hash_tensors([*large.values()]), strict=True))
 
-    def flip(self, optimizer: Optimizer) -> list[tuple[Tensor, Hashed]]:
-        """Make the stepped values live. Returns the hashes of those tensors that nobody else has a view of.
+    def flip(self, optimizer: Optimizer) -> list[Flipped]:
+        """Make the stepped values live, except for the large copies, which the caller makes.
 
         Every live tensor stays the same object. One that has other views, as when the loop has kept a
         `state_dict`, is written to in place, so that those views follow it as after an ordinary step.
@@ -157,7 +165,9 @@ class Shadow:
             elif key in self._hashes and _holders(old) == _SOLE_HOLDER:
                 old.data, new.data = new.data, old.data
                 torch.autograd.graph.increment_version(old)
-                flipped.append((old, Hashed.of(old, self._hashes[key])))
+                flipped.append(Flipped(old, self._hashes[key], None))
+            elif key in self._hashes:
+                flipped.append(Flipped(old, self._hashes[key], new))
             else:
                 old.detach().copy_(new)
             state[key] = old
