@@ -174,14 +174,16 @@ class Rounds:
             return False
         if self._round.base != self.version:  # version 0 is made by its commit, and not by a round
             self._open()
+        # The routes may still include a stager that has just fallen silent, but its news is out of date.
+        silent = roster.silent()
         survey = Surveyed(
-            self.statuses(),
+            [status for status in self.statuses() if status.stager not in silent],
             self.routes,
             roster.members,
             scribe.head.state,
             roster.patience_s,
             roster.answer_s,
-            alone=len(roster.seen) - len(self.quiet | roster.silent()) <= 1,
+            alone=len(roster.seen) - len(self.quiet | silent) <= 1,
             rows_are_whole=not self._outcasts.lately(now),
         )
         return self._step(survey)

@@ -116,6 +116,7 @@ class Round:
         self._sealed: list[Bundle] = []  # those of the plan, as last surveyed
         self._void: dict[int, int] = {}  # by trainer: its offers up to this one never count
         self._due_at: dict[int, float] = {}  # by partial sum
+        self._owed: set[int] = set()  # partial sums with a trainer whose last gradient missed
         self._usual_due_at: float | None = None
         self._grace_s = least_grace_s
         self._offered = 0
@@ -172,7 +173,10 @@ class Round:
         current = [status for status in survey.statuses if status.version == self.base]
         if not any(status.bundles or status.announced for status in current):
             return self._drop_plan()
-        if not self.vote.count(survey.statuses, survey.recorded_state, survey.patience_s, now):
+        # I3: the first trainer to begin may be the wrong one, so all votes are awaited until an offer.
+        offers = any(status.bundles or any(a.offered for a in status.announced) for status in current)
+        patience_s = survey.patience_s if offers else None
+        if not self.vote.count(survey.statuses, survey.recorded_state, patience_s, now):
             return self._drop_plan()
         candidates = self._candidates(survey)
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []
@@ -229,6 +233,8 @@ class Round:
         least_s = max(self._least_grace_s, survey.answer_s, min(self._redo_s(survey), self.compute_s))
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
         for partial, announced in candidates.open.items():
+            if announced.misses:
+                self._owed.add(partial)
             if announced.due_in_s is not None:
                 self._due_at.setdefault(partial, now + announced.due_in_s)
         due_at = [self._due_at[partial] for partial in candidates.stagers if partial in self._due_at]
@@ -273,8 +279,8 @@ class Round:
             return timely
         newcomers = timely - planned.partials.keys()
         gain_s = self.compute_s * candidates.trainers_in(newcomers) / candidates.trainers_in(planned.partials)
-        # Adding one wastes the sums made so far. One that has just missed is added whatever that costs.
-        owed = any(candidates.open[p].misses for p in newcomers if p in candidates.open)
+        # Adding one wastes the sums made so far. I11: one that has just missed is added whatever that costs.
+        owed = not self._owed.isdisjoint(newcomers)
         worth = planned.progress * self._redo_s(survey) <= max(gain_s, self._least_grace_s)
         return planned.partials.keys() | (newcomers if owed or worth else ())
 

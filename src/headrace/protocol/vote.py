@@ -12,8 +12,11 @@ class Vote:
         self.disputed = False  # it has been a tie, so none of the replicas can be trusted
         self._began_at: float | None = None
 
-    def count(self, statuses: list[Status], recorded: int, patience_s: float, now: float) -> int:
-        """`recorded` is the digest that is already on record, or 0. Returns `state`."""
+    def count(self, statuses: list[Status], recorded: int, patience_s: float | None, now: float) -> int:
+        """`recorded` is the digest that is already on record, or 0. Returns `state`.
+
+        With no `patience_s`, nothing is waiting for the result yet, so only a majority settles it.
+        """
         self.state = recorded or self.state
         if self.state:
             return self.state
@@ -25,11 +28,12 @@ class Vote:
                 votes[state] += count
         if not votes:
             return 0
-        if self._began_at is None:
-            self._began_at = now
         (state, count), *rival = votes.most_common(2)
-        # Replicas that disagree prove that one is wrong, and then the stragglers' votes are worth the wait.
-        waited = now - self._began_at > patience_s + (self._lost_after_s if rival else 0.0)
+        waited = False
+        if patience_s is not None:
+            self._began_at = now if self._began_at is None else self._began_at
+            # Replicas that disagree prove that one is wrong, and then late votes are worth the wait.
+            waited = now - self._began_at > patience_s + (self._lost_after_s if rival else 0.0)
         if 2 * count > voters or votes.total() >= voters or waited:
             self.disputed |= bool(rival) and rival[0][1] == count
             self.state = 0 if self.disputed else state

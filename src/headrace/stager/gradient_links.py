@@ -21,7 +21,7 @@ class GradientLinks(Receiver):
     def __init__(
         self,
         view: View,
-        place: Callable[[Slice, int], Bytes],
+        place: Callable[[Link, Slice, int], Bytes],
         on_message: Callable[[int, Message, Bytes], None],
         on_broken: Callable[[int], None],
     ) -> None:
@@ -47,6 +47,12 @@ class GradientLinks(Receiver):
         for link in self._peers:
             link.cancel(keep)
 
+    def fence(self, link: Link) -> None:
+        """Break a link, even in the middle of a frame. Both ends then send again what it may have lost."""
+        if link in self._peers:
+            link.close()
+            self.on_down(link)
+
     def accept(self, link: Link, peer: int) -> None:
         link.receiver = self
         self._adopt(link, peer)
@@ -71,8 +77,7 @@ class GradientLinks(Receiver):
                 or view.me in stale
                 or (link in self._dialled and peer not in view.members)
             ):
-                link.close()
-                self.on_down(link)
+                self.fence(link)
         # One layout needs a row and a column of links. Any more are left over from earlier layouts.
         groups = view.layout.groups
         crowded = bool(groups) and len(self._current) > len(groups) + len(groups[view.group])
@@ -83,7 +88,7 @@ class GradientLinks(Receiver):
 
     def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
         if isinstance(message, Slice):
-            return self._place(message, nbytes)
+            return self._place(link, message, nbytes)
         return super().place(link, message, nbytes)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:

@@ -94,6 +94,8 @@ class Offers:
         seat.draft, seat.slot = 0, None
         self.loose[seat.trainer] = pending
         self._step(DraftOffered(seat.trainer))
+        if view.order and view.order.cutoff:
+            self._step(Cutoff())
 
     def drop_draft(self, seat: Seat) -> None:
         """The trainer will write no more of it. A draft that it has offered is no longer its own."""
@@ -126,7 +128,7 @@ class Offers:
         self._step(RoundEnded())
 
     def _step(self, event: Event) -> None:
-        view = self._view
+        view, sealed = self._view, len(self.bundles)
         for effect in self._machine.step(event, view.clock()):
             match effect:
                 case Stream(partial):
@@ -142,6 +144,8 @@ class Offers:
                 case Wake(at) if at != self._wake_at:
                     self._wake_at = at
                     view.host.after(at - view.clock(), self._on_wake)
+        if len(self.bundles) > sealed:
+            self._report()
 
     def _on_wake(self) -> None:
         self._wake_at = 0.0
@@ -154,9 +158,10 @@ class Offers:
             self._to_allreduce(Withdraw(bundle.id))
             for pending in self._bundled.pop(bundle.id):
                 self._miss(pending)
-        for trainer in [t for t, pending in self.loose.items() if state and pending.offer.state != state]:
-            self._miss(self.loose.pop(trainer))
-            self._step(DraftDropped(trainer))
+        for trainer, pending in list(self.loose.items()):
+            if state and pending.offer.state != state and trainer in self.loose:  # or it has just been sealed
+                self._miss(self.loose.pop(trainer))
+                self._step(DraftDropped(trainer))
 
     def _seal(self, seal: Seal) -> None:
         group = self._bundled[seal.partial] = [self.loose.pop(trainer) for trainer in seal.trainers]
@@ -172,7 +177,6 @@ class Offers:
         )
         self.bundles.append(bundle)
         self._view.recorder.mark("partial sum sealed")
-        self._report()
 
     def _hit(self, pending: Pending) -> None:
         pending.seat.link.send(Verdict(pending.offer.number, pending.offer.base + 1))

@@ -13,7 +13,7 @@ from functools import partial
 import numpy as np
 
 from headrace.core.columns import Bytes, checksum
-from headrace.core.host import new_id
+from headrace.core.host import NOTHING, Link, new_id
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import ATTEMPT_BITS, Message, Slice
 from headrace.core.records import Decision
@@ -48,7 +48,8 @@ class Result:
     base: int
     vector: Vector
     stored: list[tuple[int, int]] = field(default_factory=list)  # the elements that are there, as they came
-    placed: dict[int, Bytes] = field(default_factory=dict)  # the slices that a link has begun to read into it
+    # Who has begun to write each slice: a link, or with None a sum or a copy. Nobody else may then (I2).
+    placed: dict[int, tuple[Link | None, Bytes]] = field(default_factory=dict)
 
 
 class Reducer:
@@ -148,16 +149,27 @@ class Reducer:
 
     def _start(self, job: Sum, work: Callable[[Sum, Vector, ModelSpec], Summed]) -> None:
         view, model, out = self._view, self._model, job.terms[0]
-        if job.stage == MEAN:
-            out = self._results[job.tag].vector[job.lo : job.hi]
+        result = self._results[job.tag] if job.stage == MEAN else None
+        if result:
+            out = result.vector[job.lo : job.hi]
+            stalled, _ = result.placed.setdefault(job.lo, (None, NOTHING))
+            if (
+                stalled
+            ):  # the rest of its frame, which is not checked until it is whole, must not land on ours
+                self.links.fence(stalled)
         elif len(job.terms) > 1:
             out = view.memory.scratch(out.nbytes).view(model.dtype)
         if view.recorder.on:
             work = partial(self._timed, work)
         if view.uses_threads:
-            view.host.in_thread(partial(work, job, out, model), self.step)
+            view.host.in_thread(partial(work, job, out, model), partial(self._on_summed, result))
         else:
             self.step(work(job, out, model))
+
+    def _on_summed(self, result: Result | None, summed: Summed) -> None:
+        """An attempt that was dropped and opened again has another vector, which this sum did not fill."""
+        if result is None or result is self._results.get(summed.job.tag):
+            self.step(summed)
 
     # Links.
 
@@ -192,7 +204,7 @@ class Reducer:
             return False  # it would displace the slices of real rounds, and never be out of date itself
         return nbytes * model.elements == (message.hi - message.lo) * model.nbytes
 
-    def _place(self, message: Slice, nbytes: int) -> Bytes:
+    def _place(self, link: Link, message: Slice, nbytes: int) -> Bytes:
         """Runs on the link's own thread. A slice of the mean goes straight into the result, if it can.
 
         A frame that a paused peer leaves half sent keeps hold of that vector, so the vector is not used for
@@ -202,7 +214,9 @@ class Reducer:
             return np.empty(nbytes, np.uint8)  # it will be ignored, and its pages may never be touched
         if message.stage == MEAN and (result := self._results.get(message.attempt)):
             place = result.vector[message.lo : message.hi].view(np.uint8)
-            if result.placed.setdefault(message.lo, place) is place:  # or another copy is going there
+            if (
+                result.placed.setdefault(message.lo, (link, place))[1] is place
+            ):  # or another copy is going there
                 return place
         return self._view.memory.scratch(nbytes)
 
@@ -212,7 +226,7 @@ class Reducer:
         elif self._fits(message, len(payload)):
             self._trace_slice(message, "received")
             result = self._results.get(message.attempt)
-            in_place = result is not None and result.placed.get(message.lo) is payload
+            in_place = result is not None and result.placed.get(message.lo, (None, None))[1] is payload
             self.step(Received(peer, message, payload.view(self._model.dtype), in_place))
 
 

@@ -1,0 +1,76 @@
+"""A leader's rounds over one row of stagers whose statuses a test writes by hand."""
+
+from random import Random
+from types import SimpleNamespace
+from typing import Any
+
+import msgspec
+
+from headrace.core.config import Config
+from headrace.core.layout import Layout, Member, ModelSpec
+from headrace.core.messages import Announcement, Status
+from headrace.core.records import Bundle, Contribution, Decision
+from headrace.keeper.rounds import Rounds
+
+STATE, COMPUTE_S = 7, 0.5
+
+
+def status(stager: int, **fields: Any) -> Status:
+    """Of a stager whose one trainer holds version 0, and is expected to offer."""
+    required = {field.name: 0 for field in msgspec.structs.fields(Status) if field.required}
+    usual = {"stager": stager, "trainers": 1, "active": 1, "replicas": 1, "working": 1, "votes": {STATE: 1}}
+    empty = {"announced": [], "bundles": [], "orphans": {}, "waiting": (0, []), "older": []}
+    return Status(**required | usual | empty | {"compute_s": COMPUTE_S} | fields)
+
+
+def computing(stager: int, due_in_s: float = COMPUTE_S, **fields: Any) -> Status:
+    """Its partial sum has the stager's own number as its id."""
+    usual = {"id": stager, "state": STATE, "trainers": 1, "offered": 0, "progress": 0.0, "misses": 0}
+    announced = Announcement(**usual | fields, due_in_s=due_in_s)
+    working = announced.trainers
+    return status(stager, announced=[announced], working=working, votes={announced.state: working})
+
+
+def sealed(stager: int, **fields: Any) -> Status:
+    bundle = Bundle(stager, stager, STATE, [Contribution(stager, 1, 1, 0.0)], 0, 0, b"")
+    return status(stager, working=0, bundles=[bundle], **fields)
+
+
+class Leader:
+    def __init__(self, stagers: int, elements: int = 100, recorded_state: int = STATE) -> None:
+        self.now, self.silent, self.proposed = 0.0, set[int](), []
+        members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
+        scribe = SimpleNamespace(
+            head=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state),
+            published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
+            books=SimpleNamespace(last_applied={}),
+            congested=False,
+            record_state=lambda *_: None,
+            decide=lambda version, *_: self.proposed.append(version),
+        )
+        self._roster = SimpleNamespace(
+            seen={member.id: SimpleNamespace(status=None, member=member) for member in members},
+            members={member.id for member in members},
+            follow=lambda _: None,
+            quiet=lambda: set(self.silent),
+            silent=lambda: set(self.silent),
+            patience_s=0.08,
+            answer_s=0.001,
+            beat_s=0.04,
+        )
+        host = SimpleNamespace(random=Random(0), after=lambda *_: None, wall=lambda: 0.0)
+        self.rounds = Rounds(host, scribe, self._roster, Config(), lambda: self.now, lambda: None)
+
+    def at(self, now: float, *statuses: Status) -> tuple[str, list[int] | None]:
+        """These statuses arrive at that time. Returns the round's phase, and the partial sums in its plan."""
+        self.now = now
+        for each in statuses:
+            self._roster.seen[each.stager].status = each
+        self.rounds.on_statuses(list(statuses))
+        self.rounds.review()
+        plan = self.rounds.plan_for(0)
+        return self.rounds._round.phase.name, plan and sorted(partial for _, partial in plan.bundles)
+
+    def holding(self, stager: int, digest: int = 99) -> Status:
+        """The status of a stager that is sealed and has the whole result of the present plan."""
+        return sealed(stager, attempt=self.rounds.plan_for(0).attempt, update=digest)
