@@ -109,7 +109,8 @@ class KeepsAliases(optim.Optimizer):
             for p in (p for p in group["params"] if p.grad is not None):
                 state = self.state[p]
                 state["count"] = state.get("count", 0) + 1
-                p.data = p.data - p.grad.add_(state.get("last", 0)) * (group["lr"] / state["count"])
+                change = p.grad.add_(state.get("last", 0)) * (group["lr"] / state["count"])
+                p.data = p.data.sub_(change) if state["count"] % 3 else p.data - change
                 state["last"], state["view"] = p.grad, p.data
 
 
