@@ -108,6 +108,7 @@ class Orders(Receiver):
                 committed=commit.file.number if commit else -1,
                 quiet=quiet,
                 plan=rounds.plan_for(g),
+                batch_s=rounds.batch_s,
                 cutoff=rounds.cutoff,
                 trace=self._tracer.trace,
                 closes_in_s=rounds.closes_in_s,

@@ -5,7 +5,9 @@ stand still for as long as a plan does, and gives up a plan that needs a stager 
 """
 
 import logging
+from collections import deque
 from collections.abc import Callable
+from statistics import median_low
 
 from headrace.core.config import Config
 from headrace.core.host import Host
@@ -17,6 +19,7 @@ from headrace.keeper.outcasts import Outcasts
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, Wake
+from headrace.protocol.pacing import choose_batch_s
 from headrace.protocol.round import (
     Event,
     History,
@@ -32,6 +35,7 @@ from headrace.protocol.round import (
 log = logging.getLogger(__name__)
 
 MIN_STUCK_S = 0.5
+LONGEST_BATCH_S = 1e6
 
 
 class Rounds:
@@ -54,6 +58,8 @@ class Rounds:
         self.deciding = False
         self.frozen = False
         self.decided_at = clock()
+        self.batch_s = 0.0  # see Order
+        self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._outcasts = Outcasts(host.random)
         self._history = History(scribe.head.term)
         self._failures = 0
@@ -244,11 +250,17 @@ class Rounds:
         log.warning("Slices are not arriving; trying again without %s", ", ".join(names[:8]) or "anybody")
         return True
 
+    def _pace(self, round_s: float) -> None:
+        full_s = [status.batch_s for status in self.statuses() if status.batch_s > 0]
+        self._overheads_s.append(max(0.0, round_s - (self.batch_s or max(full_s, default=0.0))))
+        self.batch_s = min(choose_batch_s(full_s, median_low(self._overheads_s)), LONGEST_BATCH_S)
+
     def _decide(
         self, decision: Decision, bundles: list[Bundle], state: int, done: Callable[[], None]
     ) -> None:
         def decided() -> None:
             self.recorder.mark("swapped", base=decision.version - 1)
+            self._pace(self._clock() - self.decided_at)
             self.deciding, self.decided_at, self._failures = False, self._clock(), 0
             self._open()
             self._refresh()

@@ -9,6 +9,7 @@ Nobody applies an undecided result (I2), so a plan may be replaced at any time b
 estimates therefore only choose between plans, and never make one safe.
 """
 
+import math
 import statistics
 from collections.abc import Container, Iterable
 from dataclasses import dataclass, field
@@ -19,10 +20,12 @@ from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
 from headrace.core.records import Bundle, Decision
 from headrace.protocol.copies import Copies
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
+from headrace.protocol.pacing import Lateness, Straggler
 from headrace.protocol.vote import Vote
 
-GRACE_SHARE = 0.25  # of a gradient's usual time: how long the round waits for the next straggler
+GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
 EXTENSION_EVERY_VERSIONS = 12
+STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
 
 
@@ -78,6 +81,8 @@ class History:
     attempts: int = 0
     redo_s: float = 0.0  # what summing again costs once every slice is with its owner; 0 if never timed
     extended_at: int = -EXTENSION_EVERY_VERSIONS  # the last version that waited for a slow trainer
+    lateness: Lateness = field(default_factory=Lateness)
+    offers_seen: dict[int, int] = field(default_factory=dict)  # by stager, so that each is counted once
 
 
 @dataclass
@@ -159,6 +164,12 @@ class Round:
 
     def _hear(self, statuses: list[Status]) -> bool:
         """Whether the round may be waiting for this news. Anything else keeps until the next survey."""
+        seen = self._history.offers_seen
+        for status in statuses:
+            count, late_s = status.lateness
+            if seen.get(status.stager, 0) != count and math.isfinite(late_s):
+                seen[status.stager] = count
+                self._history.lateness.add(late_s)
         if planned := self.planned:
             for status in statuses:
                 if status.attempt == planned.attempt:
@@ -251,8 +262,7 @@ class Round:
         extension_s = self._extension_s(survey)
         wanted = self._wanted(survey, candidates, extension_s, now)
         awaited = [candidates.open[partial] for partial in wanted if partial in candidates.open]
-        expected = candidates.unannounced + sum(a.trainers - a.offered for a in awaited)
-        close_at = self._closing_time(expected, extension_s)
+        close_at = self._closing_time(survey, awaited, candidates.unannounced, extension_s, now)
         if now >= close_at or (self.phase is Phase.CUTTING_OFF and self._offered):
             return self._close(survey, candidates, wanted, now)
         self.phase = Phase.COLLECTING
@@ -284,15 +294,39 @@ class Round:
         worth = planned.progress * self._redo_s(survey) <= max(gain_s, self._least_grace_s)
         return planned.partials.keys() | (newcomers if owed or worth else ())
 
-    def _closing_time(self, expected: int, extension_s: float) -> float:
+    def _closing_time(
+        self, survey: Surveyed, awaited: list[Announcement], unannounced: int, extension_s: float, now: float
+    ) -> float:
+        """When to close the round or, if that is still to come, to think again."""
         if not self._offered:
             return float("inf")
-        if not expected:
+        if not awaited and not unannounced:
             return float("-inf")
-        close_at = self._first_at + self.compute_s + self._grace_s
-        if self._offered >= expected:  # a quorum: wait only while more keep coming
-            close_at = min(close_at, self._latest_at + self._grace_s)
-        return max(close_at, self._first_at + extension_s + self._grace_s) if extension_s else close_at
+        least_s = max(self._least_grace_s, survey.answer_s)
+        if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
+            least_s = self._grace_s
+        earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
+        if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
+            return until
+        if now < earliest_at or now >= latest_at:
+            return min(earliest_at, latest_at)
+        usual_at, planned = (
+            self._usual_due_at or self._first_at,
+            self.planned.partials if self.planned else (),
+        )
+        stragglers = [
+            Straggler(now - self._due_at.get(a.id, usual_at), a.trainers - a.offered, a.id in planned)
+            for a in awaited
+        ]
+        stragglers += [Straggler(-self.compute_s, 1, False)] * unannounced
+        step_s, round_s = (
+            max(least_s, STEP_SHARE * self.compute_s, 1e-3),
+            self.compute_s + now - self._first_at,
+        )
+        redo_s = self._redo_s(survey)
+        if self._history.lateness.is_worth_waiting(stragglers, self._offered, round_s, redo_s, step_s):
+            return min(now + step_s / 2, latest_at)
+        return now
 
     def _is_time_to_plan(self, candidates: _Candidates, wanted: set[int], now: float) -> bool:
         """Trainers start at nearly the same time, and a plan for each would flood a large grid."""
@@ -349,6 +383,7 @@ class Round:
         if not (update := update or (copies.in_stagers(1) if survey.alone else 0)):
             return []
         history = self._history
+        history.offers_seen = {s: count for s, count in history.offers_seen.items() if s in survey.members}
         if planned.is_redo:  # one that met a pause must not make every later round wait
             history.redo_s = min(now - planned.at, 2 * self._redo_s(survey))
         if self._extended:

@@ -274,6 +274,18 @@ class ReplayBuffer:
             self._count_ready(stock, draw.hi - draw.lo)
             self._shelve(stock)
 
+    def take_again(self, draw: Draw) -> bool:
+        """Draw exactly what was given back a moment ago. False if those samples are no longer to be had."""
+        stock = draw.stock
+        if not draw.fresh:
+            return stock in self._reservoir and any(lo <= draw.lo and draw.hi <= hi for lo, hi in stock.seen)
+        if (draw.lo, draw.hi) not in stock.unseen:
+            return False
+        stock.unseen.remove((draw.lo, draw.hi))
+        stock.unseen.append((draw.lo, draw.hi))
+        draw.fresh_chance = self._take(stock, draw.hi - draw.lo).fresh_chance
+        return True
+
     def discard(self, draws: list[Draw], reason: Reason) -> None:
         for draw in self._settle(draws):
             self._drop(draw, reason)

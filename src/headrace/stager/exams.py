@@ -29,7 +29,7 @@ class Exams:
             return
         if isinstance(message, WantExam):
             # A slow trainer's batches have been shrunk to fit the rounds, and so is its exam.
-            if draws := self._pool.draw(seat.fitted(min(message.size, MAX_COUNT))):
+            if draws := self._pool.draw(math.ceil(seat.scale * min(message.size, MAX_COUNT))):
                 seat.exam = message.version, draws
                 parts, schemas = lay_out(draws, view.memory, self._buffer.schemas)
                 seat.link.send(Exam(message.version, Deal(NO_BATCH, parts, schemas)))

@@ -6,6 +6,7 @@ Where their time goes is sampled and not timed, so that no code runs for it in a
 from collections import defaultdict
 
 from headrace.core.vitals import Activity, TrainerState, TrainerVitals, Vitals
+from headrace.stager.batching import Batcher
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.gate import Gate
 from headrace.stager.seat import Seat
@@ -21,7 +22,8 @@ WAITING_SHARE = 0.7
 
 
 class Gauge:
-    def __init__(self, view: View, buffer: ReplayBuffer, gate: Gate) -> None:
+    def __init__(self, view: View, buffer: ReplayBuffer, gate: Gate, batcher: Batcher) -> None:
+        self._batcher = batcher
         self._view, self._buffer, self._gate = view, buffer, gate
         self._glanced_at = self._due_at = view.clock()
         self._spent_s: defaultdict[Activity, float] = defaultdict(float)
@@ -80,7 +82,7 @@ class Gauge:
     def _activity(self, seat: Seat) -> Activity:
         if seat.base >= 0:
             return "computing"
-        short = self._buffer.ready < self._buffer.fresh_in(seat.batch_size)
+        short = self._buffer.ready < self._buffer.fresh_in(self._batcher.usual_size(seat))
         return "starved" if seat.wants and short else "exchanging"
 
     def _is_silent(self, seat: Seat) -> bool:

@@ -26,7 +26,7 @@ from headrace.protocol.partial_sums import (
     Woken,
 )
 from headrace.stager.buffer import ReplayBuffer
-from headrace.stager.seat import MIN_SCALE, Dealt, Seat
+from headrace.stager.seat import PLEA_AFTER_MISSES, Dealt, Seat
 from headrace.stager.view import View
 
 MOST_IDS = 1 << 40  # of partial sums, in one stager's life
@@ -53,6 +53,7 @@ class Offers:
         self.bundles: list[Bundle] = []
         self.loose: dict[int, Pending] = {}  # by trainer: waiting for this node's other trainers
         self._bundled: dict[int, list[Pending]] = {}
+        self.lateness = 0, 0.0  # see Status
         self._base = -1
         self._wake_at = 0.0
         self._streaming = 0  # the last partial sum of which slices have left
@@ -75,6 +76,7 @@ class Offers:
         if begin.base == self._base and seat.trainer not in self.loose and not view.closing:
             # A second draft in a row is the same gradient, written again because it changed after its hook.
             usual_s = max(1e-6, seat.usual_s - begin.elapsed_s) if seat.usual_s else 0.0
+            seat.due_at = view.clock() + usual_s if usual_s else None
             slot = seat.slot.view(model.dtype)
             self._step(DraftOpened(seat.trainer, begin.state, slot, usual_s, seat.misses, others_expected))
 
@@ -86,6 +88,8 @@ class Offers:
 
     def add(self, seat: Seat, dealt: Dealt, offer: Offer) -> None:
         view, pending = self._view, Pending(seat, dealt, offer)
+        if seat.due_at is not None:
+            self.lateness, seat.due_at = (self.lateness[0] + 1, view.clock() - seat.due_at), None
         whole = self._machine.is_whole(seat.trainer, dealt.samples, seat.model.elements)
         counts = whole and (offer.draft, offer.base) == (seat.draft, self._base)
         if dealt.revoked or view.closing or not counts or seat.trainer in self.loose:
@@ -101,7 +105,7 @@ class Offers:
         """The trainer will write no more of it. A draft that it has offered is no longer its own."""
         if seat.slot is not None and seat.trainer not in self.loose:
             self._step(DraftDropped(seat.trainer))
-        seat.draft, seat.slot = 0, None
+        seat.draft, seat.slot, seat.due_at = 0, None, None
 
     def involves(self, seat: Seat) -> bool:
         return any(pending.seat is seat for group in self._bundled.values() for pending in group)
@@ -186,9 +190,8 @@ class Offers:
     def _miss(self, pending: Pending) -> None:
         seat = pending.seat
         seat.link.send(Verdict(pending.offer.number, 0))
-        scale = seat.scale
         seat.note_miss()
-        if seat.scale == MIN_SCALE < scale:
+        if seat.too_slow and seat.misses == 2 * PLEA_AFTER_MISSES:  # smaller batches have had their chance
             self._view.diary.write(TrainerEvent(seat.trainer, seat.name, "cannot_fit", seat.version))
         if not pending.dealt.revoked:
             self._buffer.give_back(pending.dealt.draws)

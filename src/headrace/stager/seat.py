@@ -9,15 +9,16 @@ from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
 from headrace.core.sums import Vector
 from headrace.stager.buffer import Draw
+from headrace.stager.cost import Cost
 
 MIN_SCALE = 1 / 16
-MIN_BATCH = 4
 PLEA_AFTER_MISSES = 3
 
 
 @dataclass(slots=True)
 class Dealt:
     draws: list[Draw]
+    nbytes: int
     dealt_at: float
     revoked: bool = False  # its samples went back to the buffer, so its gradient must not count
 
@@ -58,7 +59,9 @@ class Seat:
     leaving: int = -1
     dismissed: bool = False
 
-    wants: int = 0
+    size: int = 0  # the most samples in a batch, as it last asked
+    max_bytes: int = 0  # and the most bytes, or 0 for no limit
+    wants: bool = False
     wanted_at: float = 0.0
     batches: dict[int, Dealt] = field(default_factory=dict)
     exam: tuple[int, list[Draw]] | None = None  # the version, and held-out samples that it may be reading
@@ -72,7 +75,9 @@ class Seat:
 
     turnaround_s: float = 0.0  # from having a version and a batch to offering, smoothed
     compute_s: float = 0.0  # its last batch's
-    scale: float = 1.0
+    cost: Cost = field(default_factory=Cost)
+    scale: float = 1.0  # the share of a full batch that it has time for
+    due_at: float | None = None  # when the gradient that it is computing is expected
     misses: int = 0  # in a row
     too_slow: bool = False  # it has missed a round that it began on time, and not made one since
 
@@ -87,30 +92,22 @@ class Seat:
 
     @property
     def usual_s(self) -> float:
-        """What its next gradient should take. It errs low, since one expected late is not planned for."""
-        return min(self.compute_s, self.turnaround_s)
+        """What the gradient of its next batch should take; 0 if that is not known."""
+        dealt = next(iter(self.batches.values()), None)
+        if dealt is None or not dealt.draws:
+            return min(self.compute_s, self.turnaround_s)
+        return self.cost.predict_s(dealt.samples, dealt.nbytes)
 
     def is_too_late(self, version: int, now: float) -> bool:
         return self.start_by[0] == version and now > self.start_by[1]
 
     @property
-    def batch_size(self) -> int:
-        return self.fitted(self.wants)
-
-    @property
     def pleads(self) -> bool:
         return self.misses >= PLEA_AFTER_MISSES
 
-    def fitted(self, size: int) -> int:
-        return max(min(size, MIN_BATCH), round(size * self.scale))
-
     def note_hit(self) -> None:
-        self.scale, self.misses, self.too_slow = min(1.0, self.scale * 1.05), 0, False
+        self.misses, self.too_slow = 0, False
 
     def note_miss(self) -> None:
-        """One miss is an accident, and a late start an excuse. Two in a row: the batches are too large."""
-        if self.began_on_time:
-            if self.too_slow:
-                self.scale = max(MIN_SCALE, self.scale * 0.7)
-            self.too_slow = True
+        self.too_slow |= self.began_on_time
         self.misses += 1

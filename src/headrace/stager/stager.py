@@ -53,7 +53,7 @@ class Stager(Receiver):
         )
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)
-        self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate)
+        self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate, self.trainers.batcher)
         self._ebb = Ebb(view)
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
@@ -219,7 +219,8 @@ class Stager(Receiver):
             appetite=sum(seat.scale for seat in active) * room**2 + 0.01 * room + 1e-4,
             payload=self._dealer.buffer.payload,
             grain=self._dealer.buffer.grain,
-            batch_s=min((seat.turnaround_s / seat.scale for seat in active), default=0.0),
+            batch_s=min(filter(None, map(trainers.batcher.full_s, active)), default=0.0),
+            lateness=self._offers.lateness,
         )
         self._uplink.send_status(status)
         self._log.fetch(status.lacks)

@@ -37,6 +37,7 @@ from headrace.core.messages import (
 )
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
+from headrace.stager.batching import Batcher
 from headrace.stager.buffer import ReplayBuffer
 from headrace.stager.exams import Exams
 from headrace.stager.gate import Gate
@@ -73,6 +74,7 @@ class Trainers(Receiver):
         self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
         self._gate, self._exams, self._on_saved = gate, exams, on_saved
         self.seats: dict[Link, Seat] = {}
+        self.batcher = Batcher(view, buffer)
         self._batches = 0
         self._committed = -1
         # A GPU may finish copying a gradient out after its trainer has died, so that memory lies fallow.
@@ -166,7 +168,7 @@ class Trainers(Receiver):
         if self._view.order and self._view.order.last_samples and not self._buffer.ready:
             for seat in self.seats.values():
                 if seat.wants and seat.batches and seat.base < 0:
-                    seat.wants = 0
+                    seat.wants = False
                     seat.link.send(Exhausted())
         if self._view.order and self._view.order.phase is Phase.DRAINING:
             active = self.active()
@@ -210,7 +212,7 @@ class Trainers(Receiver):
             and not s.dismissed
         ]
         for seat in sorted(hungry, key=lambda seat: seat.wanted_at):
-            if buffer.ready < buffer.fresh_in(seat.batch_size):
+            if buffer.ready < buffer.fresh_in(self.batcher.usual_size(seat)):
                 waited = view.clock() - max(seat.wanted_at, self._empty_at) > SHORT_BATCH_AFTER_S
                 if not buffer.ready or not (waited or view.order.last_samples or buffer.fill > 0.5):
                     return
@@ -218,10 +220,10 @@ class Trainers(Receiver):
 
     def _deal_to(self, seat: Seat) -> None:
         view = self._view
-        dealt = Dealt(self._buffer.draw(seat.batch_size), view.clock())
+        dealt = self.batcher.draw(seat)
         parts, schemas = lay_out(dealt.draws, view.memory, self._buffer.schemas)
         self._batches += 1
-        seat.batches[self._batches], seat.wants = dealt, 0
+        seat.batches[self._batches], seat.wants = dealt, False
         seat.link.send(Deal(self._batches, parts, schemas))
         if seat.offered_on < view.version and seat.base < 0:
             view.changed()
@@ -232,8 +234,8 @@ class Trainers(Receiver):
             return self._attach(link, message) if isinstance(message, Attach) else link.close()
         seat.heard_at = view.clock()
         match message:
-            case WantBatch(size) if size > 0 and len(seat.batches) <= MOST_OUTSTANDING:
-                seat.wants, seat.wanted_at = size, seat.heard_at
+            case WantBatch(size, max_bytes) if size > 0 and len(seat.batches) <= MOST_OUTSTANDING:
+                seat.size, seat.max_bytes, seat.wants, seat.wanted_at = size, max_bytes, True, seat.heard_at
                 if seat.base >= 0 and seat.compute_s > LONG_COMPUTE_S:
                     # It will not look before it has offered, and a round's two ends are busy enough.
                     delay_s = min(seat.compute_s, seat.turnaround_s) * view.host.random.uniform(0.25, 0.5)
@@ -269,7 +271,7 @@ class Trainers(Receiver):
             case Leave() if seat.version < 0:  # it has nothing to save
                 self._dismiss(seat)
             case Leave():
-                seat.leaving, seat.wants = seat.version, 0
+                seat.leaving, seat.wants = seat.version, False
         if not (isinstance(message, Reached) and self._is_expected(seat)):
             view.changed()
 
@@ -327,6 +329,7 @@ class Trainers(Receiver):
         usual_s = seat.turnaround_s or took_s
         seat.turnaround_s = min(took_s, 1.25 * usual_s) if took_s > usual_s else (usual_s + took_s) / 2
         seat.base, seat.offered_on, seat.compute_s = -1, offer.base, offer.compute_s
+        seat.cost.observe(max(1, dealt.samples), dealt.nbytes, offer.compute_s)
         self._offers.add(seat, dealt, offer)
 
     def _give_way_to_gradients(self, seat: Seat) -> None:

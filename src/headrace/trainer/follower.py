@@ -92,7 +92,7 @@ class Follower(Generic[BatchT]):
         self._send: Callable[..., None] = lambda *_: None
         self._memory = NOTHING
         self._newest = -1
-        self._size = 0
+        self._size = self._max_bytes = 0
         self._asked = False
         self._next: tuple[Deal, BatchT] | None = None
         self._held: list[tuple[Deal, BatchT]] = []  # handed to the loop; forgotten if their stager goes
@@ -132,7 +132,7 @@ class Follower(Generic[BatchT]):
         spec = self._replica.spec
         ahead = self._replica.steps_ahead
         send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, pins, ahead))
-        self.want(self._size)
+        self._ask()
 
     def disconnected(self) -> None:
         """Call it before hanging up: the stager may live on, and then reuses the memory that it had lent.
@@ -147,16 +147,25 @@ class Follower(Generic[BatchT]):
             self._offering = None
             self._replica.discard()
 
-    def want(self, size: int) -> None:
-        """Keep one batch of this size on its way; with 0, none."""
-        if size != self._size:
+    def want(self, size: int, max_bytes: int = 0) -> None:
+        """Keep one batch within these limits on its way; with a size of 0, none."""
+        if (size, max_bytes) != (self._size, self._max_bytes):
             for deal in ([self._next[0]] if self._next else []) + self._again:
                 self._give_up(deal, "unused")
             self._next, self._again = None, []
-        self._size = size
-        if size and not self._asked and not self._next:
+        self._size, self._max_bytes = size, max_bytes
+        self._ask()
+
+    def _ask(self) -> None:
+        if self._size and not self._asked and not self._next:
             self._asked = True
-            self._send(WantBatch(size))
+            self._send(WantBatch(self._size, self._max_bytes))
+
+    def _is_within_limits(self, deal: Deal) -> bool:
+        """It may have been asked for by an earlier loop."""
+        samples, extents = _samples_in(deal), (extent for part in deal.parts for extent in part.extents)
+        too_large = samples > 1 and self._max_bytes and sum(hi - lo for lo, hi in extents) > self._max_bytes
+        return samples <= self._size and not too_large
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
@@ -183,10 +192,14 @@ class Follower(Generic[BatchT]):
         if self._draft is None:  # for the oldest batch, most likely: only the step will tell
             self._began_at = self._now()
             self._begin_draft(self._held[0][0], elapsed_s=0.0)
-        self.want(self._size)  # dealt while we compute, and copied while the sum is under way
-        if self._examiner and (request := self._examiner.request(self.version, self._size)):
+        self._ask()  # dealt while we compute, and copied while the sum is under way
+        if self._examiner and (request := self._examiner.request(self.version, self._exam_size())):
             self._send(request)
         self._unchecked = True
+
+    def _exam_size(self) -> int:
+        """With a limit in bytes, `size` may be far more samples than the model has room for."""
+        return _samples_in(self._held[0][0]) if self._max_bytes else self._size
 
     def suspend(self, mid_gradient: bool) -> None:
         """The loop holds batches, but has to wait for another before it goes on with them."""
@@ -324,11 +337,11 @@ class Follower(Generic[BatchT]):
                 self._start_by = message
             case Deal():
                 self._asked = self.exhausted = False
-                if _samples_in(message) <= self._size:
+                if self._is_within_limits(message):
                     self._next = message, self._copy_batch(message, self._memory)
                 else:
                     self._give_up(message, "unused")
-                    self.want(self._size)
+                    self._ask()
                     if self._offering:  # an Abandon ends any draft
                         self._begin_draft(self._offering[0], self._compute_s)
             case Exhausted():

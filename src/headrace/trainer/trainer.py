@@ -13,7 +13,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from numbers import Integral
+from numbers import Integral, Real
 from typing import Any, NoReturn
 
 from headrace.core.columns import Bytes
@@ -52,7 +52,7 @@ log = logging.getLogger(__name__)
 RECONNECT_S = 0.05
 CONNECT_TIMEOUT_S = 10.0
 LEAVE_TIMEOUT_S = 10.0
-LONGEST_NAME, LARGEST_BATCH = 256, 1 << 31  # well within what a stager accepts
+LONGEST_NAME, LARGEST_BATCH, MOST_BYTES = 256, 1 << 31, 1 << 60  # well within what a stager accepts
 OTHER_PROCESS = (
     "A Trainer works only in the process that made it. Take batches in that process: give a DataLoader "
     "num_workers=0, since the next batch is already fetched in the background."
@@ -122,14 +122,20 @@ class Trainer:
     def committed(self) -> int:
         return self._follower.committed
 
-    def batches(self, size: int) -> Iterator[Batch]:
-        """Batches of at most `size` samples, until the stream has drained."""
+    def batches(self, size: int, max_bytes: int | None = None) -> Iterator[Batch]:
+        """Batches of at most `size` samples and `max_bytes` bytes, until the stream has drained.
+
+        A sample that is larger than `max_bytes` comes alone. A batch is also cut short if this trainer would
+        otherwise finish long after the others.
+        """
         if not isinstance(size, Integral) or size < 1:
             raise ValueError(f"Give batches() a whole number of samples, 1 or more, not {size!r}.")
+        if max_bytes is not None and not (isinstance(max_bytes, Real) and max_bytes >= 1):
+            raise ValueError(f"Give batches() a max_bytes of 1 or more, or None, not {max_bytes!r}.")
         self._check_process()
         if self._closed:
             raise HeadraceError("This trainer has been closed: make a new one to train again.")
-        return self._batches(min(int(size), LARGEST_BATCH))
+        return self._batches(min(int(size), LARGEST_BATCH), int(min(max_bytes or 0, MOST_BYTES)))
 
     @outside_modes
     def step(self, loss: Any, batch: Batch | None = None) -> Outcome:
@@ -228,7 +234,7 @@ class Trainer:
             "trainer.batches gave it, and before starting a new loop over trainer.batches."
         )
 
-    def _batches(self, size: int) -> Iterator[Batch]:
+    def _batches(self, size: int, max_bytes: int) -> Iterator[Batch]:
         self._check_process()
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
@@ -242,19 +248,19 @@ class Trainer:
                     "trainer.skip(batch) for each batch, and fetch fewer ahead."
                 )
             with self._starting_over_if_interrupted():
-                if (batch := self._next_batch(size)) is None:
+                if (batch := self._next_batch(size, max_bytes)) is None:
                     return
                 self._outstanding.append(batch)
             self._recorder.enter("forward")
             yield batch
 
     @outside_modes
-    def _next_batch(self, size: int) -> Batch | None:
+    def _next_batch(self, size: int, max_bytes: int) -> Batch | None:
         follower = self._follower
         if self._closed or follower.dismissed:
             return None
         self._recorder.enter("waiting for a batch")
-        follower.want(size)
+        follower.want(size, max_bytes)
         if self._outstanding:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := follower.begin()) is not None:
@@ -266,7 +272,7 @@ class Trainer:
             if follower.exhausted and follower.holds_batches:
                 self._resume()
                 break
-            follower.want(size)
+            follower.want(size, max_bytes)
         return None
 
     def _resume(self) -> None:

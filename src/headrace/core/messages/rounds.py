@@ -81,6 +81,9 @@ class Order(Message):
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
     cutoff: bool = False  # the round waits no longer: seal what has been offered, without the rest
     closes_in_s: Seconds | None = None  # a gradient that takes longer than this will miss the round
+    batch_s: Seconds = (
+        0.0  # how long a batch should take its trainer, so that all finish together; 0 for any time
+    )
     trace: int = 0  # while it is not 0, record a timeline under this name
 
 
@@ -122,6 +125,10 @@ class Status(Message):
     appetite: float
     payload: Amount = 1.0  # how much of that fill is the samples' own bytes
     batch_s: float = 0.0  # what its fastest trainer needs for a batch of full size, if that is known
+    lateness: tuple[int, float] = (
+        0,
+        0.0,
+    )  # a count of its offers, and how much later than expected the last was
     grain: Amount = 0.0  # see ReplayBuffer.grain
 
 

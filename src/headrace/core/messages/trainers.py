@@ -27,6 +27,7 @@ class Attach(Message):
 
 class WantBatch(Message):
     size: Natural
+    max_bytes: Natural = 0  # 0 for no limit
 
 
 class Part(Struct, array_like=True, gc=False):
