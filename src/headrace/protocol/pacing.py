@@ -11,6 +11,8 @@ from typing import NamedTuple
 
 NEARLY_BEST = 0.97  # of the best goodput: batches are not cut further for less than the rest
 REMEMBERED = 256  # gradients
+MISS_COST = 1.5  # in gradients: a trainer that is left out starts the next round late, and may miss that too
+PAUSE_SHARE = 0.15  # of the delays that have no precedent
 MOST_WEIGHED = 16  # stragglers; if there are more, these stand for them all
 
 
@@ -72,7 +74,7 @@ class Lateness:
             wait_s, arrived, all_in, planned_in = wait_s + more_s, 0.0, 1.0, 1.0
             for straggler, odds in zip(weighed, odds_now, strict=True):
                 chance = 1 - self._later_than(straggler.late_s + wait_s, step_s) / odds
-                arrived += each * chance * straggler.trainers
+                arrived += MISS_COST * each * chance * straggler.trainers
                 all_in *= chance**each
                 planned_in *= chance**each if straggler.planned else 1.0
             waited_s += more_s * (1 - (before + all_in) / 2)  # the wait ends once all are in
@@ -83,8 +85,8 @@ class Lateness:
     def _later_than(self, late_s: float, scale_s: float) -> float:
         """In proportion to the chance of being later than this.
 
-        One more gradient is counted than was seen, which is as likely as not to take as long again. So a
-        delay that has no precedent is waited for in proportion to what it has cost so far.
+        One more gradient is counted than was seen, for delays that have no precedent. It is either a hiccup,
+        which is as likely as not to last as long again, or a pause, which outlasts any wait.
         """
-        unseen = scale_s / (scale_s + max(0.0, late_s))
+        unseen = PAUSE_SHARE + (1 - PAUSE_SHARE) * scale_s / (scale_s + max(0.0, late_s))
         return len(self._sorted) - bisect_right(self._sorted, late_s) + unseen

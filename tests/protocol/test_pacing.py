@@ -1,0 +1,44 @@
+from random import Random
+
+from headrace.protocol.pacing import Lateness, Straggler, choose_batch_s
+
+
+def test_slow_trainers_are_cut_to_the_fast_ones_time_unless_the_exchange_dwarfs_both():
+    times_s = [0.3] * 12 + [0.45] * 4
+    assert choose_batch_s(times_s, overhead_s=0.05) == 0.3
+    assert choose_batch_s(times_s, overhead_s=10.0) == 0.45
+
+
+def test_neither_one_very_fast_trainer_nor_small_differences_cut_everybodys_batches():
+    assert choose_batch_s([0.01] + [0.3] * 15, overhead_s=0.0) == 0.3
+    assert choose_batch_s([0.300 + 0.001 * n for n in range(8)], overhead_s=0.0) == 0.307
+    assert choose_batch_s([0.3], overhead_s=0.0) == 0
+
+
+def longest_wait_s(lateness: Lateness, offered: int, redo_s: float = 0.0) -> float:
+    """For one straggler, in a round of 0.5 s."""
+    late_s = 0.0
+    while lateness.is_worth_waiting([Straggler(late_s, 1, True)], offered, 0.5 + late_s, redo_s, 0.01):
+        late_s += 0.005
+    return late_s
+
+
+def seen(*spreads_s: float) -> Lateness:
+    lateness, random = Lateness(), Random(0)
+    for number in range(200):
+        lateness.add(random.gauss(0, spreads_s[number % len(spreads_s)]))
+    return lateness
+
+
+def test_a_straggler_is_awaited_longer_among_few_trainers_and_where_summing_again_is_dear():
+    few, many = longest_wait_s(seen(0.002), offered=3), longest_wait_s(seen(0.002), offered=500)
+    assert many < 0.02 < 0.05 < few < 0.25
+    assert longest_wait_s(seen(0.002), offered=500, redo_s=1.0) > 0.15
+
+
+def test_the_wait_follows_the_lateness_that_was_seen():
+    assert longest_wait_s(seen(0.05), offered=15) > 0.1 > 0.05 > longest_wait_s(seen(0.002), offered=15)
+    pausing = seen(0.002)
+    for _ in range(20):
+        pausing.add(2.0)
+    assert longest_wait_s(pausing, offered=3) < 0.5 * longest_wait_s(seen(0.002), offered=3)

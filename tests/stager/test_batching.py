@@ -1,0 +1,104 @@
+"""Cutting batches by bytes and by cost, with samples whose sizes are log-normal."""
+
+from random import Random
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from headrace.core.columns import LENGTH, Columns, encode_schema
+from headrace.core.config import Config
+from headrace.core.tickets import Lot, Span
+from headrace.stager.batching import Batcher
+from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.cost import Cost
+
+SCHEMA = encode_schema([("x", np.dtype("u1"), (), True)])
+BLOCK, MEAN_BYTES, TARGET_S = 16, 1000, 0.3
+
+
+class Node:
+    """A stager with far more samples than its one trainer will take."""
+
+    def __init__(self, size: int, max_bytes: int = 0, batch_s: float = 0.0) -> None:
+        self.buffer = ReplayBuffer(Config(), Random(0), lambda *_: pytest.fail("nothing is dropped"))
+        order, host = SimpleNamespace(batch_s=batch_s), SimpleNamespace(random=Random(1))
+        view = SimpleNamespace(order=order, host=host, config=Config(), clock=lambda: 0.0)
+        self.batcher = Batcher(view, self.buffer)
+        self.seat = SimpleNamespace(size=size, max_bytes=max_bytes, cost=Cost(), scale=1.0)
+        self.offered = np.random.default_rng(0).lognormal(np.log(MEAN_BYTES) - 0.5, 1, 40_000).astype(LENGTH)
+        for step, lengths in enumerate(self.offered.reshape(-1, BLOCK)):
+            data = np.concatenate([lengths.view(np.uint8), np.empty(lengths.sum(), np.uint8)])
+            self.buffer.add(Span(Lot(0, 1, step, "k", BLOCK), 0, BLOCK), Columns(SCHEMA, BLOCK, data), 1, 0.0)
+
+    def train(self, batches: int, seconds=lambda samples, nbytes: 1.0) -> list[tuple[list[Draw], int, float]]:
+        """Each batch, with its bytes and the time that it took."""
+        done = []
+        for _ in range(batches):
+            dealt = self.batcher.draw(self.seat)
+            took_s = seconds(dealt.samples, dealt.nbytes)
+            self.seat.cost.observe(dealt.samples, dealt.nbytes, took_s)
+            self.buffer.mark_used(dealt.draws, 1)
+            done.append((dealt.draws, dealt.nbytes, took_s))
+        return done
+
+    def sizes(self, draws: list[Draw]) -> np.ndarray:
+        starts = [(draw.span.lot.step * BLOCK, draw) for draw in draws]
+        return np.concatenate([self.offered[at + draw.lo : at + draw.hi] for at, draw in starts])
+
+
+def test_a_limit_in_bytes_is_kept_and_filled_with_no_bias_against_large_samples():
+    node = Node(size=1000, max_bytes=4 * MEAN_BYTES)  # so tight that one sample in thirty exceeds it alone
+    batches = node.train(6000)
+    assert all(nbytes <= 4 * MEAN_BYTES or len(node.sizes(draws)) == 1 for draws, nbytes, _ in batches)
+    assert np.mean([min(nbytes, 4 * MEAN_BYTES) for _, nbytes, _ in batches]) > 3 * MEAN_BYTES
+    large = np.mean(node.offered > 3 * MEAN_BYTES)
+    for fresh in (True, False):
+        used = node.sizes([draw for draws, _, _ in batches for draw in draws if draw.fresh is fresh])
+        assert np.mean(used > 3 * MEAN_BYTES) == pytest.approx(large, rel=0.15)
+
+
+def test_no_sample_is_fresh_twice_or_lost_by_being_carried_over():
+    node = Node(size=1000, max_bytes=16 * MEAN_BYTES)
+    draws = [draw for batch, _, _ in node.train(500) for draw in batch if draw.fresh]
+    used = [(draw.span.lot.step, index) for draw in draws for index in range(draw.lo, draw.hi)]
+    assert len(set(used)) == len(used) == len(node.offered) - node.buffer.ready
+    assert node.buffer.dealt == 0
+
+
+def test_a_replay_that_was_carried_over_is_not_dealt_once_it_has_been_rolled_back():
+    node = Node(size=1000, max_bytes=16 * MEAN_BYTES)
+    while all(draw.fresh for draw in node.batcher._carried):
+        node.train(1)
+    node.buffer.forget_used_after(0)
+    assert all(draw.fresh for draw in node.batcher.draw(node.seat).draws)
+
+
+@pytest.mark.parametrize(
+    "seconds",
+    [
+        lambda samples, nbytes: 2 * TARGET_S * nbytes / (64 * MEAN_BYTES),
+        lambda samples, nbytes: 2 * TARGET_S * samples / 64,
+        lambda samples, nbytes: TARGET_S * (0.4 + 1.6 * nbytes / (64 * MEAN_BYTES)),
+    ],
+    ids=["bytes", "samples", "partly fixed"],
+)
+def test_a_trainer_that_is_half_as_fast_soon_finishes_with_the_others(seconds):
+    times_s = [took_s for _, _, took_s in Node(64, batch_s=TARGET_S).train(100, seconds)[10:]]
+    assert max(times_s) < 1.2 * TARGET_S and np.median(times_s) > 0.85 * TARGET_S
+
+
+def test_batches_are_left_whole_where_smaller_ones_take_as_long():
+    node = Node(64, batch_s=TARGET_S)
+    batches = node.train(100, lambda samples, nbytes: 2 * TARGET_S)
+    assert sum(len(node.sizes(draws)) == 64 for draws, _, _ in batches) > 90
+
+
+def test_one_pause_does_not_shrink_the_next_batches_and_a_slow_spell_is_forgotten():
+    cost = Cost()
+    for seconds in (9.0, 1.0, 1.0, 1.0, 30.0):
+        cost.observe(64, 64_000, seconds)
+    assert cost.predict_s(64, 64_000) == pytest.approx(1.0)
+    for samples, slowness in [(64, 4)] * 3 + [(16, 4)] * 20 + [(16, 1)] * 3:
+        cost.observe(samples, 1000 * samples, slowness * samples / 64)
+    assert cost.can_shrink and cost.predict_s(64, 64_000) == pytest.approx(1.0, rel=0.05)
