@@ -98,7 +98,12 @@ def mend_and_check(site: Site, seed: int) -> None:
 
 
 def test_a_version_that_a_cut_leaves_in_pieces_is_the_only_one_undone():
-    world, scenario = World(0, False), two_rows_of_two(0)
+    assert any(map(cut_as_a_version_is_decided, range(8))), "every cut missed its moment"
+
+
+def cut_as_a_version_is_decided(seed: int) -> bool:
+    """Whether the cut hit. If it overtakes a gradient's last slice, the version is simply not decided."""
+    world, scenario = World(seed, False), two_rows_of_two(0)
     site = Site(world, scenario)
     truth = site.truth
 
@@ -111,10 +116,14 @@ def test_a_version_that_a_cut_leaves_in_pieces_is_the_only_one_undone():
 
     with scenario.scaled_down(truth.spec.nbytes), _undisturbed(world):
         site.network.show = cut_the_rows_before_the_mean_goes_along_them
-        _await(world, 10, lambda: "" if restores() else "the cut missed its moment")
+        _await(world, 10, lambda: "" if site.network.cuts else "version 21 never came")
         site.network.show = None
-        assert (restores()[0].version, restores()[0].restores) == (22, 20)
+        world.run(0.5)
+        if hit := 21 in truth.decided:
+            _await(world, 10 - world.now, lambda: "" if restores() else "nothing was undone")
+            assert (restores()[0].version, restores()[0].restores) == (22, 20)
         mend_and_check(site, 0)
+    return hit
 
 
 def test_stagers_that_are_still_cut_off_do_not_come_back_to_stall_the_rest():

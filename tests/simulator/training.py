@@ -185,6 +185,7 @@ class TrainingLoop(Receiver):
             raise Broken("P5", f"{self._process.name} was told that a gradient it never gave was applied")
         if outcome.applied:
             self.contributed_at = self._process.now()
+            self._truth.applied.append((self._process.world.now, self._process.name, self.replica.batch[1]))
         self.follower.user_code_ran()
         self._meddle("after")
         self._process.after(self._process.random.choice((0, 0, 0.002)), self._next_batch)

@@ -58,6 +58,7 @@ class Truth:
         self.longest_block_s = 0.0
         self.excuses: defaultdict[tuple[str, Lot], set[int]] = defaultdict(set)  # tickets, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
+        self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
         self.exams: list[Exam] = []
         self.initial: set[int] = set()
         self.steps: dict[int, Step] = {}  # by the state that resulted

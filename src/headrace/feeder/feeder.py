@@ -152,6 +152,11 @@ class Feeder:
             sockets=self._host.sockets(),
             cycle_s=cycle_s(flows),
             overdue_bytes=self._backlog.bytes_put_before(now - max(OVERDUE_S, step_s)),
+            latest_demand=float(
+                sum(
+                    rate for source in running for _, rate in source.demand.flows(now, keep_rate, latest=True)
+                )
+            ),
         )
 
 

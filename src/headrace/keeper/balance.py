@@ -1,32 +1,74 @@
-"""Where samples should go when some stagers have no trainer to use them.
+"""Where samples should go, so that every trainer has enough and none holds more than it will soon use.
 
-A stager whose trainers use samples is a *consumer*. The others are spare buffer space: they take the part
-of a step that the consumers have no room for, and later hand it over to consumers that are running low.
-The keeper pairs the two kinds, with at most `PARTNERS` for each stager, so that one trainer among a
-thousand stagers needs no more sockets than one among ten. How fast a pair moves samples is up to the
-receiver, whose answers carry a window (see stager/dealer.py).
+A stager whose trainers use samples is a *consumer*. Its stock is measured by its *wait*: how long they would
+take to use it. New samples go to the consumers by their intake, and less to those with a long wait. One that
+runs low all the same, because it has just started or the stream has ended, is handed samples by those whose
+wait is above the *level*, which all would have if the stock were even.
+
+The other stagers are spare buffer space: they take the part of a step that the consumers have no room for,
+and later hand it over to consumers that are running low. The keeper pairs givers with receivers, with at
+most `PARTNERS` for each stager, so that one trainer among a thousand stagers needs no more sockets than one
+among ten. How fast a pair moves samples is up to the receiver, whose answers carry a window (see
+stager/dealer.py).
 """
 
 from collections import Counter
 from dataclasses import dataclass
 from heapq import heapify, heappop, heappush
-from statistics import median_low
+from math import exp
+from statistics import fmean, median_low
 
-from headrace.core.messages import HUNGRY_FILL, PARTNERS, Status
+from headrace.core.bounds import MAX_AMOUNT
+from headrace.core.messages import HUNGRY_FILL, PARTNERS, Status, appetite
 
 PAIRED_FOR_S = 2.0  # after which a pair is chosen afresh, in case its two stagers cannot reach each other
 LAGGARD_TIMES, LAGGARD_S = 4, 0.1  # for a batch: this many times the median, and at least this long
 ROOM_FOR_A_STEP = 0.5  # of a consumer's free space; the rest allows for stale reports and uneven dealing
+LEAST_INTAKE = 0.02  # of the mean, so that no wait is endless
+LEAST_LEVEL_S, LEAST_LEVEL_BATCHES = 0.5, 2  # a shorter wait is not worth a handover
+LOW, LOW_FOR_S = 1 / 3, 0.3  # of the level; and for this long, since a step does not reach all at once
+# Periods by which a wait can differ from the mean, and still change an appetite. An empty stager is better
+# stocked by handovers, which bring it the whole mix, than by far more than its share of whatever comes next.
+LEAST_LEAD, MOST_LEAD = -0.3, 2.0
 
 
-def appetites(statuses: dict[int, Status], step_fill: float) -> dict[int, float]:
+class Stocks:
+    """The consumers' intakes and waits. Both are empty until half of them have measured their intake."""
+
+    def __init__(self, statuses: dict[int, Status]) -> None:
+        consumers = {stager: status for stager, status in statuses.items() if status.active}
+        measured = [status.intake / status.active for status in consumers.values() if status.intake]
+        self.batch_s = median_low([status.batch_s for status in consumers.values()] or [0.0])
+        self.intakes: dict[int, float] = {}
+        self.waits_s: dict[int, float] = {}
+        self.mean_wait_s = self.level_s = 0.0
+        if not measured or 2 * len(measured) < len(consumers):
+            return
+        usual = max(fmean(measured), 1e-9)
+        for stager, status in consumers.items():
+            intake = max(status.intake or usual * status.active, LEAST_INTAKE * usual)
+            self.intakes[stager], self.waits_s[stager] = min(intake, MAX_AMOUNT), status.stock / intake
+        self.mean_wait_s = sum(status.stock for status in statuses.values()) / sum(self.intakes.values())
+        self.level_s = min(
+            max(self.mean_wait_s, LEAST_LEVEL_S, LEAST_LEVEL_BATCHES * self.batch_s), MAX_AMOUNT
+        )
+
+
+def appetites(
+    statuses: dict[int, Status], stocks: Stocks, step_fill: float, period_s: float
+) -> dict[int, float]:
     """Each stager's share of new samples, in any unit. `step_fill` is one step's size, in whole buffers.
 
-    These are the stagers' own figures, which send nearly everything to the consumers, unless a step would
-    overflow them. Then the others take the excess, but never more than in proportion to their free space.
+    Nearly everything goes to the consumers, unless a step would overflow them. Then the others take the
+    excess, but never more than in proportion to their free space. An uneven wait is evened in `period_s`.
     """
     wanted = {stager: status.appetite for stager, status in statuses.items()}
     free = {stager: max(0.0, 1 - status.fill) for stager, status in statuses.items()}
+    usual = fmean(stocks.intakes.values() or [1.0])
+    for stager, intake in stocks.intakes.items():
+        if stager in statuses:
+            lead = min(MOST_LEAD, max(LEAST_LEAD, (stocks.waits_s[stager] - stocks.mean_wait_s) / period_s))
+            wanted[stager] = appetite(intake / usual * exp(-lead), free[stager])
     consumers = [stager for stager, status in statuses.items() if status.active]
     spare = [stager for stager, status in statuses.items() if not status.active]
     consumers_free, spare_free = sum(free[s] for s in consumers), sum(free[s] for s in spare)
@@ -55,21 +97,34 @@ class _Pair:
 
 
 class Handovers:
-    """Pairs stagers that hold samples they cannot use with consumers that are running low."""
+    """Pairs stagers that hold samples they cannot soon use with consumers that are running low."""
 
     def __init__(self) -> None:
         self._pairs: list[_Pair] = []
         self._paired_at: dict[int, float] = {}  # by giver, so that they take turns
+        self._low_since: dict[int, float] = {}
 
-    def update(self, statuses: dict[int, Status], laggards: set[int], now: float) -> dict[int, list[int]]:
+    def update(
+        self, statuses: dict[int, Status], stocks: Stocks, laggards: set[int], now: float
+    ) -> dict[int, list[int]]:
         """For each giver, the consumers to which it should now hand samples."""
         consumers = {s for s, status in statuses.items() if status.active and s not in laggards}
         givers = {s for s, status in statuses.items() if status.unseen and s not in consumers}
         hungry = {s for s in consumers if statuses[s].fill < HUNGRY_FILL}
+        waits_s = {s: wait_s for s, wait_s in stocks.waits_s.items() if s in consumers}
+        ahead = {s for s, wait_s in waits_s.items() if wait_s > stocks.level_s}
+        low = (s for s, wait_s in waits_s.items() if wait_s < LOW * stocks.level_s)
+        self._low_since = {s: self._low_since.get(s, now) for s in low}
+        if givers:  # these must give all that they have, so they go first
+            hungry -= ahead
+        else:
+            hungry &= {s for s, since in self._low_since.items() if now - since >= LOW_FOR_S}
+            givers = ahead
+        receivers = consumers - ahead
         self._paired_at = {giver: at for giver, at in self._paired_at.items() if giver in givers}
         # A pair stays when its consumer has enough for now: the window stops it, and the link is kept.
         self._pairs = [
-            p for p in self._pairs if p.giver in givers and p.consumer in consumers and now < p.until
+            p for p in self._pairs if p.giver in givers and p.consumer in receivers and now < p.until
         ]
         if givers and hungry:
             self._add_pairs(givers, sorted(hungry, key=lambda s: (statuses[s].fill, s)), now)

@@ -10,10 +10,11 @@ from headrace.core.bounds import MAX_AMOUNT
 from headrace.core.config import MB, Config
 from headrace.core.cycle import cycle_s
 from headrace.core.host import Host
-from headrace.core.messages import Bulletin, FeederReport
+from headrace.core.messages import Bulletin, FeederReport, Status, Stocking
 from headrace.core.records import Joined, Lost, Phase
 from headrace.core.relay import Children
 from headrace.keeper import balance
+from headrace.keeper.horizon import Flows, Horizon
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 from headrace.keeper.throttle import Throttle
@@ -34,16 +35,24 @@ class Feeders:
         self._scribe, self._rounds, self._config, self._clock = scribe, rounds, config, clock
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(scribe.books.keep_rate)
+        self._horizon = Horizon(scribe.books.keep_rate, clock())
+        self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
-        self.step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
+        self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
         live = [
             feeder
             for feeder, account in scribe.books.accounts.items()
             if account.live and not account.is_stager
         ]
         self._heard_at = dict.fromkeys(live, clock() + 1.0)  # they have yet to find this keeper
+        self._first_heard_at: dict[int, float] = {}  # for each in `reports`, in that order
         self._layout = (-1, b"")
+
+    @property
+    def keep_rate(self) -> float:
+        """The stock is limited both by memory and by the time that training would take to use it."""
+        return min(self.throttle.rate, self._horizon.rate)
 
     @property
     def every_s(self) -> float:
@@ -62,12 +71,25 @@ class Feeders:
     def open_ranks(self) -> int:
         return sum(report.open_ranks for report in self.reports.values())
 
+    def appetites(self, statuses: dict[int, Status]) -> dict[int, float]:
+        return balance.appetites(statuses, self.stocks, self._step_fill, self._horizon.period_s)
+
+    def stocking(self, members: list[int]) -> Stocking:
+        intakes, running = self.stocks.intakes, self._scribe.head.phase is Phase.RUNNING
+        return msgspec.structs.replace(
+            self._horizon.stocking,
+            intakes={member: intakes[member] for member in members if member in intakes},
+            level_s=self.stocks.level_s,
+            limit_s=self._horizon.stocking.limit_s if running else 0.0,
+        )
+
     def tick(self) -> None:
         """Call every `every_s`."""
         horizon = self._clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
+            self._first_heard_at.pop(feeder, None)
             if (
                 (account := self._scribe.books.accounts.get(feeder))
                 and account.live
@@ -84,7 +106,7 @@ class Feeders:
         if self._layout[0] != rounds.layout.epoch:
             self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
         statuses = {status.stager: status for status in rounds.statuses()}
-        wanted = balance.appetites(statuses, self.step_fill)
+        wanted = self.appetites(statuses)
         appetites = [sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups]
         pages = published.pages
         trainers = max(len(statuses), sum(status.active for status in statuses.values()))
@@ -94,7 +116,7 @@ class Feeders:
                 path=[],
                 every_s=self.every_s,
                 phase=published.head.phase,
-                keep_rate=self.throttle.rate,
+                keep_rate=self.keep_rate,
                 layout=self._layout[1],
                 appetites=appetites,
                 trainers=trainers,
@@ -124,40 +146,62 @@ class Feeders:
                 scribe.enter(Joined(report.feeder, "feeder", report.name))
             scribe.file_pages(report.feeder, report.durable, report.pages)
             report.pages = []
+            self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now
             self.blocked_ms = max(self.blocked_ms, report.blocked_ms)
 
-    def _queued(self, capacity: float) -> float:
+    def _current_reports(self) -> list[FeederReport]:
+        """A feeder that died is not yet lost when its successor reports the same ranks' demand."""
+        newest = {self.reports[feeder].name: at for feeder, at in self._first_heard_at.items()}
+        return [r for feeder, r in self.reports.items() if self._heard_at[feeder] >= newest[r.name]]
+
+    def _queued(self, reports: list[FeederReport], capacity: float) -> float:
         """What is overdue in the rings, in bufferfuls. A node counts for at most its share of the demand."""
-        demand = sum(report.demand for report in self.reports.values())
+        demand = sum(report.demand for report in reports)
         if not demand or capacity <= 0:
             return 0.0
-        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in self.reports.values())
+        return sum(min(r.overdue_bytes / capacity, r.demand / demand) for r in reports)
 
     def _steer(self) -> None:
         statuses, books = self._rounds.statuses(), self._scribe.books
+        self.stocks = balance.Stocks({status.stager: status for status in statuses})
         if not (fed := [status for status in statuses if status.active] or statuses):
             return
-        offered = sum(report.burst_bytes for report in self.reports.values())
+        reports = self._current_reports()
+        offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode its order
-        steps_s = [report.step_s for report in self.reports.values() if report.step_s]
+        steps_s = [report.step_s for report in reports if report.step_s]
         if self._scribe.head.phase is Phase.RUNNING:
-            flows = [(report.cycle_s, report.demand) for report in self.reports.values()]
+            flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
             capacity = sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB
+            step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
             self.throttle.update(
                 self._clock(),
                 used_bytes=books.counts.get("used_bytes", 0),
                 fill=statistics.fmean(status.fill for status in fed),
                 capacity=capacity,
                 demand=demand,
-                step_s=max(statistics.median(steps_s or [0.0]), cycle_s(flows)),
+                step_s=step_s,
                 grain=statistics.fmean(status.grain for status in fed) / len(fed),
-                queued=self._queued(capacity / (1 - held_out)),
+                queued=self._queued(reports, capacity / (1 - held_out)),
             )
-            books.keep_rate, self._supply = self.throttle.rate, self.throttle.rate * demand
+            self._horizon.update(
+                self._clock(),
+                Flows(
+                    intake=sum(self.stocks.intakes.values()),
+                    stock=sum(status.stock for status in fed),
+                    demand=demand,
+                    latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
+                    step_s=step_s,
+                    batch_s=self.stocks.batch_s,
+                    trainers=sum(status.active for status in fed),
+                    staffed=len(fed) / len(statuses),
+                ),
+            )
+            books.keep_rate, self._supply = self.keep_rate, self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something.
             payload = statistics.fmean([status.payload for status in statuses if status.fill] or [1.0])
             buffer_bytes = max(1.0, payload * self._config.staging.unseen_mb * MB)
-            self.step_fill = self.throttle.rate * (1 - held_out) * offered / buffer_bytes
+            self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes

@@ -7,8 +7,9 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.layout import Member
 from headrace.core.messages import GroupReport, Hello, Message, NewLayout, Order, Pages, Status, Trace
 from headrace.core.vitals import Vitals
-from headrace.keeper.balance import Handovers, appetites, find_laggards
+from headrace.keeper.balance import Handovers, find_laggards
 from headrace.keeper.donors import Donors
+from headrace.keeper.feeders import Feeders
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
@@ -71,7 +72,7 @@ class Orders(Receiver):
         for link in self.links.values():
             link.close()
 
-    def broadcast(self, last_samples: bool, error: str, burst_bytes: float, step_fill: float) -> None:
+    def broadcast(self, last_samples: bool, error: str, feeders: Feeders) -> None:
         scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
         assert published is not None
         self._serial += 1
@@ -82,8 +83,8 @@ class Orders(Receiver):
         # Only a published commit is shown, but the one to load must go with the head's version and state.
         commit, latest = published.head.commit, scribe.head.commit
         laggards = find_laggards(statuses) if last_samples else set()
-        handovers = self._handovers.update(statuses, laggards, self._clock())
-        wanted = appetites(statuses, step_fill)
+        handovers = self._handovers.update(statuses, feeders.stocks, laggards, self._clock())
+        wanted = feeders.appetites(statuses)
         self._dismiss(self.links.keys() - roster.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
             chosen = self._choose_heads(group, silent)
@@ -123,7 +124,8 @@ class Orders(Receiver):
                     s.stager: d for s in heard if s.blank and (d := donors.of_snapshot(s, own)) is not None
                 },
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
-                burst_bytes=burst_bytes,
+                burst_bytes=feeders.burst_bytes,
+                stocking=feeders.stocking(members),
                 restore=scribe.books.restore,
                 handovers={member: handovers[member] for member in members if member in handovers},
                 laggards=tuple(member for member in members if member in laggards),

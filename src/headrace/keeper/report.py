@@ -35,7 +35,7 @@ def describe(
         **scribe.books.figures(),
         "max_block_ms": feeders.blocked_ms,
         "keeper": head.keeper,
-        "keep_rate": feeders.throttle.rate,
+        "keep_rate": feeders.keep_rate,
         "trainers": sum(status.active for status in rounds.statuses()),
         "feeders": len(feeders.reports),
         "ranks": feeders.open_ranks,

@@ -207,10 +207,7 @@ class Term:
 
     def _announce(self) -> None:
         if self._serving and not self.ended:
-            feeders = self._feeders
-            self._orders.broadcast(
-                self._ending.last_samples, self._checkpoints.error, feeders.burst_bytes, feeders.step_fill
-            )
+            self._orders.broadcast(self._ending.last_samples, self._checkpoints.error, self._feeders)
 
 
 def turn_away(link: Link, message: Knock | Adopt | Ask | Stop | WantTrace, error: str = "") -> None:

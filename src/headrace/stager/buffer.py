@@ -25,6 +25,7 @@ from headrace.stager.thinning import Thresholds, threshold_for
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # where many of them are small
+HURRIED = 4  # an open block that is overdue gives this many times its share
 MOST_WEIGHED = 8192  # blocks of the reservoir that compete for one batch, which bounds the work
 BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
 
@@ -194,6 +195,10 @@ class ReplayBuffer:
         return max(0.0, self._ready_bytes) if self.ready else 0.0
 
     @property
+    def blocks(self) -> int:
+        return len(self._unseen.stocks)
+
+    @property
     def payload(self) -> float:
         """The share of `fill` that is not overhead."""
         return 1 - BLOCK_OVERHEAD_BYTES * len(self._unseen.stocks) / max(1, self._unseen.nbytes)
@@ -219,6 +224,9 @@ class ReplayBuffer:
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
         self._order.hurry(born_before)
+        for stock in self._open:
+            if stock.born < born_before:
+                self._open[stock] = HURRIED * len(stock.span)
 
     def thin_to(self, nbytes: float) -> None:
         """Drop unseen blocks at random, so that about this much is left."""

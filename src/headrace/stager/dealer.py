@@ -4,8 +4,9 @@ A direct block is mixed already, and stays here unless this stager has much less
 A block is passed on whole, with the checksum that its feeder gave it, and is never sent twice: if the
 link breaks before the answer, the diary says that it is in doubt.
 
-A stager with no use for its samples hands them over to the stagers that the keeper names. Every answer on
-a link carries a window, as in TCP, so that a handover waits for room and never causes an eviction.
+A stager with no use for its samples, or with more than its share, hands them over to the stagers that the
+keeper names. Every answer on a link carries a window, as in TCP, so that a handover waits for room and never
+overflows a buffer.
 """
 
 import logging
@@ -20,7 +21,7 @@ from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Taken
+from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Stocking, Taken
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.tickets import MAX_COUNT, Span
 from headrace.stager.buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
@@ -35,6 +36,7 @@ TRUSTED_BYTES = 16 * MB
 MAX_CREDIT_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 REDIAL_S = 0.2
 CONTENT = 0.7  # with this much of the row's mean appetite, a stager keeps every direct block
+GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
 class Inlet(Receiver):
@@ -168,6 +170,7 @@ class Dealer:
         self._outlets: dict[int, Outlet] = {}
         self._credit: dict[int, float] = {}  # bytes that each member is owed
         self._retry_due = False
+        self._stocked_at = 0.0  # when a block last came to stay
 
     @property
     def in_custody(self) -> int:
@@ -178,7 +181,18 @@ class Dealer:
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
         free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self._view.config.staging.unseen_mb * MB
+        if level_bytes := self._bytes_for(self._stocking.level_s):
+            lacking = max(0.0, level_bytes - self.buffer.ready_bytes)
+            free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too
         return math.ceil(free / PARTNERS)
+
+    @property
+    def _stocking(self) -> Stocking:
+        return self._view.order.stocking if self._view.order else Stocking()
+
+    def _bytes_for(self, seconds: float) -> float:
+        """What our trainers use in this time; 0 if that is not known."""
+        return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
     def accept(self, link: Link, sender: int) -> None:
         if self._view.closing:
@@ -216,8 +230,16 @@ class Dealer:
         if max_age_s := view.config.drops.max_age_s:
             self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
         self._deal()
-        if view.order and (idle or view.me in view.order.laggards) and not view.diary.full:
-            self._hand_over(consumers)
+        if overdue_s := self._stocking.overdue_s:
+            self.buffer.hurry(view.host.now() - overdue_s)
+        if view.order is None or view.diary.full:
+            return
+        if idle or view.me in view.order.laggards:
+            self._hand_over(consumers, keep_bytes=-1)
+        else:
+            self._thin()
+            if level_bytes := self._bytes_for(self._stocking.level_s):
+                self._hand_over(consumers, GIVE_DOWN_TO * level_bytes)
 
     def close(self) -> None:
         """The run is over: drop everything."""
@@ -300,13 +322,20 @@ class Dealer:
         if not self.exam_pool.claim(block.span, arrival.columns):
             diary.counts["holding"] += len(block.span)
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance)
+            self._stocked_at = self._view.clock()
         arrival.inlet.take()
         self._on_samples()
 
-    def _hand_over(self, consumers: list[int]) -> None:
+    def _thin(self) -> None:
+        stocking = self._stocking
+        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
+            next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
+            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+
+    def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
         view = self._view
-        while self.buffer.ready:
+        while self.buffer.ready and self.buffer.ready_bytes > keep_bytes:
             if not (outlets := [outlet for outlet in map(self._outlet, consumers) if outlet.takes_handover]):
                 return
             outlet = view.host.random.choice(outlets)

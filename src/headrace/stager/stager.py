@@ -7,12 +7,13 @@ from headrace.core.columns import Bytes
 from headrace.core.config import MB, Config
 from headrace.core.host import Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
-from headrace.core.messages import Hello, Message, Order, Status, Trace, Tracing
+from headrace.core.messages import Hello, Message, Order, Status, Trace, Tracing, appetite
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
 from headrace.stager.ebb import Ebb
 from headrace.stager.exams import Exams
 from headrace.stager.gauge import Gauge
+from headrace.stager.intake import IntakeMeter
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Reducer
 from headrace.stager.snapshots import Donor, Joiner
@@ -54,6 +55,7 @@ class Stager(Receiver):
         self._donor: Donor = Donor(view, self.trainers, self._log)
         self._joiner = Joiner(view, self.trainers, self._log)
         self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate, self.trainers.batcher)
+        self._intake = IntakeMeter()
         self._ebb = Ebb(view)
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
@@ -146,6 +148,7 @@ class Stager(Receiver):
         self.trainers.tick()
         if not view.closing:
             self._dealer.tick(idle=not self.trainers.active())
+        self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
         self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / (view.config.staging.unseen_mb * MB)
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
         self._gauge.glance([seat for seat in self.trainers.seats.values() if not seat.dismissed])
@@ -182,7 +185,6 @@ class Stager(Receiver):
         active, working, version = trainers.active(), trainers.working(), view.version
         fill = self._dealer.buffer.fill
         self._peak_fill = max(self._peak_fill, fill)
-        room = max(0.0, 1 - fill)
         allreduce = self._reducer.machine
         attempt, update, share = allreduce.holding()
         self._statuses += 1
@@ -215,12 +217,13 @@ class Stager(Receiver):
             lacks=self._lacks(),
             unseen=self._dealer.in_custody if order.phase is Phase.DRAINING else self._dealer.buffer.ready,
             fill=self._peak_fill + self._overflow,
-            # A stager with no trainer takes a little: that is all the room there is before trainers come.
-            appetite=sum(seat.scale for seat in active) * room**2 + 0.01 * room + 1e-4,
+            appetite=appetite(sum(seat.scale for seat in active), max(0.0, 1 - fill)),
             payload=self._dealer.buffer.payload,
             grain=self._dealer.buffer.grain,
             batch_s=min(filter(None, map(trainers.batcher.full_s, active)), default=0.0),
             lateness=self._offers.lateness,
+            stock=self._dealer.buffer.ready_bytes,
+            intake=self._intake.rate,
         )
         self._uplink.send_status(status)
         self._log.fetch(status.lacks)

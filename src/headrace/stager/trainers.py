@@ -38,7 +38,7 @@ from headrace.core.messages import (
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.stager.batching import Batcher
-from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.buffer import MOST_OPEN, ReplayBuffer
 from headrace.stager.exams import Exams
 from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
@@ -48,6 +48,7 @@ from headrace.stager.updates import JOINING_UPDATES, UpdateLog
 from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0
+MIXED_AFTER_S = 0.7  # time for a handover to begin: see keeper/balance.py
 LONG_COMPUTE_S = 0.1
 QUARANTINE_S, MOST_QUARANTINED = 2.0, 16
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
@@ -212,11 +213,20 @@ class Trainers(Receiver):
             and not s.dismissed
         ]
         for seat in sorted(hungry, key=lambda seat: seat.wanted_at):
+            if self._is_unmixed(seat):
+                return
             if buffer.ready < buffer.fresh_in(self.batcher.usual_size(seat)):
                 waited = view.clock() - max(seat.wanted_at, self._empty_at) > SHORT_BATCH_AFTER_S
                 if not buffer.ready or not (waited or view.order.last_samples or buffer.fill > 0.5):
                     return
             self._deal_to(seat)
+
+    def _is_unmixed(self, seat: Seat) -> bool:
+        """The first blocks to reach a stager that joins a run are from one region, so it waits for more."""
+        view = self._view
+        if self._batches or view.version <= 0 or self._buffer.blocks >= MOST_OPEN:
+            return False
+        return view.clock() - max(seat.wanted_at, self._empty_at) < MIXED_AFTER_S
 
     def _deal_to(self, seat: Seat) -> None:
         view = self._view

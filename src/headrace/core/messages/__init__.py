@@ -6,7 +6,16 @@ made good by the next.
 
 # isort: off
 from headrace.core.messages.base import Cargo, Message, all_messages
-from headrace.core.messages.samples import HUNGRY_FILL, PARTNERS, Block, Hello, Lane, Taken
+from headrace.core.messages.samples import (
+    HUNGRY_FILL,
+    PARTNERS,
+    Block,
+    Hello,
+    Lane,
+    Stocking,
+    Taken,
+    appetite,
+)
 from headrace.core.messages.relay import Adopt, Bulletin, FeederReport, FeederReports, Redirect
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
@@ -100,6 +109,7 @@ __all__ = [
     "Snapshot",
     "StartBy",
     "Status",
+    "Stocking",
     "Stop",
     "Stored",
     "Taken",
@@ -118,4 +128,5 @@ __all__ = [
     "Withdrawn",
     "Written",
     "all_messages",
+    "appetite",
 ]

@@ -51,6 +51,7 @@ class FeederReport(Struct, array_like=True):
     sockets: Int31 = 0
     cycle_s: Amount = 0.0  # see cycle.py
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
+    latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
 
 
 class FeederReports(Message):

@@ -5,6 +5,7 @@ from msgspec import Struct
 from headrace.core.bounds import Amount, Int31, Natural, Seconds, Weight
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
+from headrace.core.messages.samples import Stocking
 from headrace.core.records import Bundle, Decision, FileRef, Page, Phase
 from headrace.core.vitals import Vitals
 
@@ -79,6 +80,7 @@ class Order(Message):
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     laggards: tuple[int, ...] = ()  # those that must hand their samples on, though they have trainers
     burst_bytes: Amount = 0.0  # a stager's share of a step, if all of it were kept
+    stocking: Stocking = Stocking()
     cutoff: bool = False  # the round waits no longer: seal what has been offered, without the rest
     closes_in_s: Seconds | None = None  # a gradient that takes longer than this will miss the round
     batch_s: Seconds = (
@@ -130,6 +132,8 @@ class Status(Message):
         0.0,
     )  # a count of its offers, and how much later than expected the last was
     grain: Amount = 0.0  # see ReplayBuffer.grain
+    stock: Amount = 0.0  # bytes of unseen samples that can be dealt
+    intake: Amount = 0.0  # see stager/intake.py
 
 
 class Pages(Message):

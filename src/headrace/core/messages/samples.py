@@ -2,6 +2,8 @@
 
 from typing import Literal
 
+from msgspec import Struct
+
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.tickets import Span
@@ -12,6 +14,26 @@ Lane = Literal["samples", "gradients", "catch_up", "orders", "reports"]
 # Stagers that cannot use their samples hand them over to others: see keeper/balance.py.
 HUNGRY_FILL = 0.5  # handovers fill a buffer no further than this
 PARTNERS = 4  # the most stagers that one hands over to, or is handed samples by, at a time
+
+
+def appetite(speed: float, free: float) -> float:
+    """A stager's claim on new samples. `speed` is about 1 for each trainer, and `free` a share of its buffer.
+
+    A stager with no trainer takes a little: that is all the room there is before trainers come.
+    """
+    return speed * free**2 + 0.01 * free + 1e-4
+
+
+class Stocking(Struct, array_like=True, frozen=True):
+    """How many unseen samples a group's stagers should hold, in seconds of their training. 0 is no limit."""
+
+    intakes: dict[int, Amount] = {}  # by stager with trainers: the bytes of fresh samples they use a second
+    level_s: Amount = 0.0  # what each would hold if the stock were even: see keeper/balance.py
+    # See keeper/horizon.py for the rest.
+    overdue_s: Amount = 0.0  # samples that are older are drawn first
+    limit_s: Amount = 0.0  # a larger stock is thinned, so that it lasts until the next step with a reserve
+    reserve_s: Amount = 0.0
+    step_s: Amount = 0.0
 
 
 class Hello(Message):

@@ -1,0 +1,187 @@
+"""Buffers that could hold minutes of training, under overload, bursts, slow trainers and restarts."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from msgspec import structs
+
+from headrace.core.config import SimulationSettings
+from headrace.core.records import Phase
+from tests.simulator.checks import Checks
+from tests.simulator.scenario import draw
+from tests.simulator.site import Site
+from tests.simulator.story import _undisturbed
+from tests.simulator.world import World
+
+TRAINERS, RANKS, BATCH, COMPUTE_S = 4, 4, 16, 0.3
+CAPACITY = TRAINERS * BATCH / 2 / (COMPUTE_S + 0.02)  # fresh samples a second
+
+
+class Run:
+    def __init__(self, world: World, site: Site) -> None:
+        self.world, self.site = world, site
+
+    def start(self, role: str) -> None:
+        for post in self.site.of(role):
+            post.holds = 0
+            self.site.restart(post)
+
+    def burst(self, times: int, seconds: float) -> None:
+        for _ in range(round(seconds / 0.1)):
+            for post in self.site.of("rank"):
+                post.program.swell = times
+            self.world.run(0.1)
+        for post in self.site.of("rank"):
+            post.program.swell = 1
+
+    def finish(self) -> None:
+        """Drains the run, and notes for each step what was offered, used, and used over its chance."""
+        site, truth = self.site, self.site.truth
+        site.stopping, site.resuming, began = True, False, self.world.now
+        while truth.head.phase is not Phase.CLOSED and self.world.now < began + 200:
+            self.world.run(0.1)
+        self.drain_s = self.world.now - began
+        self.world.run(1)
+        checks = Checks(site)
+        assert not list(checks.violations())
+        self.dropped = checks.ledger.totals()["dropped"]
+        puts = {lot: put for lot, put in truth.puts.items() if put.at < began}
+        first = {rank: min(lot.step for lot in puts if lot.rank == rank) for rank in range(RANKS)}
+        steps = 1 + max(lot.step - first[lot.rank] for lot in puts)
+        self.offered, self.used, self.corrected = np.zeros((3, steps))
+        self.waits_s = []
+        for lot in puts:
+            self.offered[lot.step - first[lot.rank]] += lot.count
+        for at, _, parts in self.batches:
+            for part in parts:
+                if part.fresh and (lot := part.span.lot) in puts:
+                    self.used[lot.step - first[lot.rank]] += len(part.span)
+                    self.corrected[lot.step - first[lot.rank]] += len(part.span) / part.chance
+                    self.waits_s += [at - puts[lot].at] * len(part.span)
+
+    @property
+    def batches(self) -> list:
+        """Those that were applied: when, by whom, and their parts."""
+        return self.site.truth.applied
+
+
+@contextmanager
+def running(load: float, step_s: float, trainers_after_s: float = 0, seed: int = 0) -> Iterator[Run]:
+    scenario = replace(
+        draw(0),
+        calm=load < 1,
+        homes=tuple(range(TRAINERS)),
+        stagers=TRAINERS,
+        feeders=2,
+        ranks=RANKS,
+        batch=BATCH,
+        compute_s=COMPUTE_S,
+        step_s=step_s,
+        lot_samples=round(load * CAPACITY * step_s / RANKS),
+        block_samples=2,
+        layers=0,
+        slices=1,
+        ending="stop",
+    )
+    config = structs.replace(
+        scenario.config,
+        run=structs.replace(scenario.config.run, keepers=scenario.config.run.keepers[:1], lost_after_s=2.0),
+        simulation=SimulationSettings(RANKS),
+        staging=structs.replace(scenario.config.staging, unseen_mb=4096.0, reservoir_mb=4.0, group_size=2),
+        training=structs.replace(scenario.config.training, replay_share=0.5, checkpoint_every_s=10.0),
+    )
+    scenario, world = replace(scenario, config=config), World(seed, False)
+    run = Run(world, site := Site(world, scenario))
+    for post in site.of("rank", "trainer"):
+        post.holds = 1
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        if not trainers_after_s:
+            run.start("trainer")
+        world.run(2)
+        run.start("rank")
+        if trainers_after_s:
+            world.run(trainers_after_s)
+            run.start("trainer")
+        yield run
+
+
+def fresh_by_rank(batches: list) -> np.ndarray:
+    fresh = [part.span for _, _, parts in batches for part in parts if part.fresh]
+    return np.bincount([span.lot.rank for span in fresh], [len(span) for span in fresh], RANKS)
+
+
+def distance(got: np.ndarray, among: np.ndarray) -> float:
+    return float(np.abs(got / got.sum() - among / among.sum()).sum() / 2)
+
+
+@pytest.mark.parametrize(("load", "slowness"), [(3, 1.6), (1.3, 1)])
+def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, slowness):
+    with running(load, step_s=2) as run:
+        run.world.run(1)
+        run.site.of("trainer")[0].program.slowness = slowness
+        run.world.run(59)
+        run.finish()
+    assert distance(run.used, run.offered) <= 0.05
+    assert np.percentile(run.waits_s, 99) <= 4 * 2
+    assert run.drain_s <= 3 * 2
+    assert run.used.sum() > 0.75 * CAPACITY * 60
+    assert run.dropped.get("buffer_full", 0) < 0.25 * run.dropped["keep_rate"]
+
+
+def test_a_burst_is_thinned_and_the_chances_correct_for_it():
+    with running(3, step_s=2) as run:
+        run.world.run(10)
+        run.burst(5, seconds=6)
+        run.world.run(14)
+        run.finish()
+    assert np.percentile(run.waits_s, 99) <= 4 * 2
+    assert distance(run.used, run.offered) > 0.2
+    assert distance(run.corrected, run.offered) < 0.05
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+
+
+def test_a_light_load_loses_nothing_though_its_trainers_are_late_and_it_has_a_burst():
+    with running(0.5, step_s=1, trainers_after_s=15) as run:
+        run.world.run(10)
+        run.burst(5, seconds=3)
+        run.world.run(10)
+        run.finish()
+    assert (run.used == run.offered).all() and (run.corrected == run.offered).all()
+
+
+def test_a_stager_that_restarts_between_steps_is_stocked_at_once_from_many_regions():
+    with running(3, step_s=8) as run:
+        run.world.run(20)
+        run.site.posts["stager-0"].process.exit()
+        died_at = run.world.now
+        run.world.run(6)
+        run.finish()
+    since = [batch for batch in run.batches if batch[0] > died_at + 0.5]
+    own = [batch for batch in since if batch[1] == "trainer-0"][:10]
+    assert own[0][0] < died_at + 3
+    others = [batch for batch in since if batch[1] != "trainer-0" and own[0][0] <= batch[0] <= own[-1][0]]
+    assert distance(fresh_by_rank(own), fresh_by_rank(others)) < 0.25
+
+
+def test_in_a_drain_no_trainer_idles_while_a_slow_one_has_samples():
+    with running(0.5, step_s=1, trainers_after_s=16) as run:
+        run.world.run(1)
+        run.site.of("trainer")[0].program.slowness = 3
+        run.finish()
+    last_at = {name: at for at, name, _ in run.batches}
+    assert all(max(last_at.values()) - last_at[f"trainer-{fast}"] < 1.5 for fast in (1, 2, 3))
+    assert (run.used == run.offered).all()
+
+
+def test_a_feeder_that_restarts_is_not_counted_twice_in_the_demand():
+    with running(3, step_s=0.25) as run:
+        run.world.run(10)
+        run.site.posts["feeder-0"].process.exit()
+        rates = []
+        for _ in range(16):
+            rates.append(run.site.posts["feeder-1"].program._news.keep_rate)
+            run.world.run(0.25)
+    assert min(rates) > 0.8 * rates[0] and rates[0] < 0.5
