@@ -22,5 +22,4 @@ The facts leave memory after so many bytes of segments. On 20 seconds of the tar
 The wrong guess was that small spills cost nothing. At the target all 32,768 ranks drain together, so every spill has a row
 for each of them, however few facts are in it. The collector stays on: a fifth is not worth a change to the whole process.
 
-[docs/ledger.md](../docs/ledger.md#how-fast-and-how-far) has the rates. What is left: one process does it all, at a fifth of
-the target's speed, though lots are independent; and the audit and `status` still read in memory.
+This exporter has since been replaced by the one reader of [compaction.md](compaction.md).

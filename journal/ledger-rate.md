@@ -55,7 +55,7 @@ Columns gain little, because ten of the bytes are a rank and its random incarnat
 
 ## What is left
 
-- 51 GB an hour on each keeper is 3 bytes a sample, beside 1,080 TB of samples. Nothing compacts it.
+- 51 GB an hour on each keeper is 3 bytes a sample, beside 1,080 TB of samples. [compaction.md](compaction.md) has since taken up this and the next point.
 - Reading is not at this scale. Folding takes 2.7 CPU-seconds for each second of such a run (measured on the largest
   segment), in one process that holds every fact in memory. Lots are independent, so it could be split by rank. [export.md](export.md)
   has later figures.

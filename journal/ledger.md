@@ -35,7 +35,6 @@ Painting an array with one cell a sample was considered and not measured: its co
 Fuzzing segments behind a good digest found that `lots()` hid a lot when two of one identity had different sizes, while
 `totals()` counted both. Both are listed now, and the audit reports the clash.
 
-## Known limits
+## Since then
 
-A reader folds the whole ledger in memory, and so does `status` while no keeper is in charge. At the measured rate that suits
-minutes of a large run or hours of a small one. Hours at full scale need settled lots to be folded away, or the fold split by rank.
+This reader held the whole ledger in memory. [compaction.md](compaction.md) has the one that replaced it, with the same order of claims.

@@ -91,6 +91,7 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | Each trainer's mix is unbiased over short windows | Not checked | The `goodput` benchmark; `overload`, which [**misses it in the first seconds**](outside-checks.md#overload-missed-on-bias) |
 | It learns as well as offline | Not checked | The `learning` benchmark |
 | A node moves a small multiple of the model in a round | Not checked | The `allreduce` benchmark |
+| It lasts: restarts, the end of a job, status and a fate cost the same after a day | Not checked | The `ledger` benchmark, at one minute and ten; [compaction](compaction.md) |
 | It recovers with restarts alone | New versions after each fault, and every trainer contributes in the end | chaos, soak, machines |
 | Every connection proves the secret; nothing is unpickled | Not checked | Tests: `hostile/` |
 

@@ -24,7 +24,7 @@ from observer.etcd_memory import EtcdMemory
 MIB = 1 << 20
 GROWTH = 0.05  # allowed from one third to the next, on top of each gauge's slack
 SLACK = {"memory MiB": 4.0, "descriptors": 3.0, "threads": 3.0, "disk MiB": 1.0}
-HISTORY = "segment"  # the ledger's, which is the one thing that may grow
+HISTORY = ("segment", "archive")  # the ledger's, which is the one thing that may grow
 
 
 @dataclass(frozen=True)

@@ -3,12 +3,15 @@
 Real diaries write a row for every hop of every block, and a receipt for every round, four rounds a second.
 Three real keepers file them, on their disks and in etcd. Headroom is 1 over the share of a core that a
 process needs; for the decisions, which come one at a time, over the share of the time that one is under way.
-At the end, every row and receipt is read back from the segments and compared with what was written.
+The active keeper compacts the ledger meanwhile, and its compactor counts among the processes. At the end,
+every row and receipt is read back and compared with what was written.
+
+Then ten minutes of such records are built, and one minute for comparison, to see what grows with the length
+of a run: see lasting.py.
 """
 
 import argparse
 import multiprocessing
-import os
 import queue
 import shutil
 import tempfile
@@ -19,11 +22,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-import msgspec
 import numpy as np
 import psutil
 
+import headrace
 from benchmarks.harness.drive import ROOT
+from benchmarks.ledger import lasting
 from benchmarks.ledger.writers import (
     LOT_SAMPLES,
     RECEIPTS,
@@ -37,16 +41,19 @@ from benchmarks.ledger.writers import (
 from benchmarks.topology.roles import die_with_parent
 from benchmarks.topology.site import cpu_s, live_status
 from headrace.core import records
+from headrace.core.config import LedgerSettings
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.messages import Message, Pages
-from headrace.keeper.disk import FileDisk, list_files
+from headrace.keeper.compactor import CompactorProcess
+from headrace.keeper.disk import FileDisk
 from headrace.keeper.etcd.gateway import Gateway
 from headrace.keeper.etcd.member import Member
 from headrace.keeper.keeper import Keeper
 from headrace.keeper.service import MAX_LINKS
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import create_run
-from headrace.ledger.fold import Fold
+from headrace.ledger import claims as says
+from headrace.ledger.source import Source
 from headrace.wire.host import RealHost
 from headrace.wire.logs import start_logging
 from headrace.wire.run import Run
@@ -109,7 +116,8 @@ def keep(run: Run, index: int, traffic: Traffic, busy_s: Any, versions: Any) -> 
     start_logging("keeper", f"keeper-{index}")
     host, member = RealHost(run), Member(run, index)
     disk = FileDisk(run.keeper_directory(index), host)
-    keeper = Keeper(host, Gateway(run, index, host), disk, run.config, index, False, host.stop)
+    store, compactor = Gateway(run, index, host), CompactorProcess(run, index, host)
+    keeper = Keeper(host, store, disk, run.config, index, False, host.stop, compactor=compactor)
     host.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     clerk = Clerk(host, keeper, traffic.stagers, busy_s, versions)
     host.listen(run.local_address("clerk", str(index)), clerk, limit=WRITERS)
@@ -182,6 +190,9 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         spent = [
             cpu_s(process.pid) - earlier for process, earlier in zip(keepers + etcds, before, strict=True)
         ]
+        compactors = [child for child in keepers[first["keeper"]].children() if child not in etcds]
+        compacting_s = sum(cpu_s(child.pid) for child in compactors)
+        archive = Source.with_records(run).archive()
         decided, deciding_s = versions.value, busy_s.value
         etcd_mb = max(etcd.memory_info().rss for etcd in etcds) / 1e6
         try:
@@ -190,7 +201,7 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
             time.sleep(2.5)  # for the segment that archives it
         except (TimeoutError, queue.Empty):
             print(f"The keepers fell behind: {decided} of {traffic.rounds} rounds in time.")
-            return {"headrooms": {"decisions": round(decided / traffic.rounds, 2)}, "active": first["keeper"]}
+            return {"headrooms": {"decisions": round(decided / traffic.rounds, 2)}}
     cpu = sum((cpu for cpu, _, _ in writers), Counter())
     shares = {
         "feeder": cpu["feeder"] / traffic.feeders,
@@ -202,30 +213,27 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         "etcd": max(spent[KEEPERS - 1 :]),
         "decisions": deciding_s * traffic.rounds / max(1, decided),
     }
+    compacted = archive.manifest.parts[-1].last_version if archive else 0
+    if compacted > 0:
+        shares["compactor"] = compacting_s * traffic.rounds / compacted
     return {
         "headrooms": {kind: round(seconds / max(cpu_s, 1e-6), 2) for kind, cpu_s in shares.items()},
         "rounds_behind": traffic.rounds - decided,
+        "compaction_behind_s": round((traffic.rounds - compacted) * traffic.round_s, 1),
         "writers_late_s": round(max(late_s for _, late_s, _ in writers), 2),
         "durable_after_s": round(max(at for _, _, at in writers) - opens_at.value - seconds, 2),
         "etcd_mb": round(etcd_mb),
-        "active": first["keeper"],
     }
 
 
-def tally(path: Path) -> Counter[int]:
-    """The weight of what a segment says was held at each hop, and used."""
-    found, receipts = Counter(), []
-    for entry in msgspec.msgpack.decode(path.read_bytes(), type=records.Segment).entries:
-        if isinstance(entry, records.Page):
-            for row in records.unpack_rows(entry.rows):
-                if isinstance(row, records.Held):
-                    found[row.hop] += weigh(row.span.lot.rank, row.span.lo, row.span.hi)
-        elif isinstance(entry, records.Version):
-            receipts += [bundle.receipt for bundle in entry.bundles if bundle.receipt]
-        elif isinstance(entry, records.Receipts):
-            receipts += entry.by_bundle.values()
-    for span in (span for receipt in receipts for span in records.unpack_spans(receipt)):
-        found[RECEIPTS] += weigh(span.lot.rank, span.lo, span.hi)
+def tally(directory: Path) -> Counter[int]:
+    """The weight of what the ledger says was held at each hop, and used."""
+    found = Counter()
+    for judged in headrace.Ledger.open(directory).judged():
+        claims = judged.claims
+        weights = weigh(claims.ranks[claims.lot], claims.lo.astype(np.int64), claims.hi.astype(np.int64))
+        kinds = np.where(claims.what == says.USED, RECEIPTS, claims.hop)
+        found += Counter({kind: int(weights[kinds == kind].sum()) for kind in np.unique(kinds).tolist()})
     return found
 
 
@@ -237,43 +245,29 @@ def expect(traffic: Traffic, number: int) -> Counter[int]:
     return Counter(dict(enumerate(map(int, by_hop))))
 
 
-def read_back(directory: Path, traffic: Traffic) -> dict[str, Any]:
-    paths = [directory / file.kind / file.name for file in list_files(directory, "segment")]
-    with FORK.Pool(min(WRITERS, len(os.sched_getaffinity(0)))) as pool:
-        found = sum(pool.map(tally, paths, chunksize=1), Counter())
-        expected = sum(pool.map(partial(expect, traffic), range(traffic.rounds)), Counter())
-    nbytes, largest = sum(path.stat().st_size for path in paths), max(paths, key=lambda p: p.stat().st_size)
-    began = time.process_time()
-    Fold().add(msgspec.msgpack.decode(largest.read_bytes(), type=records.Segment))
-    reading_s = (time.process_time() - began) * nbytes / largest.stat().st_size
-    run_s = traffic.rounds * STEP_S / ROUNDS_A_STEP
-    return {
-        "bytes_on_disk_an_hour": round(nbytes * 3600 / run_s),
-        "reading_cpu_s_a_second": round(reading_s / run_s, 2),
-        "exact": found == expected,
-    }
+def read_back(run: Run, traffic: Traffic) -> dict[str, Any]:
+    expected = sum((expect(traffic, number) for number in range(traffic.rounds)), Counter())
+    source = Source.with_records(run)
+    archive, run_s = source.archive(), traffic.rounds * STEP_S / ROUNDS_A_STEP
+    nbytes = sum(file.nbytes for file, _ in source.stream()) + (
+        archive.manifest.segment_bytes if archive else 0
+    )
+    exact = lasting.in_fresh_process(tally, run.directory) == expected
+    return {"segments_gb_h": round(nbytes / 1e9 * 3600 / run_s, 3), "exact": exact}
 
 
-def main(argv: list[str]) -> dict[str, Any]:
-    parser = argparse.ArgumentParser("python -m benchmarks ledger", description=__doc__)
-    parser.add_argument("--feeders", type=int, default=4096, help="with 8 ranks each, and 8 for each stager")
-    parser.add_argument("--seconds", type=float, default=STEP_S, help="of the simulation's time")
-    parser.add_argument("--speed", type=float, default=1.0, help="play it this much faster")
-    parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="on a real disk")
-    options = parser.parse_args(argv)
+def measure_rate(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
     round_s = STEP_S / ROUNDS_A_STEP
     traffic = Traffic(
         options.feeders, options.feeders // 8, round(options.seconds / round_s), round_s / options.speed
     )
-    options.under.mkdir(parents=True, exist_ok=True)
-    directory = Path(tempfile.mkdtemp(prefix="ledger-", dir=options.under))
-    try:
-        with free_keepers(KEEPERS) as keepers:
-            create_run(directory, {"run": {"keepers": keepers}})
-            figures = play(run := Run.open(directory), traffic)
-        figures |= read_back(run.keeper_directory(figures.pop("active")), traffic)
-    finally:
-        shutil.rmtree(directory)
+    directory.mkdir()
+    with free_keepers(KEEPERS) as keepers:
+        create_run(
+            directory, {"run": {"keepers": keepers}, "ledger": {"compact_after_mb": options.compact_after_mb}}
+        )
+        figures = play(run := Run.open(directory), traffic) | read_back(run, traffic)
+    shutil.rmtree(directory)
     busiest = min(figures["headrooms"], key=figures["headrooms"].get)
     return {
         "headroom": figures["headrooms"][busiest],
@@ -283,3 +277,39 @@ def main(argv: list[str]) -> dict[str, Any]:
         "block_samples": traffic.block,
         **figures,
     }
+
+
+def measure_lasting(directory: Path, options: argparse.Namespace) -> dict[str, Any]:
+    short, long = (
+        lasting.measure(directory, options.feeders, steps, options.compact_after_mb, export)
+        for steps, export in zip(options.steps, (True, False), strict=True)
+    )
+    return {
+        **{key: long[key] for key in ("audit_speed", "audit_peak_gb", "restart_read_mb", "shrunk_gb_h")},
+        "audit_peak_ratio": round(long["audit_peak_gb"] / short["audit_peak_gb"], 2),
+        "bytes_on_disk_an_hour": round(long["archive_gb"] * 1e9 * 3600 / long["run_s"]),
+        "fate_s": max(long["fates_s"]),
+        "short": short,
+        "long": long,
+    }
+
+
+def main(argv: list[str]) -> dict[str, Any]:
+    parser = argparse.ArgumentParser("python -m benchmarks ledger", description=__doc__)
+    parser.add_argument("--feeders", type=int, default=4096, help="with 8 ranks each, and 8 for each stager")
+    parser.add_argument("--seconds", type=float, default=2 * STEP_S, help="of the simulation's time")
+    parser.add_argument("--speed", type=float, default=1.0, help="play it this much faster")
+    parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="on a real disk")
+    parser.add_argument(
+        "--steps", type=int, nargs=2, default=(3, 30), help="of 20 s, in the two that are built"
+    )
+    parser.add_argument("--compact-after-mb", type=float, default=LedgerSettings().compact_after_mb)
+    parser.add_argument("--only", choices=("rate", "lasting"))
+    options = parser.parse_args(argv)
+    options.under.mkdir(parents=True, exist_ok=True)
+    figures = {}
+    with tempfile.TemporaryDirectory(prefix="ledger-", dir=options.under) as name:
+        for part, measure in {"rate": measure_rate, "lasting": measure_lasting}.items():
+            if options.only in (None, part):
+                figures |= measure(Path(name) / part, options)
+    return figures

@@ -29,6 +29,7 @@ from headrace.core.records import (
 )
 from headrace.core.tickets import MAX_COUNT, Lot
 from headrace.launch.ports import free_keepers
+from headrace.ledger import facts
 from headrace.ledger.export import exporter, tables
 from headrace.ledger.export.selection import Selection
 from headrace.ledger.fates import ANY_RANK
@@ -76,7 +77,8 @@ def eventful():
 
 @pytest.fixture(autouse=True)
 def in_small_pieces(monkeypatch):
-    monkeypatch.setattr(exporter, "SPILL_AFTER_BYTES", 0)
+    monkeypatch.setattr(facts, "SEAL_WEIGHT", 0)
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", 20)
     monkeypatch.setattr(tables, "ROWS_AT_ONCE", 3)
     monkeypatch.setattr(tables, "SAMPLES_AT_ONCE", 4)
 
@@ -183,8 +185,8 @@ def test_a_damaged_ledger_is_named_and_the_earlier_export_stays(tmp_path):
 
 
 def test_the_command_says_what_is_wrong_in_a_sentence(tmp_path):
-    def said(*arguments, first="pass"):
-        code = f"import sys; {first}; from headrace.cli.main import main; main()"
+    def said(*arguments):
+        code = "from headrace.cli.main import main; main()"
         command = [sys.executable, "-c", code, "ledger", "export", *arguments]
         done = subprocess.run(command, capture_output=True, text=True)
         assert (done.returncode, done.stderr.count("\n")) in ((0, 0), (2, 1))
@@ -195,7 +197,6 @@ def test_the_command_says_what_is_wrong_in_a_sentence(tmp_path):
     assert re.search("read as crashed.*\n1 record.s. made no sense", said(tmp_path))
     assert "Write the steps '9-3' as" in said(tmp_path, "--steps=9-3")
     assert "choose another --output" in said(tmp_path, "-o", tmp_path / "run.toml")
-    assert "headrace[parquet]" in said(tmp_path, first="sys.modules['pyarrow'] = None")
     (tmp_path / "keeper-0/head.json").write_text("{")
     assert "Cannot read" in said(tmp_path)
     (tmp_path / "keeper-0/head.json").unlink()

@@ -6,13 +6,12 @@ from itertools import pairwise
 
 import numpy as np
 
-from headrace.core.errors import HeadraceError
 from headrace.core.holdout import Holdout
 from headrace.core.records import FileRef, Head, Joined, Lost, Phase
 from headrace.core.tickets import Lot, Lottery
 from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
-from headrace.ledger.source import decode_segment
+from tests.simulator.compactor import read, records_of
 from tests.simulator.model import digest_of
 from tests.simulator.site import Site
 from tests.simulator.truth import Put
@@ -28,16 +27,18 @@ class Checks:
     def __init__(self, site: Site) -> None:
         self._site, self._truth, self._config = site, site.truth, site.scenario.config
         heads = [platter.head or Head() for platter in site.platters]
-        self._head, segments = max(heads, key=lambda head: head.serial), []
-        file = self._head.segment
-        while file:
-            segments.append(decode_segment(file, self._read(file)))
-            file = segments[-1].previous
-        self._entries = [entry for segment in segments[::-1] for entry in segment.entries]
-        self.ledger = Ledger(segments[::-1], self._config, lambda commit: self._read(commit.file), down=True)
+        self.head = max(heads, key=lambda head: head.serial)
+        archive, later = records_of(self.head, site.platters)
+        segments = [segment for _, segment in later]
+        self.ledger = Ledger(
+            segments, self._config, lambda commit: self._read(commit.file), down=True, archive=archive
+        )
+        compacted = range(1, archive.manifest.through.number + 1) if archive else ()
+        self.segments = [*(site.compacted[number] for number in compacted), *segments]
+        self._entries = [entry for segment in self.segments for entry in segment.entries]
         self._fates = {lot: self.ledger.fates(lot) for lot in self._truth.puts}
         self._endings = {"used", "dropped", *["held_out"] * bool(self._config.training.held_out_share)}
-        commit = self._head.commit
+        commit = self.head.commit
         self._history = self._truth.lineage(digest_of(self._read(commit.file))) if commit else []
 
     def violations(self) -> list[Broken]:
@@ -204,8 +205,8 @@ class Checks:
     def p4(self) -> Iterator[str]:
         """Commits only move forward and hold their version's state; a restore is of the latest."""
         truth, ledger = self._truth, self.ledger
-        if self._head.phase is not Phase.CLOSED or ledger.committed < truth.seen_commit:
-            yield f"the disks end at commit {ledger.committed}, {self._head.phase}"
+        if self.head.phase is not Phase.CLOSED or ledger.committed < truth.seen_commit:
+            yield f"the disks end at commit {ledger.committed}, {self.head.phase}"
         for old, new in pairwise(truth.heads):
             commit, decision = new.commit, new.decision
             if old.commit != commit:
@@ -268,7 +269,4 @@ class Checks:
             yield f"with no faults, the exams of versions {missing} are not on record"
 
     def _read(self, file: FileRef) -> bytes:
-        for platter in self._site.platters:
-            if platter.holds(file):
-                return platter.files[file]
-        raise HeadraceError(f"no disk has {file}")
+        return read(self._site.platters, file)

@@ -8,11 +8,13 @@ from typing import Any
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import Answer, Ask, Message, Stop
+from headrace.core.records import Segment
 from headrace.feeder import uplink
 from headrace.feeder.feeder import Feeder
 from headrace.keeper import feeders
 from headrace.keeper.keeper import Keeper
 from headrace.stager.stager import Stager
+from tests.simulator.compactor import Compactor
 from tests.simulator.memory import Memory
 from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
@@ -55,6 +57,7 @@ class Site:
         self.truth = Truth(world, model_spec(scenario.witnesses, scenario.dtype), self.platters)
         self.consensus = Consensus(self.network, keepers, self.truth.swapped)
         self.posts: dict[str, Post] = {}
+        self.compacted: dict[int, Segment] = {}  # by number, since the disks may no longer have them
         self.stopping = False
         self.resuming = False
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
@@ -117,7 +120,11 @@ class Site:
             Store(self.consensus, process),
             Disk(self.platters[index], process, self.truth.check_durable),
         )
-        keeper = Keeper(process, store, disk, self._config, index, self.resuming, partial(self._end, process))
+        compactor = Compactor(
+            process, self.platters[index], self.platters, self._config.ledger, self.compacted
+        )
+        end = partial(self._end, process)
+        keeper = Keeper(process, store, disk, self._config, index, self.resuming, end, compactor=compactor)
         self.network.listen(process, self._config.run.keepers[index], keeper, feeders.FANOUT + 24)
         return keeper
 

@@ -7,7 +7,7 @@ import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import FileRef, Head
-from headrace.keeper.interfaces import HEAD_KEY, Contents
+from headrace.keeper.interfaces import HEAD_KEY, Contents, Mark
 from tests.simulator.network import Network
 from tests.simulator.world import Action, Process
 
@@ -87,6 +87,7 @@ class Platter:
     def __init__(self) -> None:
         self.files: dict[FileRef, bytes] = {}
         self.head: Head | None = None
+        self.mark = Mark()
         self.full = 0  # how many faults say so
         self.slow: list[float] = []
         self.unsynced_removals: dict[FileRef, bytes] = {}
@@ -103,7 +104,7 @@ class Disk:
 
     def __init__(self, platter: Platter, process: Process, on_removal: Action) -> None:
         self._platter, self._process, self._on_removal = platter, process, on_removal
-        self._noted = platter.head
+        self._noted, self._marked = platter.head, platter.mark
         self._free_at: dict[str, float] = {}
 
     def checkpoints(self) -> list[FileRef]:
@@ -146,6 +147,30 @@ class Disk:
 
     def noted(self) -> Head | None:
         return self._noted
+
+    def listing(self, kind: str, done: Callable[[list[FileRef]], None]) -> None:
+        self._queue("listing", lambda: [file for file in self._platter.files if file.kind == kind], done)
+
+    def prune(self, kind: str, below: int, keep: list[FileRef]) -> None:
+        def work() -> None:
+            for file in [
+                f for f in self._platter.files if f.kind == kind and f.number < below and f not in keep
+            ]:
+                del self._platter.files[file]
+            self._on_removal()
+
+        self._queue("listing", work, lambda _: None)
+
+    def mark(self, mark: Mark, done: Callable[[bool], None]) -> None:
+        def work() -> bool:
+            if not self._platter.full:
+                self._platter.mark = mark
+            return not self._platter.full
+
+        self._queue("mark", work, done)
+
+    def marked(self) -> Mark:
+        return self._marked
 
     def _queue(self, lane: str, work: Callable[[], Any], done: Callable[[Any], None]) -> None:
         process, world = self._process, self._process.world

@@ -47,7 +47,7 @@ def test_the_others_take_slow_trainers_samples_at_the_end_and_none_is_dropped(st
         assert not list(checks.violations())
         totals = checks.ledger.totals()
         assert totals["used"] == totals["staged"] > 0
-        hops = [hop for facts in checks.ledger._fold.lots.values() for _, _, hop, _, _ in facts.custody]
+        hops = [hop for judged in checks.ledger.judged() for hop in judged.claims.hop.tolist()]
         assert max(hops) <= 3  # slow ones do not pass samples to each other
 
 
@@ -56,6 +56,6 @@ def test_the_keep_rate_is_steady_when_blocks_are_mostly_overhead():
         world.run(30)
         site.stopping, site.resuming = True, False
         world.run(20)
-        lots = Checks(site).ledger._fold.lots
-        rates = [facts.offered.keep_share for lot, facts in lots.items() if lot.step > 200]
+        offers = [offer for judged in Checks(site).ledger.judged() for offer in judged.claims.offers]
+        rates = [offer.keep_share for offer in offers if offer.lot.step > 200]
         assert len(rates) > 300 and max(rates) < 1.4 * min(rates)

@@ -69,8 +69,8 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         raise HeadraceError(f"Write the sample {sample!r} as RANK:STEP:INDEX, such as 3:120:7.") from None
     found = [
         headrace.SampleId(rank, lot.incarnation, step, lot.kind, index)
-        for lot in ledger.lots()
-        if (lot.rank, lot.step) == (rank, step) and kind in (None, lot.kind) and 0 <= index < lot.count
+        for lot in ledger.lots(at=(rank, step))
+        if kind in (None, lot.kind) and 0 <= index < lot.count
     ]
     for identity in found:
         fate = ledger.fate(identity)
@@ -90,7 +90,7 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
     if found or counted:
         return
     ranges = ledger.open_ranges()
-    named = {gap.rank for gap in ranges} | {named for named, *_ in (*ledger.lots(), *ledger.endings())}
+    named = {gap.rank for gap in ranges} | ledger.named_ranks()
     if not any(gap.rank == (rank if rank in named else ANY_RANK) and step >= gap.from_step for gap in ranges):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
@@ -134,13 +134,9 @@ def _bias(ledger: "headrace.Ledger") -> Table:
         shares = (fmean([getattr(row, share) for row in part], weights) for share in SHARES)
         table.add_row(name, *(f"{share:.1%}" for share in shares))
 
-    offered: Counter[int] = Counter()
-    used: Counter[int] = Counter()
-    for lot in ledger.lots():
-        offered[lot.step] += lot.count
-        used[lot.step] += sum(len(indices) for fate, indices in ledger.fates(lot) if fate.state == "used")
-    for band in _bands(+offered):
-        share = sum(used[step] for step in band) / sum(offered[step] for step in band)
+    steps = ledger.used_by_step()
+    for band in _bands(step for step, (_, offered) in steps.items() if offered):
+        share = sum(steps[step][0] for step in band) / sum(steps[step][1] for step in band)
         table.add_row(_span("step", band), "", "", f"{share:.1%}")
     return table
 

@@ -1,4 +1,4 @@
-"""`headrace ledger export`: its options, and what it tells the user."""
+"""`headrace ledger export` and `headrace ledger fate`: their options, and what they tell the user."""
 
 from pathlib import Path
 from typing import Annotated
@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+import headrace
 from headrace.wire.run import Run
 
 app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
@@ -38,3 +39,18 @@ def export(
         print("The run has not closed, so fates can still change.")
     if exported.flaws:
         print(f"{exported.flaws:,} record(s) made no sense: `headrace audit {run_dir}` says which.")
+
+
+@app.command()
+def fate(
+    run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
+    sample: Annotated[str, Argument(metavar="RANK:STEP:INDEX", help="Such as 3:120:7.", show_default=False)],
+    kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+) -> None:
+    """Tell one sample's fate. Unlike an audit, this takes no longer for a long run than for a short one."""
+    from rich.console import Console
+
+    from headrace.cli import report
+
+    console = Console(highlight=False, markup=False, emoji=False, soft_wrap=True)
+    report.tell_fate(headrace.Ledger.open(run_dir), sample, kind, console)

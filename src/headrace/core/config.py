@@ -82,12 +82,19 @@ class TrainingSettings(Section, frozen=True):
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
 
 
+class LedgerSettings(Section, frozen=True):
+    compact_after_mb: Annotated[float, Meta(gt=0, le=1024)] = 32.0
+    shrink_after_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # 0 keeps all detail
+    scrub_mb_s: Positive = 20.0
+
+
 class Config(Section, frozen=True):
     run: RunSettings = field(default_factory=RunSettings)
     simulation: SimulationSettings = field(default_factory=SimulationSettings)
     drops: DropSettings = field(default_factory=DropSettings)
     staging: StagingSettings = field(default_factory=StagingSettings)
     training: TrainingSettings = field(default_factory=TrainingSettings)
+    ledger: LedgerSettings = field(default_factory=LedgerSettings)
 
 
 def parse_config(text: bytes, source: str = "run.toml") -> Config:

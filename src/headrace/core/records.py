@@ -277,8 +277,8 @@ class Version(Record):
 class FileRef(Struct, frozen=True, array_like=True):
     """An immutable file, which lies at keeper-N/KIND/NAME in the run directory."""
 
-    kind: Literal["segment", "checkpoint"]
-    number: int  # segments count from 1; a checkpoint has its version's number
+    kind: Literal["segment", "checkpoint", "archive"]
+    number: int  # segments count from 1; a checkpoint has its version's number, and the rest a generation's
     digest: int  # columns.checksum of the whole file
     nbytes: int
 
@@ -317,6 +317,25 @@ class Segment(Struct, array_like=True):
     entries: list[Entry]
 
 
+class _SegmentStart(Struct, array_like=True):
+    number: int
+    previous: FileRef | None
+
+
+def previous_segment(data: bytes | memoryview) -> FileRef | None:
+    """Of an encoded Segment, without the cost of decoding its entries."""
+    return msgspec.msgpack.decode(data, type=_SegmentStart).previous
+
+
+class ArchiveRef(Struct, frozen=True):
+    """Where the compacted part of the ledger is: see archive.py."""
+
+    manifest: FileRef
+    through: int  # the last segment that it holds
+    # Earlier segments may be deleted. This one has the last books that were archived, which watchers need.
+    keep_from: int
+
+
 class Head(Struct, frozen=True):
     """The run's one point of agreement. Every change to anything durable swaps this key in etcd.
 
@@ -331,7 +350,13 @@ class Head(Struct, frozen=True):
     state: int = 0  # that version's digest, or 0 while it is not on record
     commit: Commit | None = None
     segment: FileRef | None = None
+    archive: ArchiveRef | None = None
     attendance: bytes = b""  # while the run is closed: see attendance.py
+
+    @property
+    def first_segment(self) -> int:
+        """The number of the oldest that keepers must still have."""
+        return self.archive.keep_from if self.archive else 1
 
     def to_json(self) -> bytes:
         """A loss may be NaN or infinite, which msgspec's JSON would turn into a null that it cannot read."""
@@ -360,7 +385,11 @@ def pack_rows(rows: list[Row]) -> bytes:
 
 
 def unpack_rows(packed: bytes) -> list[Row]:
-    return _unpack(packed, _rows)
+    return decode_rows(inflate(packed))
+
+
+def decode_rows(encoded: bytes) -> list[Row]:
+    return _decode(encoded, _rows)
 
 
 def pack_spans(spans: list[Span]) -> bytes:
@@ -368,7 +397,11 @@ def pack_spans(spans: list[Span]) -> bytes:
 
 
 def unpack_spans(packed: bytes) -> list[Span]:
-    return _unpack(packed, _spans)
+    return decode_spans(inflate(packed))
+
+
+def decode_spans(encoded: bytes) -> list[Span]:
+    return _decode(encoded, _spans)
 
 
 def inflate(packed: bytes) -> bytes:
@@ -383,9 +416,9 @@ def inflate(packed: bytes) -> bytes:
     return encoded
 
 
-def _unpack(packed: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
+def _decode(encoded: bytes, decoder: msgspec.msgpack.Decoder[T]) -> T:
     """Raises ValueError if it makes no sense."""
     try:
-        return decoder.decode(inflate(packed))
+        return decoder.decode(encoded)
     except (msgspec.MsgspecError, RecursionError) as error:
         raise ValueError(str(error)) from None

@@ -1,4 +1,4 @@
-"""A keeper's directory: KIND/NAME for each immutable file, and head.json.
+"""A keeper's directory: KIND/NAME for each immutable file, head.json and mark.json.
 
 A file is written under a temporary name, synced, renamed, and its directory synced, so it is there whole
 or not at all. The work is done on threads, in queues: each keeps its order, and none waits for another,
@@ -16,17 +16,19 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Literal
 
+import msgspec
 import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import FileRef, Head
+from headrace.keeper.interfaces import LedgerKind, Mark
 from headrace.wire.host import RealHost
 
 log = logging.getLogger(__name__)
 
-HEAD_FILE = "head.json"
-Kind = Literal["segment", "checkpoint"]
-KINDS: tuple[Kind, ...] = ("segment", "checkpoint")
+HEAD_FILE, MARK_FILE = "head.json", "mark.json"
+Kind = Literal["segment", "checkpoint", "archive"]
+KINDS: tuple[Kind, ...] = ("segment", "checkpoint", "archive")
 NAME = re.compile(r"([0-9]{10,20})-([0-9a-f]{16})")
 TEMPORARY = ".partial"
 CHUNK_BYTES = 4 << 20
@@ -130,6 +132,22 @@ class FileDisk:
     def noted(self) -> Head | None:
         return self._noted
 
+    def listing(self, kind: LedgerKind, done: Callable[[list[FileRef]], None]) -> None:
+        self._queues["listing"].add(lambda: list_files(self._directory, kind), done)
+
+    def prune(self, kind: LedgerKind, below: int, keep: list[FileRef]) -> None:
+        self._queues["listing"].add(lambda: _prune(self._directory / kind, below, keep), lambda _: None)
+
+    def mark(self, mark: Mark, done: Callable[[bool], None]) -> None:
+        content = memoryview(msgspec.json.encode(mark))
+        self._host.in_thread(lambda: replace_durably(self._directory / MARK_FILE, content), done)
+
+    def marked(self) -> Mark:
+        try:
+            return msgspec.json.decode((self._directory / MARK_FILE).read_bytes(), type=Mark)
+        except (OSError, ValueError, msgspec.MsgspecError):
+            return Mark()
+
     def _write_note(self) -> None:
         if self._noting or not self._next_note:
             return
@@ -150,12 +168,20 @@ class FileDisk:
 
 def list_files(directory: Path, kind: Kind) -> list[FileRef]:
     files = []
-    for path in sorted((directory / kind).glob("*")):
-        if (match := NAME.fullmatch(path.name)) and path.is_file():
-            file = FileRef(kind, int(match[1]), int(match[2], 16), path.stat().st_size)
-            if file.name == path.name:
-                files.append(file)
-    return files
+    with contextlib.suppress(OSError), os.scandir(directory / kind) as entries:
+        for entry in entries:
+            with contextlib.suppress(OSError):  # it has just been deleted
+                if (match := NAME.fullmatch(entry.name)) and entry.is_file():
+                    file = FileRef(kind, int(match[1]), int(match[2], 16), entry.stat().st_size)
+                    files += [file] if file.name == entry.name else []
+    return sorted(files, key=lambda file: (file.number, file.digest))
+
+
+def _prune(directory: Path, below: int, keep: list[FileRef]) -> None:
+    with contextlib.suppress(OSError):
+        for name in set(os.listdir(directory)).difference(file.name for file in keep):
+            if (match := NAME.fullmatch(name)) and int(match[1]) < below:
+                _unlink(directory / name)
 
 
 def read_head(directory: Path) -> Head | None:

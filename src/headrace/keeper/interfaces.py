@@ -1,14 +1,25 @@
-"""What a keeper needs beyond a Host: the consensus store and a disk. Both answer by callback, later."""
+"""What a keeper needs beyond a Host: the consensus store, a disk and a compactor. All answer by callback."""
 
 from collections.abc import Callable
-from typing import Protocol
+from typing import Literal, NamedTuple, Protocol
 
+from headrace.core.archive import Generation
 from headrace.core.columns import Bytes
 from headrace.core.records import FileRef, Head
 
 HEAD_KEY = "head"
 
 Contents = tuple[int, dict[str, bytes]]  # the revision at which HEAD_KEY last changed (0 if never), and keys
+
+
+LedgerKind = Literal["segment", "archive"]
+
+
+class Mark(NamedTuple):
+    """How far a keeper has got with checking its copy of the ledger."""
+
+    whole_to: int = 0  # it had a good copy of every segment that keepers keep, up to this one
+    scrub_next: FileRef | None = None
 
 
 class Store(Protocol):
@@ -48,3 +59,25 @@ class Disk(Protocol):
 
     def noted(self) -> Head | None:
         """What head.json held when the keeper started."""
+
+    def listing(self, kind: LedgerKind, done: Callable[[list[FileRef]], None]) -> None:
+        """Going by names and sizes."""
+
+    def prune(self, kind: LedgerKind, below: int, keep: list[FileRef]) -> None:
+        """Delete every file whose number is below that, except for those to keep."""
+
+    def mark(self, mark: Mark, done: Callable[[bool], None]) -> None:
+        """Replace mark.json, and sync it. One at a time."""
+
+    def marked(self) -> Mark:
+        """What mark.json held when the keeper started."""
+
+
+class Compactor(Protocol):
+    """Makes the archive's next generation, away from the keeper's loop."""
+
+    def start(self, head: Head, done: Callable[[Generation | None], None]) -> None:
+        """One at a time. The new files are then on this keeper's disk. None if it failed."""
+
+    def cancel(self) -> None:
+        """After this, `done` is not called."""

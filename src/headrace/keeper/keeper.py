@@ -9,7 +9,8 @@ from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile, WantTrace
 from headrace.core.records import Head, Phase
 from headrace.keeper.election import Election
-from headrace.keeper.interfaces import Contents, Disk, Store
+from headrace.keeper.interfaces import Compactor, Contents, Disk, Store
+from headrace.keeper.ledger_copy import LedgerCopy
 from headrace.keeper.peers import Peers
 from headrace.keeper.repair import Repair
 from headrace.keeper.term import TICK_S, Term, turn_away
@@ -35,7 +36,10 @@ class Keeper(Receiver):
         on_closed: Callable[[], None],
         store_error: Callable[[], str] = lambda: "",
         held_open: Callable[[], bool] = lambda: False,
+        compactor: Compactor | None = None,
     ) -> None:
+        """Without a `compactor`, segments are not compacted while this keeper is in charge."""
+        self._compactor = compactor
         self._store_error, self._held_open = store_error, held_open
         self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
         self._peers = Peers(host, disk, config.run.keepers, index)
@@ -43,6 +47,7 @@ class Keeper(Receiver):
         self._seen_open = self._term_reopens = False
         self._vault = Vault(host, disk, self._peers)
         self._repair = Repair(host, disk, self._peers, self._vault)
+        self._ledger = LedgerCopy(host, disk, self._peers, self._vault, config.ledger)
         self._election = Election(host, store, self._peers, self._take_charge)
         self.term: Term | None = None
         self._open_at = self._peers.clock()
@@ -87,6 +92,7 @@ class Keeper(Receiver):
             contents,
             self._term_reopens,
             self._held_open,
+            self._compactor,
         )
 
     def _tick(self) -> None:
@@ -103,7 +109,7 @@ class Keeper(Receiver):
             self._election.consider()
         if self._resume or peers.head.phase is not Phase.CLOSED:
             self._open_at = peers.clock()
-        done = peers.confirmed and self._repair.caught_up
+        done = peers.confirmed and self._repair.caught_up and self._ledger.caught_up
         if peers.clock() - self._open_at > (LINGER_S if done else LONGEST_LINGER_S):
             self._on_closed()
         else:

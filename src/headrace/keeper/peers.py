@@ -89,7 +89,8 @@ class Peers(Receiver):
                 link.send(pulse)
 
     def _note(self) -> None:
-        if self._noting or _segments(self.head) <= _segments(self.noted):
+        news = _segments(self.head) > _segments(self.noted) or self.head.archive != self.noted.archive
+        if self._noting or not news:
             return
         self._noting, head = True, self.head
 

@@ -23,6 +23,7 @@ from headrace.core.columns import checksum
 from headrace.core.host import Host
 from headrace.core.layout import Layout
 from headrace.core.records import (
+    ArchiveRef,
     Bundle,
     Commit,
     Decision,
@@ -84,6 +85,7 @@ class Scribe:
         self.published: Published | None = None
         self.swapped_at = host.now()
         self.stopped = False
+        self.filed_bytes = 0  # of this term's segments
         self.news: list[Entry] = []  # entered, and not yet taken by the monitor
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
@@ -152,6 +154,17 @@ class Scribe:
     def record_state(self, version: int, state: int, done: Callable[[], None]) -> None:
         self._change(Change(partial(_with_state, version=version, state=state), done))
 
+    def name_archive(self, archive: ArchiveRef, done: Callable[[], None]) -> None:
+        """Its files must be on two keepers, and it may hold only segments that have been published."""
+
+        def named() -> None:
+            assert self.published is not None
+            head = replace(self.published.head, archive=archive)
+            self.published = Published(head, self.published.layout, self.published.pages)
+            done()
+
+        self._change(Change(partial(replace, archive=archive), named))
+
     def confirm(self, done: Callable[[], None]) -> None:
         """Calls back only if this keeper is still in charge."""
         self._change(Change(lambda head: head, done))
@@ -177,6 +190,7 @@ class Scribe:
 
         def named() -> None:
             self._unarchived -= len(archived)
+            self.filed_bytes += file.nbytes
             self._publish(snapshot)
 
         def stored() -> None:
@@ -198,10 +212,14 @@ class Scribe:
         return Published(self.head, self.books.layout, pages)
 
     def _publish(self, snapshot: Published) -> None:
-        published = Published(self.head, snapshot.layout, snapshot.pages)
+        head = self.head
 
         def noted() -> None:
             if not self.stopped:
+                # A newer archive may have been named meanwhile, and the older one's files will be deleted.
+                published = Published(
+                    replace(head, archive=self.head.archive), snapshot.layout, snapshot.pages
+                )
                 self.published, self._filing = published, False
                 self._on_published()
                 if self._file_again:

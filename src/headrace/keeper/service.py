@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from headrace.core.errors import HeadraceError
+from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.disk import HEAD_FILE, FileDisk, replace_durably
 from headrace.keeper.etcd.gateway import Gateway
 from headrace.keeper.etcd.member import Member
@@ -43,8 +44,9 @@ def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) ->
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
     store = Gateway(run, index, world)
+    compactor = CompactorProcess(run, index, world)
     keeper = Keeper(
-        world, store, disk, run.config, index, resume, world.stop, lambda: member.error, held_open
+        world, store, disk, run.config, index, resume, world.stop, lambda: member.error, held_open, compactor
     )
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     Tidying(world, lambda: keeper.term.scribe.head.term if keeper.term else None)

@@ -20,11 +20,12 @@ from headrace.core.messages import (
 )
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
+from headrace.keeper.archiver import Archiver
 from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.election import UNHEARD_SILENCE_S
 from headrace.keeper.ending import Ending
 from headrace.keeper.feeders import Feeders
-from headrace.keeper.interfaces import Contents, Store
+from headrace.keeper.interfaces import Compactor, Contents, Store
 from headrace.keeper.monitor import Monitor
 from headrace.keeper.orders import Orders
 from headrace.keeper.pace import Pace
@@ -79,6 +80,7 @@ class Term:
         contents: Contents,
         reopen: bool,
         held_open: Callable[[], bool],
+        compactor: Compactor | None,
     ) -> None:
         self._host = host = TermHost(world)
         self._store, self._reopen = store, reopen
@@ -97,6 +99,7 @@ class Term:
             host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock, held_open
         )
         self._pace = Pace(roster, rounds)
+        self._archiver = compactor and Archiver(host, scribe, vault, compactor, config.ledger)
         self._serving = False
         self._phase = scribe.head.phase
         self._beat_at = self._bulletin_at = self._confirm_at = self._heard_trainer_at = 0.0
@@ -111,6 +114,8 @@ class Term:
 
     def end(self) -> None:
         self._host.ended = self.scribe.stopped = True
+        if self._archiver:
+            self._archiver.close()
         self._orders.close()
         self._tracer.close()
         self._checkpoints.close()

@@ -42,6 +42,9 @@ NOTES = {
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
     "held_out_share": "The share of the ranks' steps that is never trained on, and kept for evaluation.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
+    "compact_after_mb": "Segments of the ledger are compacted into Parquet when they come to this much.",
+    "shrink_after_s": "Older records keep a sample's state and reason, not its version; 0 keeps all.",
+    "scrub_mb_s": "The rate at which each keeper reads its copy of the ledger, to find and repair damage.",
 }
 
 

@@ -1,21 +1,19 @@
-"""The five promises, as far as a run's own records can break them. Each check yields sentences."""
+"""The five promises, as far as a run's own records can break them. Each check yields sentences.
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
-from itertools import chain, islice
+The checks of samples are in survey.py, which makes them during its pass over the lots.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from pyroaring import BitMap
+from pyroaring import BitMap64
 
-from headrace.core.holdout import Holdout
-from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Reason, Version
-from headrace.core.tickets import Lot
-from headrace.ledger.fates import Fate
-from headrace.ledger.fold import Fold, LotFacts, describe_lot
+from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Version
+from headrace.ledger.facts import Facts
+from headrace.ledger.fold import Summary, different_pages
 from headrace.ledger.history import History
-
-MAX_BLOCK_MS = 500
-MOST_SENTENCES = 20  # for each promise
+from headrace.ledger.survey import MAX_BLOCK_MS, MOST_SENTENCES, Block, Findings, Survey
 
 
 class Violation(NamedTuple):
@@ -26,52 +24,47 @@ class Violation(NamedTuple):
         return f"{self.promise}: {self.sentence}"
 
 
-class Block(NamedTuple):
-    """How long a step held up a rank."""
-
-    rank: int
-    step: int
-    raw_ms: float
-    unexcused_ms: float  # less its waits for a core
-
-
-def audit(
-    fold: Fold, history: History, counts: Mapping[Lot, Counter[Fate]], holdout: Holdout
-) -> list[Violation]:
-    checks: dict[str, Iterable[str]] = {
-        "P1": chain(_long_blocks(fold), _unaccounted(counts)),
-        "P2": chain(
-            fold.flaws,
-            _missing_pages(fold),
-            _bundles_of_the_lost(fold),
-            _second_fates(fold),
-            _leaks(fold, holdout),
-        ),
-        "P3": chain(_misnumbered(history), _rival_states(history)),
-        "P4": _bad_commits(fold),
-        "P5": _bad_contributions(history),
+def audit(facts: Facts, history: History, survey: Survey) -> list[Violation]:
+    summary = facts.summary
+    checks: dict[str, list[Findings | Iterable[str]]] = {
+        "P1": [_long_blocks(history, survey), survey.unaccounted],
+        "P2": [
+            history.flaws,
+            _changed_pages(facts, history),
+            _missing_pages(summary),
+            _bundles_of_the_lost(summary, history),
+            survey.second_fates,
+            survey.leaks,
+        ],
+        "P3": [_misnumbered(history), _rival_states(history)],
+        "P4": [_bad_commits(history)],
+        "P5": [_bad_contributions(history)],
     }
     violations = []
-    for promise, check in checks.items():
-        sentences = iter(check)
-        violations += [Violation(promise, sentence) for sentence in islice(sentences, MOST_SENTENCES)]
-        if more := sum(1 for _ in sentences):
+    for promise, own in checks.items():
+        found = [check if isinstance(check, Findings) else Findings(check) for check in own]
+        shown = [sentence for findings in found for sentence in findings.sentences][:MOST_SENTENCES]
+        violations += [Violation(promise, sentence) for sentence in shown]
+        if more := sum(findings.count for findings in found) - len(shown):
             violations.append(Violation(promise, f"There are {more} more violations of this promise."))
     return violations
 
 
-def blocks(fold: Fold) -> Iterator[Block]:
-    """A step may have several, each a lower bound."""
-    for row in fold.stalls:
+def longest_block_ms(history: History, survey: Survey, raw: bool) -> float:
+    stalled = [block.raw_ms if raw else block.unexcused_ms for block in _stalls(history)]
+    put = survey.longest_raw_ms if raw else survey.longest_unexcused_ms
+    return max(stalled if put is None else [*stalled, put], default=0.0)
+
+
+def _stalls(history: History) -> Iterator[Block]:
+    for row in history.stalls:
         yield Block(row.rank, row.step, row.blocked_ms, 0.0 if row.raw else row.blocked_ms)
-    for lot, facts in fold.lots.items():
-        if put := facts.offered:
-            yield Block(lot.rank, lot.step, put.blocked_ms, put.blocked_ms - put.excused_ms)
 
 
-def _long_blocks(fold: Fold) -> Iterator[str]:
+def _long_blocks(history: History, survey: Survey) -> Iterator[str]:
+    """A step may have several blocks on record, each a lower bound."""
     by_step: defaultdict[tuple[int, int], list[Block]] = defaultdict(list)
-    for block in blocks(fold):
+    for block in [*_stalls(history), *(block for _, block in sorted(survey.long_blocks))]:
         if not block.raw_ms <= MAX_BLOCK_MS:
             by_step[block.rank, block.step].append(block)
     for (rank, step), long in by_step.items():
@@ -83,82 +76,41 @@ def _long_blocks(fold: Fold) -> Iterator[str]:
             )
 
 
-def _unaccounted(counts: Mapping[Lot, Counter[Fate]]) -> Iterator[str]:
-    for lot, by_fate in counts.items():
-        for fate, count in by_fate.items():
-            if fate.state == "unaccounted":
-                where = f"last held by {fate.process}" if fate.process else "in no row"
-                yield f"{count} samples of {describe_lot(lot)} are unaccounted for, {where}."
+def _changed_pages(facts: Facts, history: History) -> Iterator[str]:
+    """The fold compares a page that comes again with the first, unless that is in an earlier part."""
+    for events in facts.events() if history.repeats else ():
+        for writer, number, check in history.repeats:
+            if events.checksums.get(writer, {}).get(number, check) != check:
+                yield different_pages(facts.summary, writer, number)
 
 
-def _missing_pages(fold: Fold) -> Iterator[str]:
-    for writer, pages in fold.pages.items():
-        if max(pages) != len(pages):
-            yield f"{max(pages) - len(pages)} pages of {fold.describe(writer)} are missing."
+def _missing_pages(summary: Summary) -> Iterator[str]:
+    for writer, pages in summary.pages.items():
+        if pages.missing:
+            yield f"{pages.missing} pages of {summary.describe(writer)} are missing."
 
 
-def _bundles_of_the_lost(fold: Fold) -> Iterator[str]:
+def _bundles_of_the_lost(summary: Summary, history: History) -> Iterator[str]:
     lost = set()
-    for entry in fold.timeline:
+    for entry in history.timeline():
         if isinstance(entry, Lost):
             lost.add(entry.process)
         elif isinstance(entry, Version):
             for stager in {bundle.stager for bundle in entry.bundles} & lost:
-                version, name = entry.decision.version, fold.describe(stager)
+                version, name = entry.decision.version, summary.describe(stager)
                 yield f"Version {version} has a bundle from {name}, which had been declared lost."
-
-
-def _second_fates(fold: Fold) -> Iterator[str]:
-    sizes: dict[tuple[int, int, int, str], int] = {}
-    for lot, facts in fold.lots.items():
-        if (
-            size := sizes.setdefault((lot.rank, lot.incarnation, lot.step, lot.kind), lot.count)
-        ) != lot.count:
-            yield f"The lot of {describe_lot(lot)} has both {size} and {lot.count} samples."
-        for count, what in _overlaps(facts):
-            yield f"{count} samples of {describe_lot(lot)} were {what}."
-
-
-def _overlaps(facts: LotFacts) -> Iterator[tuple[int, str]]:
-    used = BitMap()
-    for lo, hi, version in facts.used:
-        if again := used.range_cardinality(lo, hi):
-            yield again, f"used fresh a second time in version {version}"
-        used.add_range(lo, hi)
-    by_reason: defaultdict[Reason, BitMap] = defaultdict(BitMap)
-    for lo, hi, reason in facts.dropped:
-        by_reason[reason].add_range(lo, hi)
-    dropped = BitMap()
-    for reason, tickets in by_reason.items():
-        if both := used.intersection_cardinality(tickets):
-            yield both, f"both used and dropped as {reason}"
-        if twice := dropped.intersection_cardinality(tickets):
-            yield twice, f"dropped as {reason} and for another reason too"
-        dropped |= tickets
-    if both := sum(dropped.range_cardinality(lo, hi) for lo, hi in facts.held_out):
-        yield both, "both held out and dropped"
-
-
-def _leaks(fold: Fold, holdout: Holdout) -> Iterator[str]:
-    """Whether the settings or the records say so, and in any incarnation. Only used samples are replayed."""
-    reported = {(lot.rank, lot.step) for lot, facts in fold.lots.items() if facts.held_out}
-    for lot, facts in fold.lots.items():
-        if facts.used and (lot in holdout or (lot.rank, lot.step) in reported):
-            _, _, version = facts.used[0]
-            yield f"Samples of {describe_lot(lot)} are held out, yet in a gradient of version {version}."
 
 
 def _misnumbered(history: History) -> Iterator[str]:
     due = 0
-    for entry in history.entries:
-        version = entry.decision.version
+    for version in (decision.version for decision in history.decisions):
         if version != due:
             yield f"Version {version} comes where version {due} is due."
         due = version + 1
 
 
 def _rival_states(history: History) -> Iterator[str]:
-    for entry in history.entries:
+    for entry in history.entries():
         if any(bundle.state != entry.decision.base_state for bundle in entry.bundles):
             yield f"Version {entry.decision.version} has a gradient that was computed from other weights."
     for version, states in history.states.items():
@@ -167,10 +119,10 @@ def _rival_states(history: History) -> Iterator[str]:
             yield f"Version {version} has several states: {listed}."
 
 
-def _bad_commits(fold: Fold) -> Iterator[str]:
+def _bad_commits(history: History) -> Iterator[str]:
     committed = restored_at = -1
     latest: Decision | None = None
-    for entry in fold.timeline:
+    for entry in history.timeline():
         if isinstance(entry, Version):
             latest = entry.decision
             if latest.restores is not None:
@@ -193,9 +145,22 @@ def _bad_commits(fold: Fold) -> Iterator[str]:
                 yield f"The run closed at version {latest.version}, after checkpoint {committed}."
 
 
+def _repeated_offers(history: History) -> set[tuple[int, int]]:
+    """Found in a pass of their own, since to remember every offer's version would take too much memory."""
+    seen: defaultdict[int, BitMap64] = defaultdict(BitMap64)
+    repeated = set()
+    for entry in history.entries():
+        for part in (part for bundle in entry.bundles for part in bundle.contributions):
+            if (number := part.number % (1 << 64)) in seen[part.trainer]:
+                repeated.add((part.trainer, part.number))
+            seen[part.trainer].add(number)
+    return repeated
+
+
 def _bad_contributions(history: History) -> Iterator[str]:
     applied: dict[tuple[int, int], int] = {}
-    for entry in history.entries:
+    repeated = _repeated_offers(history)
+    for entry in history.entries():
         version, total = entry.decision.version, 0
         for bundle in entry.bundles:
             weight = 0
@@ -204,7 +169,8 @@ def _bad_contributions(history: History) -> Iterator[str]:
                 if (key := (part.trainer, part.number)) in applied:
                     offer = f"Offer {part.number} of trainer {part.trainer}"
                     yield f"{offer} is in both version {applied[key]} and version {version}."
-                applied[key] = version
+                if key in repeated:
+                    applied[key] = version
             if weight < bundle.fresh:
                 yield f"A bundle in version {version} has {bundle.fresh} fresh samples but weighs {weight}."
             total += weight

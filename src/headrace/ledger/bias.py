@@ -1,14 +1,11 @@
 """How far what was kept strays from what the keep rate and the policy asked for."""
 
-from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections import defaultdict
 from typing import NamedTuple
 
 from headrace.core.holdout import Holdout
 from headrace.core.records import Reason
-from headrace.core.tickets import Lot
-from headrace.ledger.fates import DROPPED, Fate, reached
-from headrace.ledger.fold import Fold
+from headrace.ledger.fates import DROPPED, Judged
 
 
 class Bias(NamedTuple):
@@ -22,17 +19,24 @@ class Bias(NamedTuple):
     used: float  # below `kept` where samples were evicted or lost on the way
 
 
-def bias(fold: Fold, counts: Mapping[Lot, Counter[Fate]], holdout: Holdout) -> list[Bias]:
-    sums: defaultdict[tuple[int, str], list[float]] = defaultdict(lambda: [0.0] * 4)
-    for lot, facts in fold.lots.items():
-        kept = reached(facts, hop=0)
-        too_late = not kept and counts[lot][DROPPED[Reason.RUN_ENDED]]
-        if facts.offered and lot.count and not too_late and lot not in holdout:
-            used = sum(count for fate, count in counts[lot].items() if fate.state == "used")
-            asked = min(1.0, facts.offered.keep_share) * lot.count
-            for column, value in enumerate((lot.count, asked, kept, used)):
-                sums[lot.rank, lot.kind][column] += value
-    return [
-        Bias(rank, kind, int(offered), asked / offered, kept / offered, used / offered)
-        for (rank, kind), (offered, asked, kept, used) in sorted(sums.items())
-    ]
+class BiasSums:
+    def __init__(self, holdout: Holdout) -> None:
+        self._holdout = holdout
+        self._sums: defaultdict[tuple[int, str], list[float]] = defaultdict(lambda: [0.0] * 4)
+
+    def add(self, judged: Judged, used_by_lot: list[int]) -> None:
+        claims, ended = judged.claims, judged.samples_by_lot(lambda fate: fate == DROPPED[Reason.RUN_ENDED])
+        for lot, offer, kept, used, run_ended in zip(
+            claims.lots, claims.offers, judged.kept.tolist(), used_by_lot, ended, strict=True
+        ):
+            too_late = not kept and run_ended
+            if offer and lot.count and not too_late and lot not in self._holdout:
+                sums, asked = self._sums[lot.rank, lot.kind], min(1.0, offer.keep_share) * lot.count
+                for column, value in enumerate((lot.count, asked, kept, used)):
+                    sums[column] += value
+
+    def rows(self) -> list[Bias]:
+        return [
+            Bias(rank, kind, int(offered), asked / offered, kept / offered, used / offered)
+            for (rank, kind), (offered, asked, kept, used) in sorted(self._sums.items())
+        ]

@@ -1,29 +1,33 @@
 """What became of each sample. docs/ledger.md gives the rules.
 
-Every fact about a lot is a *claim* on a range of its tickets. `claims` lists them, strongest first,
-and each ticket takes the fate of the first claim that covers it. The last claim covers them all.
+Every fact about a lot is a *claim* on a range of its tickets. `Fates.judge` puts the claims in order,
+strongest first, and each ticket takes the fate of the first claim that covers it.
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import cached_property
-from itertools import groupby, pairwise
 from typing import Literal, NamedTuple
 
-from pyroaring import BitMap
+import numpy as np
 
 from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot
-from headrace.ledger.fold import Custody, Fold, Incarnation, LotFacts
-from headrace.ledger.history import History
+from headrace.ledger import claims as says
+from headrace.ledger.claims import Claims, Column
+from headrace.ledger.facts import Facts
+from headrace.ledger.fold import Incarnation
+from headrace.ledger.history import Survivors
+from headrace.ledger.pieces import Pieces
 from headrace.ledger.unheard import ranks_in_doubt
 
 
 class Fate(NamedTuple):
     state: Literal["used", "held_out", "dropped", "in_flight", "open", "unaccounted"]
     reason: str | None = None
-    version: int | None = None  # that used it, even if it was undone
+    version: int | None = None  # that used it, even if it was undone; None once its records have shrunk
     process: str | None = None  # that had it last, as "name (id)", if that is what its fate rests on
 
 
@@ -40,76 +44,116 @@ HELD_OUT, OPEN, UNACCOUNTED = Fate("held_out"), Fate("open"), Fate("unaccounted"
 DROPPED = {reason: Fate("dropped", reason.value) for reason in Reason}
 
 
+@dataclass(frozen=True)
+class Judged:
+    """The fates of some lots, as *spans*: the longest ranges with one fate, in order of lot and ticket."""
+
+    claims: Claims
+    fates: list[Fate]
+    lot: Column  # for each span, as are the next four: its lot's place in claims.lots
+    lo: Column
+    size: Column
+    fate: Column  # its place in `fates`
+    precedence: Column  # the lower, the stronger the claim that decided it
+    kept: Column  # for each lot, as are the next two: how many samples are known to have reached a feeder
+    staged: Column  # and a stager
+    contested: Column  # whether some ticket has two claims that should each be final
+
+    def spans(self, place: int) -> list[tuple[int, int, Fate]]:
+        """Of one lot, the strongest first."""
+        own = slice(self._starts[place], self._starts[place + 1])
+        columns = (column[own].tolist() for column in (self.precedence, self.lo, self.size, self.fate))
+        return [(lo, lo + size, self.fates[fate]) for _, lo, size, fate in sorted(zip(*columns, strict=True))]
+
+    def totals(self) -> Counter[Fate]:
+        samples = np.bincount(self.fate, self.size, len(self.fates)).astype(np.int64)
+        return +Counter(dict(zip(self.fates, samples.tolist(), strict=True)))
+
+    def samples_by_lot(self, counts: Callable[[Fate], bool]) -> list[int]:
+        chosen = np.array([counts(fate) for fate in self.fates])[self.fate]
+        samples = np.bincount(self.lot[chosen], self.size[chosen], len(self.claims.lots))
+        return list(map(int, samples.tolist()))
+
+    @cached_property
+    def places(self) -> dict[tuple[int, int], dict[Lot, int]]:
+        """By rank and step: the lots, in order of arrival, each with its place."""
+        places: dict[tuple[int, int], dict[Lot, int]] = {}
+        for place, lot in enumerate(self.claims.lots):
+            places.setdefault((lot.rank, lot.step), {})[lot] = place
+        return places
+
+    @cached_property
+    def _starts(self) -> Column:
+        return np.searchsorted(self.lot, np.arange(len(self.claims.lots) + 1))
+
+
 class Fates:
-    def __init__(self, fold: Fold, history: History, crashed: bool) -> None:
-        self._fold, self._crashed = fold, crashed
-        self._by_version = {
-            version: Fate("used", None, version)
-            if version in history.surviving
-            else Fate("dropped", Reason.ROLLED_BACK.value, version)
-            for version in (entry.decision.version for entry in history.entries)
-        }
-        self._surviving = history.surviving
+    def __init__(self, facts: Facts, crashed: bool) -> None:
+        """A run that `crashed` can only go on from its latest checkpoint."""
+        self._facts, self._summary, self._crashed = facts, facts.summary, crashed
+        self.surviving = Survivors(
+            self._summary, self._summary.committed if crashed else self._summary.latest
+        )
 
-    def claims(self, lot: Lot) -> Iterator[tuple[int, int, Fate]]:
-        facts = self._fold.lots[lot]
-        for survives in (True, False):
-            for lo, hi, version in facts.used:
-                if (version in self._surviving) is survives:
-                    yield lo, hi, self._by_version[version]
-        for lo, hi in facts.held_out:
-            yield lo, hi, HELD_OUT
-        for lo, hi, reason in facts.dropped:
-            yield lo, hi, DROPPED[reason]
-        for lo, hi, _, certain, process in sorted(facts.custody, key=self._standing)[::-1]:
-            yield lo, hi, self._in_custody(process, certain)
-        yield 0, lot.count, OPEN if facts.offered is None else UNACCOUNTED
+    def judge(self, claims: Claims) -> Judged:
+        """Give it all the claims on its lots. Several threads may call it at once."""
+        pieces, is_use, is_custody = Pieces(claims), claims.is_use, claims.is_custody
+        survives, finals = survives_in(claims, self.surviving), pieces.depth(~is_custody)
+        kinds = survives, is_use & ~survives, claims.what == says.HELD_OUT, claims.what == says.DROPPED
+        holders = np.flatnonzero(is_custody & pieces.touching(finals == 0))  # the others decide nothing
+        order = np.concatenate([*map(np.flatnonzero, kinds), self._by_standing(claims, holders)])
+        precedence = pieces.first_cover(order)
 
-    def _standing(self, custody: Custody) -> tuple[int, bool, bool]:
-        """A dead feeder's last page may arrive after its successor's first. Otherwise the later row wins."""
-        _, _, hop, certain, process = custody
-        return hop, certain, process not in self._fold.superseded
+        numbers = {UNACCOUNTED: 0, OPEN: 1}
+        fate = np.array([offer is None for offer in claims.offers], np.int32)[pieces.lot]
+        claimed = np.flatnonzero(precedence < len(order))
+        winners = order[precedence[claimed]]
+        whats, values = claims.what[winners], claims.value[winners]
+        for what in np.flatnonzero(np.bincount(whats)).tolist():
+            distinct, which = np.unique(values[whats == what], return_inverse=True)
+            own = [numbers.setdefault(self._fate(what, value), len(numbers)) for value in distinct.tolist()]
+            fate[claimed[whats == what]] = np.array(own)[which]
 
-    def tickets(self, lot: Lot) -> dict[Fate, BitMap]:
-        left = BitMap(range(lot.count))
-        found: defaultdict[Fate, BitMap] = defaultdict(BitMap)
-        for lo, hi, fate in self.claims(lot):
-            if taken := left & BitMap(range(lo, hi)):
-                found[fate] |= taken
-                left -= taken
-            if not left:
-                break
-        return found
+        starts, sizes = pieces.runs(fate)
+        held = claims.what == says.HELD
+        kept, staged = (pieces.depth(is_use | held & (claims.hop >= hop)) > 0 for hop in (0, 1))
+        return Judged(
+            claims,
+            list(numbers),
+            pieces.lot[starts],
+            pieces.lo[starts],
+            sizes,
+            fate[starts],
+            np.minimum.reduceat(precedence, starts),
+            pieces.samples_by_lot(kept),
+            pieces.samples_by_lot(staged),
+            pieces.samples_by_lot(finals > 1) > 0,
+        )
 
-    def counts(self, lot: Lot) -> Counter[Fate]:
-        """As `tickets`, without building the sets."""
-        left = BitMap(range(lot.count))
-        found: Counter[Fate] = Counter()
-        for lo, hi, fate in self.claims(lot):
-            if taken := left.range_cardinality(lo, hi):
-                found[fate] += taken
-                left.remove_range(lo, hi)
-            if not left:
-                break
-        return found
+    def _by_standing(self, claims: Claims, holders: Column) -> Column:
+        """The highest hop first, then certainty, then the later row.
 
-    def spans(self, lot: Lot) -> list[tuple[int, int, Fate]]:
-        """As `tickets`, in the longest ranges that have one fate, and in order."""
-        left, taken = BitMap(range(lot.count)), BitMap([lot.count])
-        starts: dict[int, Fate] = {}
-        for lo, hi, fate in self.claims(lot):
-            while left.range_cardinality(lo, hi):
-                start = left.next_set_bit(lo)
-                lo, starts[start] = min(hi, taken.next_set_bit(start)), fate
-                left.remove_range(start, lo)
-                taken.add_range(start, lo)
-            if not left:
-                break
-        edges = [next(alike) for _, alike in groupby(sorted(starts), key=starts.get)]
-        return [(lo, hi, starts[lo]) for lo, hi in pairwise([*edges, lot.count])]
+        But a dead feeder's last page may arrive after its successor's first, so a superseded one comes last.
+        """
+        superseded = [process for process in self._summary.superseded if process < 1 << 63]
+        current = ~np.isin(claims.value[holders], np.array(superseded, np.int64))
+        certain = claims.what[holders] == says.HELD
+        return holders[np.lexsort((current, certain, claims.hop[holders]))[::-1]]
+
+    def _fate(self, what: int, value: int) -> Fate:
+        if what == says.HELD_OUT:
+            return HELD_OUT
+        if what == says.DROPPED:
+            return DROPPED[says.REASONS[value]]
+        if what in (says.HELD, says.DOUBTED):
+            return self._in_custody(value, certain=what == says.HELD)
+        version = value if what == says.USED else None
+        if what == says.SURVIVED or (what == says.USED and value in self.surviving):
+            return Fate("used", None, version)
+        return Fate("dropped", Reason.ROLLED_BACK.value, version)
 
     def of_unknown_lot(self, rank: int, incarnation: int, step: int) -> Fate:
-        life = self._fold.incarnations.get((rank, incarnation))
+        life = self._summary.incarnations.get((rank, incarnation))
         if life is None:
             return OPEN
         if any(puts.first_step <= step <= puts.last_step for puts in life.unrecorded.values()):
@@ -119,35 +163,34 @@ class Fates:
         return OPEN if self._open_from.get((rank, incarnation), math.inf) <= step else UNACCOUNTED
 
     def open_ranges(self, declared_ranks: int) -> list[OpenRange]:
-        fold = self._fold
+        summary = self._summary
         vanished = [
             feeder
-            for feeder in fold.complete_to.keys() - fold.signed_off
-            if self._crashed or feeder in fold.gone_at
+            for feeder in summary.complete_to.keys() - summary.signed_off
+            if self._crashed or feeder in summary.gone_at
         ]
-        unheard = set(ranks_in_doubt(fold, vanished, self._life_is_over))
-        if fold.phase is Phase.CLOSED or self._crashed or vanished:
+        unheard = set(ranks_in_doubt(summary, vanished, self._life_is_over))
+        if summary.phase is Phase.CLOSED or self._crashed or vanished:
             # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
             possible = {*(range(declared_ranks) or [ANY_RANK]), *(rank for rank, _ in self._open_from)}
-            unheard |= possible - {rank for rank, _ in fold.incarnations}
+            unheard |= possible - {rank for rank, _ in summary.incarnations}
         starts = self._open_from | {(rank, 0): 0 for rank in unheard}
         return sorted(OpenRange(rank, incarnation, step) for (rank, incarnation), step in starts.items())
 
     @cached_property
     def _open_from(self) -> dict[tuple[int, int], int]:
         """For the incarnations that the ledger has heard of. Worked out once: the fold must be whole."""
-        fold = self._fold
+        summary = self._summary
         # The last step on record is included, since it may have had more kinds.
         starts = {
-            key: life.last_step or 0 for key, life in fold.incarnations.items() if self._is_cut_off(life)
+            key: life.last_step or 0 for key, life in summary.incarnations.items() if self._is_cut_off(life)
         }
-        for lot, facts in fold.lots.items():
-            if facts.offered is None:
-                key = lot.rank, lot.incarnation
-                life = fold.incarnations.get(key)
-                # Lots before this one may have left no trace at all.
-                last_heard = (life and life.last_step) or 0
-                starts[key] = min(starts.get(key, last_heard), lot.step)
+        for lot in self._facts.unoffered():
+            key = lot.rank, lot.incarnation
+            life = summary.incarnations.get(key)
+            # Lots before this one may have left no trace at all.
+            last_heard = (life and life.last_step) or 0
+            starts[key] = min(starts.get(key, last_heard), lot.step)
         return starts
 
     def _life_is_over(self, life: Incarnation) -> bool:
@@ -160,7 +203,7 @@ class Fates:
         return self._is_lost(process) or self._is_done(process)
 
     def _in_custody(self, process: int, certain: bool) -> Fate:
-        name = self._fold.describe(process)
+        name = self._summary.describe(process)
         if self._is_lost(process):
             return Fate("dropped", Reason.LOST.value, None, name)
         if not certain:
@@ -168,19 +211,19 @@ class Fates:
         return Fate("unaccounted" if self._is_done(process) else "in_flight", None, None, name)
 
     def _is_lost(self, process: int) -> bool:
-        return process in self._fold.lost or (self._crashed and not self._is_done(process))
+        return process in self._summary.lost or (self._crashed and not self._is_done(process))
 
     def _is_done(self, process: int) -> bool:
-        fold = self._fold
-        return process in fold.signed_off or process in fold.left_at_close or fold.phase is Phase.CLOSED
+        summary = self._summary
+        return (
+            process in summary.signed_off or process in summary.left_at_close or summary.phase is Phase.CLOSED
+        )
 
 
-def reached(facts: LotFacts, hop: int) -> int:
-    """How many of a lot's samples are known to have come at least as far as this hop."""
-    tickets = BitMap()
-    for lo, hi, at, certain, _ in facts.custody:
-        if certain and at >= hop:
-            tickets.add_range(lo, hi)
-    for lo, hi, _ in facts.used:
-        tickets.add_range(lo, hi)
-    return len(tickets)
+def survives_in(claims: Claims, surviving: Survivors) -> Column:
+    """For each claim, whether it is of a use in a version that survives."""
+    used = claims.what == says.USED
+    versions, which = np.unique(claims.value[used], return_inverse=True)
+    survives: Column = claims.what == says.SURVIVED
+    survives[used] = np.array([version in surviving for version in versions.tolist()], bool)[which]
+    return survives

@@ -5,10 +5,12 @@ follows its checkpoint, so whatever lies between is never visited, earlier resto
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from headrace.core import records
-from headrace.ledger.fold import Fold
+from headrace.ledger.facts import Facts
+from headrace.ledger.fold import Summary
 
 
 class Contribution(NamedTuple):
@@ -41,47 +43,85 @@ class HeldOutLoss(NamedTuple):
     survives: bool
 
 
-class History:
-    def __init__(self, fold: Fold, crashed: bool) -> None:
-        """A run that `crashed` can only go on from its latest checkpoint."""
-        self.entries = [entry for entry in fold.timeline if isinstance(entry, records.Version)]
-        self.commits = [entry for entry in fold.timeline if isinstance(entry, records.Commit)]
-        self.committed = self.commits[-1].file.number if self.commits else -1
-        self.latest = self.entries[-1].decision.version if self.entries else -1
-        self._scores = fold.scores
+class Survivors:
+    """The versions in the history that leads to `version`."""
 
-        self.surviving: set[int] = set()
-        at = self.committed if crashed else self.latest
-        for decision in (entry.decision for entry in reversed(self.entries)):
-            if decision.version <= at:
-                self.surviving.add(decision.version)
-                at = decision.version - 1 if decision.restores is None else decision.restores
+    def __init__(self, summary: Summary, version: int) -> None:
+        self._ranges: list[range] = []
+        for run in reversed(summary.versions):
+            if run.first <= version:
+                self._ranges.append(range(run.first, min(run.last, version) + 1))
+                version = run.first - 1 if run.restores is None else run.restores
+
+    def __contains__(self, version: int) -> bool:
+        return any(version in versions for versions in self._ranges)
+
+
+class History:
+    """One pass over a ledger's events. It keeps a little for each version, and nothing for a gradient."""
+
+    def __init__(self, facts: Facts, surviving: Survivors) -> None:
+        self._facts, self.surviving, self.latest = facts, surviving, facts.summary.latest
+        self.decisions: list[records.Decision] = []
+        self.commits: list[records.Commit] = []
+        self.trainer_events: list[records.TrainerEvent] = []
+        self.scores: dict[int, records.Evaluated] = {}  # by version, pooled
+        self.stalls: list[records.Stalled] = []
+        self.relayed: list[records.Relayed] = []
+        self.flaws: list[str] = []
+        self.repeats: list[tuple[int, int, int]] = []
+        loads: set[tuple[int, int, int]] = set()
+        for events in facts.events():
+            self.decisions += [e.decision for e in events.timeline if isinstance(e, records.Version)]
+            self.commits += [entry for entry in events.timeline if isinstance(entry, records.Commit)]
+            self.stalls += events.stalls
+            self.relayed += events.relayed
+            self.flaws += events.flaws
+            self.repeats += events.repeats
+            for score in events.scores:
+                earlier = self.scores.get(score.version)
+                self.scores[score.version] = earlier.pooled(score) if earlier else score
+            for event in events.trainer_events:
+                # A load is usually written twice: by the stager, and with the trainer's next contribution.
+                if event.what == "loaded":
+                    if (load := (event.trainer, event.version, event.state)) in loads:
+                        continue
+                    loads.add(load)
+                self.trainer_events.append(event)
 
         # Each digest that was given for a version, and who gave it first.
         self.states: defaultdict[int, dict[int, str]] = defaultdict(dict)
         saved = {commit.file.number: commit.state for commit in self.commits}
         for commit in self.commits:
             self.states[commit.file.number].setdefault(commit.state, "its checkpoint")
-        for decision in (entry.decision for entry in self.entries):
+        for decision in self.decisions:
             if decision.restores is None:
                 self.states[decision.version - 1].setdefault(decision.base_state, "the next update")
             elif decision.restores in saved:
                 self.states[decision.version].setdefault(saved[decision.restores], "the checkpoint restored")
-        for event in fold.trainer_events:
+        for event in self.trainer_events:
             if event.what == "loaded" and event.state:
                 self.states[event.version].setdefault(event.state, f"the snapshot that {event.name} loaded")
 
+    def timeline(self) -> Iterator[records.Version | records.Commit | records.Lost | records.PhaseChange]:
+        """Read afresh each time, since the bundles of a long run would not fit in memory."""
+        for events in self._facts.events():
+            yield from events.timeline
+
+    def entries(self) -> Iterator[records.Version]:
+        return (entry for entry in self.timeline() if isinstance(entry, records.Version))
+
     def versions(self) -> list[Version]:
-        return [self._describe(entry) for entry in self.entries]
+        return [self.describe(entry) for entry in self.entries()]
 
     def held_out_losses(self) -> list[HeldOutLoss]:
         return [
             HeldOutLoss(version, score.loss, score.samples, version in self.surviving)
-            for version, score in sorted(self._scores.items())
+            for version, score in sorted(self.scores.items())
             if version <= self.latest  # a page can be filed ahead of its version
         ]
 
-    def _describe(self, entry: records.Version) -> Version:
+    def describe(self, entry: records.Version) -> Version:
         decision = entry.decision
         return Version(
             decision.version,

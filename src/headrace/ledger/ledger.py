@@ -1,8 +1,7 @@
 """A run's durable records, as questions and answers. docs/api.md lists them; docs/ledger.md explains."""
 
 import os
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -11,19 +10,23 @@ from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from headrace.core import records
+from headrace.core.archive import Archive
 from headrace.core.config import Config
 from headrace.core.errors import HeadraceError
 from headrace.core.holdout import Holdout
 from headrace.core.records import Phase, Reason
 from headrace.core.tickets import Lot, Lottery, SampleId
-from headrace.ledger.audit import Violation, audit, blocks
-from headrace.ledger.bias import Bias, bias
-from headrace.ledger.fates import Fate, Fates, OpenRange, reached
-from headrace.ledger.fold import Fold
+from headrace.ledger.audit import Violation, audit, longest_block_ms
+from headrace.ledger.bias import Bias
+from headrace.ledger.facts import EVERY, Facts
+from headrace.ledger.fates import Fate, Fates, Judged, OpenRange
 from headrace.ledger.history import Commit, HeldOutLoss, History, Version
 from headrace.ledger.skips import Skip, skips
 from headrace.ledger.source import Source
+from headrace.ledger.survey import Survey
 from headrace.wire.run import Run
+
+MOST_STEPS_AHEAD = 1024
 
 
 class KnownLot(NamedTuple):
@@ -43,7 +46,7 @@ class UnrecordedSteps(NamedTuple):
 
 
 class Ledger:
-    """The records as they stood when it was made."""
+    """The records as they stood when it was made. A large archive's files are read as questions need them."""
 
     def __init__(
         self,
@@ -53,67 +56,82 @@ class Ledger:
         *,
         down: bool = False,
         traces: Iterable[int] = (),
+        archive: Archive | None = None,
     ) -> None:
-        """Does no I/O. `read_checkpoint` raises HeadraceError if it cannot; `down` means no keeper is up."""
+        """`segments` are those after the archive, and `down` means that no keeper is up.
+
+        `read_checkpoint` raises HeadraceError if it cannot.
+        """
         self._config, self._read_checkpoint = config, read_checkpoint
-        self._fold = fold = Fold()
-        for segment in segments:
-            fold.add(segment)
-        fold.add_traces(traces)
-        self.closed = fold.phase is Phase.CLOSED
-        crashed = down and not self.closed
-        self._history = History(fold, crashed)
-        self._fates = Fates(fold, self._history, crashed)
-        self.committed = self._history.committed
+        self._facts = facts = Facts(archive)
+        try:
+            for segment in segments:
+                facts.add(segment)
+                if facts.is_full:
+                    facts.seal()
+            facts.preload()
+        except OSError as error:
+            raise HeadraceError(f"Cannot write the reader's scratch files ({error}): set TMPDIR.") from None
+        self.summary = facts.summary
+        self.summary.add_traces(traces)
+        self.closed = self.summary.phase is Phase.CLOSED
+        self.crashed = down and not self.closed
+        self.committed = self.summary.committed
+        self._fates = Fates(facts, self.crashed)
+        self._last_lookup: tuple[int, range, Judged] | None = None  # a rank, steps, and their lots
 
     @staticmethod
     def open(run_dir: str | os.PathLike[str] | None = None) -> "Ledger":
-        run = Run.open(run_dir)
-        source = Source.with_records(run)
-        segments = source.segments()
-        return Ledger(segments, run.config, source.checkpoint, down=source.down, traces=source.traces())
+        return Source.with_records(Run.open(run_dir)).follow(Ledger.of)
 
-    def lots(self) -> list[KnownLot]:
-        return sorted(KnownLot(*astuple(lot)) for lot in self._fold.lots)
+    @staticmethod
+    def of(source: Source, crashed: bool | None = None) -> "Ledger":
+        down = source.down if crashed is None else crashed
+        archive, traces = source.archive(), source.traces()
+        segments = (segment for _, segment in source.stream())
+        return Ledger(segments, source.config, source.checkpoint, down=down, traces=traces, archive=archive)
+
+    def lots(self, at: tuple[int, int] | None = None) -> list[KnownLot]:
+        """All, or those `at` one rank and step."""
+        lots = self._facts.lots() if at is None else self._look_up(*at).places.get(at, ())
+        return sorted(KnownLot(*astuple(lot)) for lot in lots)
 
     def fates(
         self, lot: KnownLot | Lot | tuple[int, int, int, str, int]
     ) -> list[tuple[Fate, NDArray[np.int64]]]:
         """Each fate, with the indices that met it in ascending order."""
         lot = lot if isinstance(lot, Lot) else Lot(*lot)
-        if lot not in self._fold.lots:
+        judged = self._look_up(lot.rank, lot.step)
+        if (place := judged.places.get((lot.rank, lot.step), {}).get(lot)) is None:
             fate = self._fates.of_unknown_lot(lot.rank, lot.incarnation, lot.step)
             return [(fate, np.arange(lot.count, dtype=np.int64))] if lot.count else []
         indices = Lottery(self._config.run.seed, lot).indices(0, lot.count)
-        return [
-            (fate, np.sort(indices[np.asarray(tickets.to_array())]))
-            for fate, tickets in self._fates.tickets(lot).items()
-        ]
+        by_fate: dict[Fate, list[NDArray[np.int64]]] = {}
+        for lo, hi, fate in judged.spans(place):
+            by_fate.setdefault(fate, []).append(indices[lo:hi])
+        return [(fate, np.sort(np.concatenate(met))) for fate, met in by_fate.items()]
 
     def fate(self, sample_id: SampleId | tuple[int, int, int, str, int]) -> Fate:
         rank, incarnation, step, kind, index = sample_id
-        lot = self._lots.get((rank, incarnation, step, kind))
+        judged = self._look_up(rank, step)
+        places = judged.places.get((rank, step), {})
+        lot = next(
+            (lot for lot in reversed(places) if (lot.incarnation, lot.kind) == (incarnation, kind)), None
+        )
         if lot is None:
             return self._fates.of_unknown_lot(rank, incarnation, step)
         if not 0 <= index < lot.count:
             raise ValueError(f"That lot has {lot.count} samples: give an index from 0 to below that.")
         ticket = Lottery(self._config.run.seed, lot).ticket(int(index))
-        return next(fate for lo, hi, fate in self._fates.claims(lot) if lo <= ticket < hi)
+        return next(fate for lo, hi, fate in judged.spans(places[lot]) if lo <= ticket < hi)
 
     def totals(self) -> dict[str, Any]:
-        states: Counter[str] = Counter()
-        dropped: Counter[str] = Counter()
-        for by_fate in self._counts.values():
-            for fate, count in by_fate.items():
-                if fate.reason:
-                    dropped[fate.reason] += count
-                else:
-                    states[fate.state] += count
+        states, dropped = self._survey.states, self._survey.dropped.copy()
         for steps in self.unrecorded():
             dropped[Reason.RING_FULL.value] += steps.samples
         return {
             "offered": states.total() + dropped.total(),
-            "staged": sum(reached(facts, hop=1) for facts in self._fold.lots.values()),
+            "staged": self._survey.staged,
             **{state: states[state] for state in ("used", "held_out", "in_flight", "open", "unaccounted")},
             "dropped": dict(sorted(dropped.items())),
         }
@@ -121,7 +139,7 @@ class Ledger:
     def unrecorded(self) -> list[UnrecordedSteps]:
         return sorted(
             UnrecordedSteps(rank, incarnation, puts.first_step, puts.last_step, puts.samples)
-            for (rank, incarnation), life in self._fold.incarnations.items()
+            for (rank, incarnation), life in self.summary.incarnations.items()
             for puts in life.unrecorded.values()
         )
 
@@ -129,60 +147,101 @@ class Ledger:
         return self._fates.open_ranges(self._config.simulation.ranks)
 
     def unfinished_ranks(self) -> set[int]:
-        latest = {rank: life for (rank, _), life in self._fold.incarnations.items()}  # in the ledger's order
+        latest = {
+            rank: life for (rank, _), life in self.summary.incarnations.items()
+        }  # in the ledger's order
         never_heard_of = set(range(self._config.simulation.ranks)) - latest.keys()
         return never_heard_of | {rank for rank, life in latest.items() if not life.closed}
 
     def endings(self) -> dict[tuple[int, int], str]:
-        return {key: life.closed for key, life in self._fold.incarnations.items() if life.closed}
+        return {key: life.closed for key, life in self.summary.incarnations.items() if life.closed}
+
+    def named_ranks(self) -> set[int]:
+        """Those that any record names."""
+        return {rank for rank, _ in self.summary.incarnations} | {lot.rank for lot in self._facts.unoffered()}
 
     def skipped_steps(self) -> list[Skip]:
-        return skips(self._fold, self.open_ranges())
+        return skips(self.summary, self.history.relayed, self.open_ranges())
 
     def max_block_ms(self, raw: bool = True) -> float:
         """If not `raw`, less the rank's waits for a core."""
-        return max((b.raw_ms if raw else b.unexcused_ms for b in blocks(self._fold)), default=0.0)
+        return longest_block_ms(self.history, self._survey, raw)
 
     def used_by_lot(self) -> dict[Lot, int]:
-        return {
-            lot: sum(count for fate, count in by_fate.items() if fate.state == "used")
-            for lot, by_fate in self._counts.items()
-        }
+        return dict(self.each_lots_use())
+
+    def each_lots_use(self) -> Iterator[tuple[Lot, int]]:
+        """As `used_by_lot`, without holding them all."""
+        for judged in self.judged():
+            yield from zip(
+                judged.claims.lots, judged.samples_by_lot(lambda f: f.state == "used"), strict=True
+            )
+
+    def used_by_step(self) -> dict[int, tuple[int, int]]:
+        """How many samples of each step were used, and how many its lots have."""
+        survey = self._survey
+        return {step: (survey.used_by_step[step], count) for step, count in survey.offered_by_step.items()}
 
     def bias(self) -> list[Bias]:
-        return bias(self._fold, self._counts, Holdout(self._config))
+        return self._survey.bias.rows()
 
     def versions(self) -> list[Version]:
-        return self._history.versions()
+        return self.history.versions()
 
     def held_out_losses(self) -> list[HeldOutLoss]:
-        return self._history.held_out_losses()
+        return self.history.held_out_losses()
 
     def commits(self) -> list[Commit]:
-        return [Commit(commit.file.number, commit.state, commit.time) for commit in self._history.commits]
+        return [Commit(commit.file.number, commit.state, commit.time) for commit in self.history.commits]
 
     def trainer_events(self) -> list[records.TrainerEvent]:
-        return list(self._fold.trainer_events)
+        return list(self.history.trainer_events)
 
     def audit(self) -> list[Violation]:
-        violations = audit(self._fold, self._history, self._counts, Holdout(self._config))
-        if self._history.commits:
+        violations = audit(self._facts, self.history, self._survey)
+        if self.summary.commit:
             try:
-                self._read_checkpoint(self._history.commits[-1])
+                self._read_checkpoint(self.summary.commit)
             except HeadraceError as error:
                 violations.append(Violation("P4", str(error)))
         return sorted(violations, key=lambda violation: violation.promise)
 
     def state_dict(self) -> dict[str, Any]:
-        return weights_of(self._history.commits[-1] if self._history.commits else None, self._read_checkpoint)
+        return weights_of(self.summary.commit, self._read_checkpoint)
+
+    def judged(self, wanted: Callable[[int], bool] = lambda step: True) -> Iterator[Judged]:
+        """Every lot's fates, in batches by step and rank. Steps that are not `wanted` may be left out."""
+        if self._facts.is_one_batch:
+            return iter([self._whole])
+        if self._config.ledger.shrink_after_s:
+            self._facts.pin()
+        return self._facts.map(self._fates.judge, wanted)
 
     @cached_property
-    def _lots(self) -> dict[tuple[int, int, int, str], Lot]:
-        return {(lot.rank, lot.incarnation, lot.step, lot.kind): lot for lot in self._fold.lots}
+    def history(self) -> History:
+        return History(self._facts, self._fates.surviving)
 
     @cached_property
-    def _counts(self) -> dict[Lot, Counter[Fate]]:
-        return {lot: self._fates.counts(lot) for lot in self._fold.lots}
+    def _survey(self) -> Survey:
+        return Survey(self.judged(), Holdout(self._config))
+
+    @cached_property
+    def _whole(self) -> Judged:
+        return self._fates.judge(self._facts.select(EVERY, EVERY))
+
+    def _look_up(self, rank: int, step: int) -> Judged:
+        """It reads further and further ahead for a caller who goes through one rank's steps."""
+        if self._facts.is_one_batch:
+            return self._whole
+        rank, step, ahead = int(rank), int(step), 1
+        if self._last_lookup and self._last_lookup[0] == rank:
+            _, steps, judged = self._last_lookup
+            if step in steps:
+                return judged
+            ahead = min(4 * len(steps), MOST_STEPS_AHEAD) if step >= steps.stop else 1
+        judged = self._fates.judge(self._facts.select((step, step + ahead - 1), (rank, rank)))
+        self._last_lookup = rank, range(step, step + ahead), judged
+        return judged
 
 
 def weights_of(commit: records.Commit | None, read: Callable[[records.Commit], bytes]) -> dict[str, Any]:

@@ -1,7 +1,7 @@
 """The status of a run that has no keeper in charge, in seconds however long the run was.
 
-A small ledger is folded, which gives exact figures. A large one would take hours and more memory than the
-machine has. Of that only the end is read, back to where a keeper last filed its books, and the entries
+A small ledger is read whole, which gives exact figures. A large one would take a time that grows with the
+run. Of that only the end is read, back to where a keeper last filed its books, and the entries
 since are added to them. This gives the running totals that the last keeper had.
 """
 
@@ -15,44 +15,54 @@ from headrace.core.books import Books
 from headrace.core.chronicle import Chronicle
 from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
-from headrace.core.records import Entry, Head, Remembered, Segment
+from headrace.core.records import Entry, FileRef, Head, Remembered, Segment
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
 from headrace.wire.run import Run
 
-SMALL_BYTES = 16 * MB  # a fold takes 0.1 to 0.3 s and 14 MB for each
+SMALL_BYTES = 16 * MB  # of segments, compacted or not
 
 
 class Reading(NamedTuple):
     status: dict[str, Any]
     chronicle: Chronicle
     time: float  # of the last segment, or 0
-    ledger: Ledger | None  # if it was folded
+    ledger: Ledger | None  # if it was read whole
 
 
 def read_records(run: Run, source: Source, exact: bool) -> Reading:
-    """With `exact`, a ledger of any size is folded."""
+    """With `exact`, a ledger of any size is read whole."""
     head, crashed = source.head or Head(), source.down and not source.silent
     if crashed and source.head is None and any(run.directory.glob("keeper-*/segment/*")):
         raise HeadraceError(
             f"{run.directory} has a ledger but no keeper-N/head.json: start the keepers to write it again."
         )
-    segments = source.segments() if exact else _last_segments(source)
-    entries = [entry for segment in segments for entry in segment.entries]
-    chronicle, time = Chronicle.recall(entries), segments[-1].time if segments else 0.0
-    if not segments or segments[0].previous is None:
-        ledger = Ledger(segments, run.config, source.checkpoint, down=crashed, traces=source.traces())
+    segments = _last_segments(source)
+    entries = [entry for _, segment in segments for entry in segment.entries]
+    chronicle, time = Chronicle.recall(entries), segments[-1][1].time if segments else 0.0
+    if exact or _is_small(source, segments):
+        ledger = Ledger.of(source, crashed)
         return Reading(_status_of_head(head) | _status_of_ledger(ledger), chronicle, time, ledger)
     if books := _recall_books(entries):
         return Reading(_status_of_head(head) | _status_of_books(books, chronicle), chronicle, time, None)
     return read_records(run, source, exact=True)
 
 
-def _last_segments(source: Source) -> list[Segment]:
-    """Oldest first. All of a small ledger's."""
+def _is_small(source: Source, last: list[tuple[FileRef, Segment]]) -> bool:
+    if not last or last[0][1].previous is None:
+        return True
+    archive = source.archive()
+    if archive is None or last[0][0].number > archive.manifest.through.number + 1:
+        return False
+    later = sum(file.nbytes for file, _ in last if file.number > archive.manifest.through.number)
+    return archive.manifest.segment_bytes + later <= SMALL_BYTES
+
+
+def _last_segments(source: Source) -> list[tuple[FileRef, Segment]]:
+    """Oldest first. Of a small ledger, all that keepers keep."""
     segments, nbytes, has_books = [], 0, False
     for file, segment in source.backwards():
-        segments.append(segment)
+        segments.append((file, segment))
         nbytes += file.nbytes
         has_books |= any(isinstance(entry, Remembered) and entry.books for entry in segment.entries)
         if has_books and nbytes > SMALL_BYTES:
@@ -83,7 +93,7 @@ def _status_of_head(head: Head) -> dict[str, Any]:
 
 
 def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
-    losses = [version.loss for version in ledger.versions() if version.loss is not None]
+    losses = [decision.loss for decision in ledger.history.decisions if decision.restores is None]
     scores = [score for score in ledger.held_out_losses() if score.survives]
     return {
         "exact": True,

@@ -5,12 +5,13 @@ put whole, and the end of the stream, and a reader concludes the rest. A bridge 
 to know nothing of the one before.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Literal, NamedTuple
 
 from headrace.core.records import Relayed
 from headrace.ledger.fates import OpenRange
-from headrace.ledger.fold import Fold
+from headrace.ledger.fold import Summary
 
 
 class Skip(NamedTuple):
@@ -30,12 +31,15 @@ class Skip(NamedTuple):
         return 0 if self.last is None else self.last - self.first + 1
 
 
-def skips(fold: Fold, open_ranges: list[OpenRange]) -> list[Skip]:
-    gone = {key for key, life in fold.incarnations.items() if life.closed}  # these will write no more
+def skips(summary: Summary, relayed: list[Relayed], open_ranges: list[OpenRange]) -> list[Skip]:
+    gone = {key for key, life in summary.incarnations.items() if life.closed}  # these will write no more
     gone |= {(gap.rank, gap.incarnation) for gap in open_ranges}
-    rewound = {key for key, life in fold.incarnations.items() if life.closed == "rewound"}
+    rewound = {key for key, life in summary.incarnations.items() if life.closed == "rewound"}
+    streams: defaultdict[tuple[int, int], dict[int, Relayed]] = defaultdict(dict)
+    for row in relayed:
+        streams[row.rank, row.stream][row.number] = row
     found: list[Skip] = []
-    for (rank, stream), by_number in sorted(fold.relayed.items()):
+    for (rank, stream), by_number in sorted(streams.items()):
         rows = [by_number[number] for number in sorted(by_number)]
         found += _gaps(rows, rewound)
         last = rows[-1]

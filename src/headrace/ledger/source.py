@@ -5,15 +5,19 @@ will do, and if none does, nothing older is offered in its place.
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
+from headrace.core.archive import Archive, Manifest
 from headrace.core.columns import checksum
+from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, FileChunk, WantFile
-from headrace.core.records import Commit, FileRef, Head, Segment
+from headrace.core.records import Commit, FileRef, Head, Segment, previous_segment
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.wire.blocking import Connection
@@ -23,6 +27,9 @@ from headrace.wire.settled import check_settled
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0
 FETCH_S = 10.0
+MOST_HELD_BYTES = 256 * MB
+
+T = TypeVar("T")
 
 
 class MissingFile(HeadraceError):
@@ -58,13 +65,14 @@ def await_keepers(run: Run) -> Replies:
 
 
 class Source:
-    def __init__(self, run: Run, replies: Replies) -> None:
-        self._run = run
+    def __init__(self, run: Run, replies: Replies, head: Head | None = None) -> None:
+        self._run, self.config = run, run.config
         self.down, self.silent = not replies.alive, replies.silent
-        heads = [replies.answer.head] if replies.answer else heads_on_disk(run)
+        heads = [head] if head else [replies.answer.head] if replies.answer else heads_on_disk(run)
         self.head = max(heads, key=lambda head: head.serial, default=None)
         everyone = range(len(run.config.run.keepers))
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
+        self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
 
     @staticmethod
@@ -78,29 +86,71 @@ class Source:
             )
         return source
 
-    def segments(self) -> list[Segment]:
-        """Oldest first."""
-        return [segment for _, segment in self.backwards()][::-1]
+    @staticmethod
+    def at(run: Run, head: Head, keeper: int) -> "Source":
+        """For a process beside that keeper, which has been told the head."""
+        source = Source(run, Replies(None, [keeper]), head)
+        source._disks.sort(key=lambda index: index != keeper)
+        return source
+
+    def follow(self, read: Callable[["Source"], T]) -> T:
+        """Reads from this source or, if compaction has since deleted one of its files, from a newer one."""
+        try:
+            return read(self)
+        except MissingFile:
+            now = Source(self._run, await_keepers(self._run))
+            if now.head and self.head and _generation(now.head) > _generation(self.head):
+                return now.follow(read)
+            raise
+
+    def archive(self) -> Archive | None:
+        def read(file: FileRef) -> bytes:
+            with closing(self):
+                return self._read(file)
+
+        def locate(file: FileRef) -> Path | None:
+            found = self._on_disk(file)
+            return found[0] if found else None
+
+        if not self.head or not self.head.archive:
+            return None
+        try:
+            return Archive(
+                msgspec.msgpack.decode(read(self.head.archive.manifest), type=Manifest), read, locate
+            )
+        except msgspec.MsgspecError as error:
+            raise _senseless(self.head.archive.manifest, error) from None
 
     def backwards(self) -> Iterator[tuple[FileRef, Segment]]:
-        """Newest first, for as long as they are asked for."""
+        """Newest first, for as long as they are asked for, and as far as keepers keep them."""
+        file = self.head.segment if self.head else None
         with closing(self):
-            yield from self._backwards()
+            while self.head and file and file.number >= self.head.first_segment:
+                segment = decode_segment(file, self._read(file))
+                yield file, segment
+                file = segment.previous
 
     def stream(self) -> Iterator[tuple[FileRef, Segment]]:
-        """Oldest first, one at a time. Each is read twice, because the chain is linked from its end."""
+        """Those after the archive, oldest first. The chain is linked from its end, so some are read twice."""
+        archive, head = self.archive(), self.head or Head()
+        through, commit = (archive.manifest.through, archive.manifest.commit) if archive else (None, None)
+        chain: list[tuple[FileRef, bytes | None]] = []
+        file, nbytes = head.segment, 0
         with closing(self):
-            for file in [file for file, _ in self._backwards()][::-1]:
-                yield file, decode_segment(file, self._read(file))
-
-    def _backwards(self) -> Iterator[tuple[FileRef, Segment]]:
-        file, commit = self.head.segment if self.head else None, None
-        while file:
-            segment = decode_segment(file, self._read(file))
-            commit = commit or next((e for e in reversed(segment.entries) if isinstance(e, Commit)), None)
-            yield file, segment
-            file = segment.previous
-        if self.head and self.head.commit != commit:
+            while file and file != through:
+                data, nbytes = self._read(file), nbytes + file.nbytes
+                chain.append((file, data if nbytes <= MOST_HELD_BYTES else None))
+                try:
+                    previous = previous_segment(data)
+                except (ValueError, RecursionError, msgspec.MsgspecError) as error:
+                    raise _senseless(file, error) from None
+                file = previous
+            while chain:
+                file, held = chain.pop()
+                segment = decode_segment(file, held or self._read(file))
+                commit = next((e for e in reversed(segment.entries) if isinstance(e, Commit)), commit)
+                yield file, segment
+        if head.commit != commit:
             raise HeadraceError(
                 f"The head and the segments in {self._run.directory} name different checkpoints: "
                 "start the keepers, and read the ledger from them."
@@ -124,12 +174,17 @@ class Source:
         while self._connections:
             self._connections.popitem()[1].close()
 
-    def _read(self, file: FileRef) -> bytes:
-        for index in range(len(self._run.config.run.keepers)):
+    def _on_disk(self, file: FileRef) -> tuple[Path, bytes] | None:
+        for index in self._disks:
             with suppress(OSError):
-                data = (self._run.keeper_directory(index) / file.kind / file.name).read_bytes()
+                data = (path := self._run.keeper_directory(index) / file.kind / file.name).read_bytes()
                 if checksum(data) == file.digest:
-                    return data
+                    return path, data
+        return None
+
+    def _read(self, file: FileRef) -> bytes:
+        if found := self._on_disk(file):
+            return found[1]
         for index in list(self._keepers):
             try:
                 if checksum(data := self._fetch(index, file)) == file.digest:
@@ -162,6 +217,10 @@ class Source:
         return bytes(data)
 
 
+def _generation(head: Head) -> int:
+    return head.archive.manifest.number if head.archive else 0
+
+
 def decode_segment(file: FileRef, data: bytes) -> Segment:
     try:
         segment = msgspec.msgpack.decode(data, type=Segment)
@@ -169,8 +228,12 @@ def decode_segment(file: FileRef, data: bytes) -> Segment:
         if not file.number == segment.number == before + 1:
             raise ValueError(f"it calls itself {segment.number}, after {before}")
     except (ValueError, RecursionError, msgspec.MsgspecError) as error:
-        raise HeadraceError(
-            f"Segment {file.number} of the ledger makes no sense ({error}): "
-            "read it with the version of Headrace that wrote it."
-        ) from None
+        raise _senseless(file, error) from None
     return segment
+
+
+def _senseless(file: FileRef, error: Exception) -> HeadraceError:
+    return HeadraceError(
+        f"{file.kind.capitalize()} {file.number} of the ledger makes no sense ({error}): "
+        "read it with the version of Headrace that wrote it."
+    )

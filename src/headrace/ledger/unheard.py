@@ -16,21 +16,21 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from headrace.ledger.fold import Fold, Incarnation
+from headrace.ledger.fold import Incarnation, Summary
 
 
 def ranks_in_doubt(
-    fold: Fold, vanished: list[int], life_is_over: Callable[[Incarnation], bool]
+    summary: Summary, vanished: list[int], life_is_over: Callable[[Incarnation], bool]
 ) -> Iterator[int]:
     """`vanished` are the feeders that ended without signing off."""
     if not vanished:
         return
     lives: defaultdict[int, list[Incarnation]] = defaultdict(list)
-    for (rank, _), life in fold.incarnations.items():
+    for (rank, _), life in summary.incarnations.items():
         lives[rank].append(life)
 
-    began = np.array([fold.complete_to[feeder] for feeder in vanished])
-    ended = np.array([fold.gone_at.get(feeder, math.inf) for feeder in vanished])
+    began = np.array([summary.complete_to[feeder] for feeder in vanished])
+    ended = np.array([summary.gone_at.get(feeder, math.inf) for feeder in vanished])
     spell_of = {feeder: spell for spell, feeder in enumerate(vanished)}
 
     for rank, own in lives.items():

@@ -126,7 +126,7 @@ def _compose_reading(run: Run, reading: Reading) -> Overview:
     scene.lately = replace(scene.overall, counts=counts, blocked=chronicle.blocks.worst)
     if ledger:
         chronicle.coverage = Coverage()
-        for lot, used in ledger.used_by_lot().items():
+        for lot, used in ledger.each_lots_use():
             chronicle.coverage.add(lot.step, lot.rank, lot.count, used)
     return compose(run, status, chronicle, as_of)
 

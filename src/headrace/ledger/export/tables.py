@@ -5,14 +5,8 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-
-from headrace.core.errors import HeadraceError
-
-try:
-    import pyarrow as pa
-    import pyarrow.parquet as pq
-except ImportError:
-    raise HeadraceError("Writing Parquet needs pyarrow: run `pip install 'headrace[parquet]'`.") from None
+import pyarrow as pa
+import pyarrow.parquet as pq
 
 ROWS_AT_ONCE, SAMPLES_AT_ONCE = 1 << 15, 1 << 19
 
@@ -58,6 +52,13 @@ class Table:
         if self._rows:
             columns, self._rows = zip(*self._rows, strict=True), []
             self.write(pa.table([*map(pa.array, columns, self.schema.types)], schema=self.schema))
+
+    def repeated(self, column: str, values: list[Any], which: Any) -> Any:
+        """A column that has `values[n]` for each n in `which`."""
+        return pa.array(values, self.schema.field(column).type).take(which)
+
+    def write_columns(self, columns: dict[str, Any]) -> None:
+        self.write(pa.table(columns, schema=self.schema))
 
     def write(self, rows: Any) -> None:
         self._writer.write_table(rows)

@@ -1,0 +1,94 @@
+"""Runs ledger/compaction.py in a process of its own, at low priority.
+
+So it shares no interpreter lock and no memory with the keeper, which never loads its libraries, and if it
+crashes or runs out of memory the keeper goes on. It exits when the keeper dies, which closes its input.
+It takes a second to start, so it is kept for as long as there is work every few seconds.
+"""
+
+import logging
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from contextlib import suppress
+
+import msgspec
+
+from headrace.core.archive import Generation
+from headrace.core.records import Head
+from headrace.wire.host import RealHost
+from headrace.wire.run import Run
+
+log = logging.getLogger(__name__)
+
+LOOK_EVERY_S = 0.05
+IDLE_S = 15.0
+
+Process = subprocess.Popen[bytes]
+
+
+class CompactorProcess:
+    """Implements interfaces.Compactor."""
+
+    def __init__(self, run: Run, index: int, host: RealHost) -> None:
+        self._command = [sys.executable, "-m", "headrace.ledger.compaction", str(run.directory), str(index)]
+        self._host = host
+        self._idle: Process | None = None
+        self._job: object = None  # stands for the latest call of `start`
+
+    def start(self, head: Head, done: Callable[[Generation | None], None]) -> None:
+        self._job = job = object()
+        idle, self._idle = self._idle, None
+
+        def watch(process: Process | None, said: bytes = b"") -> None:
+            if self._job is not job:
+                return self._end(process)
+            if process and process.poll() is None:
+                said += _read(process)
+                if not said.endswith(b"\n"):
+                    return self._host.after(LOOK_EVERY_S, lambda: watch(process, said))
+            if generation := _parse(said):
+                self._idle = process
+                self._host.after(IDLE_S, lambda: self.cancel() if self._job is job else None)
+            else:
+                self._end(process)
+            done(generation)
+
+        self._host.in_thread(lambda: self._ask(idle, head), watch)
+
+    def cancel(self) -> None:
+        self._end(self._idle)
+        self._job = self._idle = None
+
+    def _ask(self, process: Process | None, head: Head) -> Process | None:
+        try:
+            if process is None or process.poll() is not None:
+                process = subprocess.Popen(
+                    self._command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+                )
+            assert process.stdin and process.stdout
+            os.set_blocking(process.stdout.fileno(), False)
+            process.stdin.write(head.to_json() + b"\n")
+        except OSError as error:
+            log.error("Cannot start the ledger's compactor: %s", error)
+        return process
+
+    def _end(self, process: Process | None) -> None:
+        if process:
+            process.kill()
+            self._host.in_thread(process.wait, lambda _: None)
+            for pipe in filter(None, (process.stdin, process.stdout)):
+                pipe.close()
+
+
+def _read(process: Process) -> bytes:
+    assert process.stdout
+    with suppress(OSError):
+        return os.read(process.stdout.fileno(), 1 << 16)
+    return b""
+
+
+def _parse(said: bytes) -> Generation | None:
+    with suppress(msgspec.MsgspecError):
+        return msgspec.json.decode(said, type=Generation)
+    return None

@@ -1,0 +1,204 @@
+"""Every keeper, in the background, makes its disk hold a good copy of the whole ledger, and nothing more.
+
+It walks the chain of segments back until it meets ground that it has covered, and fetches each file of the
+archive that it lacks. So a keeper with an old or empty disk catches up by the same path as one that missed
+a single file. A durable *mark* says how far the chain was whole, so that a restart reads only what came
+after. Damage behind the mark is found by the scrubber (scrubber.py).
+
+A keeper deletes segments and replaced files only once the head on its own disk names an archive that
+replaces them, and it holds all of that archive. Whoever had a copy of a record therefore still has one.
+"""
+
+import logging
+
+import msgspec
+from pyroaring import BitMap
+
+from headrace.core.archive import Manifest
+from headrace.core.columns import Bytes
+from headrace.core.config import MB, LedgerSettings
+from headrace.core.host import Host
+from headrace.core.records import ArchiveRef, FileRef, Phase, previous_segment
+from headrace.keeper.interfaces import Disk, Mark
+from headrace.keeper.peers import Peers
+from headrace.keeper.scrubber import Scrubber
+from headrace.keeper.vault import Vault
+
+log = logging.getLogger(__name__)
+
+EVERY_S = 0.25
+MARK_EVERY_S, MARK_EVERY_BYTES = 10.0, 16 * MB
+# Going through a manifest takes the loop a microsecond or two for each file. So the more files there are, the
+# more generations a keeper lets pass, and that work stays the same small share of its time.
+REST_FOR_A_FILE_S = 0.001
+DELETE_AFTER_S = 10.0  # so that a reader who has just been given the head before can finish with its files
+
+
+class LedgerCopy:
+    def __init__(self, host: Host, disk: Disk, peers: Peers, vault: Vault, settings: LedgerSettings) -> None:
+        self._host, self._disk, self._peers, self._vault = host, disk, peers, vault
+        self._good = BitMap()  # segments' numbers
+        self._to_check: list[FileRef] = []
+        self._archive: ArchiveRef | None = None  # the latest whose manifest has been read
+        self._files: list[FileRef] = []  # of that archive
+        self._found_at_start: set[FileRef] = set()  # of the archive, by name and size
+        self._lacking: dict[FileRef, None] = {}  # those of `_files` that are to be fetched, in turn
+        self._swept: ArchiveRef | None = None  # the last for which deleting has been set in motion
+        self._reported: set[FileRef] = set()  # as being on no keeper
+        self._walking = self._fetching = self._sweeping = self._marking = False
+        self._mark, self._marked_at, self._unmarked_bytes = disk.marked(), host.now(), 0
+        self._scrubber = Scrubber(host, vault, settings, self._mark.scrub_next, self._on_damage)
+        self._started, self._adopt_at = False, 0.0
+        disk.listing("segment", self._trust_mark)
+
+    @property
+    def caught_up(self) -> bool:
+        head = self._peers.noted
+        whole = not head.segment or self._whole_to(head.first_segment) >= head.segment.number
+        archived = self._archive == self._peers.head.archive and not self._lacking
+        return self._started and whole and archived and self._scrubber.has_made_a_start
+
+    def _trust_mark(self, segments: list[FileRef]) -> None:
+        """Only if no segment has gone from behind it. Otherwise the chain is walked to its start."""
+        noted = self._peers.noted
+        last = min(self._mark.whole_to, noted.segment.number if noted.segment else 0)
+        marked = BitMap(range(noted.first_segment, last + 1))
+        if marked <= BitMap(file.number for file in segments if file.number <= last):
+            self._good = marked
+        self._disk.listing("archive", self._start)
+
+    def _start(self, archived: list[FileRef]) -> None:
+        self._found_at_start, self._started = set(archived), True
+        self._tick()
+
+    def _tick(self) -> None:
+        self._host.after(EVERY_S, self._tick)
+        head = self._peers.head
+        if not self._walking:
+            if head.segment and head.segment not in self._to_check:
+                # The new end of the chain leads to every segment that was waiting just behind it.
+                self._to_check = [file for file in self._to_check if file.number + 1 in self._good]
+                self._to_check.append(head.segment)
+            self._walk()
+        self._fetch()
+        self._sweep()
+        if self._archive or not head.archive:
+            self._scrubber.tick(head, self._files)
+        self._save_mark()
+
+    def _walk(self) -> None:
+        first = self._peers.head.first_segment
+        self._to_check = [f for f in self._to_check if f.number >= first and f.number not in self._good]
+        self._walking = bool(self._to_check)
+        if self._walking:
+            file = self._to_check[-1]
+            self._vault.get(file, lambda data, denied: self._on_segment(file, data, denied))
+
+    def _on_segment(self, file: FileRef, data: Bytes | None, denied: bool) -> None:
+        self._walking = False
+        if data is not None:
+            self._good.add(file.number)
+            self._unmarked_bytes += file.nbytes
+            if previous := previous_segment(data.data):
+                self._to_check.append(previous)
+            self._walk()
+        elif denied and file.number >= self._peers.head.first_segment:
+            self._report(file)
+
+    def _fetch(self) -> None:
+        """The latest manifest, and then what it names."""
+        latest = self._peers.head.archive
+        due = self._host.now() >= self._adopt_at or self._peers.head.phase is Phase.CLOSED
+        file = (
+            latest.manifest if due and latest and latest != self._archive else next(iter(self._lacking), None)
+        )
+        if self._fetching or file is None:
+            return
+
+        def fetched(data: Bytes | None, denied: bool) -> None:
+            self._fetching = False
+            wanted = file in self._lacking
+            self._lacking.pop(file, None)
+            if data is not None:
+                if latest and file == latest.manifest and latest != self._archive:
+                    self._adopt(latest, msgspec.msgpack.decode(data.data, type=Manifest))
+                return self._fetch()
+            if wanted:
+                self._lacking[file] = None  # at the back of the line
+            if denied and latest == self._peers.head.archive:
+                self._report(file)
+
+        self._fetching = True
+        self._vault.get(file, fetched)
+
+    def _adopt(self, archive: ArchiveRef, manifest: Manifest) -> None:
+        # A manifest names no file of an earlier generation that the manifests in between did not.
+        known, found = self._archive.manifest.number if self._archive else 0, self._found_at_start
+        self._archive, self._files = archive, [*manifest.files(), archive.manifest]
+        self._lacking = dict.fromkeys(
+            file
+            for file in self._files
+            if (file.number > known and file not in found) or (self._lacking and file in self._lacking)
+        )
+        self._found_at_start = set()
+        self._adopt_at = self._host.now() + len(self._files) * REST_FOR_A_FILE_S
+
+    def _on_damage(self, file: FileRef) -> None:
+        """The scrubber found no good copy here, and got none from another keeper."""
+        if file.kind == "segment":
+            self._good.discard(file.number)
+            self._to_check.insert(0, file)
+        elif file in self._files:
+            self._lacking[file] = None
+
+    def _report(self, file: FileRef) -> None:
+        if file not in self._reported:
+            self._reported.add(file)
+            log.error(
+                "No keeper has a good copy of %s %s, so the ledger cannot be read", file.kind, file.name
+            )
+
+    def _sweep(self) -> None:
+        archive, files, noted = self._archive, self._files, self._peers.noted.archive
+        if self._sweeping or self._lacking or archive in (None, self._swept) or not noted:
+            return
+        assert archive is not None
+        if noted.manifest.number < archive.manifest.number:
+            return
+
+        def delete() -> None:
+            self._sweeping = False
+            # Files of later generations may be about to be named.
+            self._disk.prune("archive", archive.manifest.number + 1, keep=files)
+            self._disk.prune("segment", archive.keep_from, keep=[])
+
+        # The disk has the last word: `vault.get` also succeeds if it could not store what was fetched.
+        def check(present: list[FileRef]) -> None:
+            missing = set(files).difference(present)
+            if not missing:
+                return delete()
+            self._sweeping, self._swept = False, None
+            self._lacking |= dict.fromkeys(file for file in self._files if file in missing)
+
+        self._sweeping, self._swept = True, archive
+        self._host.after(DELETE_AFTER_S, lambda: self._disk.listing("archive", check))
+
+    def _whole_to(self, first: int) -> int:
+        """The last of the good segments that follow each other from `first` on."""
+        end = max(first, self._good.max() + 1) if self._good else first
+        gaps = BitMap(range(first, end + 1)) - self._good
+        return gaps.min() - 1
+
+    def _save_mark(self) -> None:
+        due = self._unmarked_bytes >= MARK_EVERY_BYTES or self._host.now() >= self._marked_at + MARK_EVERY_S
+        if self._marking or not due:
+            return
+        mark = Mark(self._whole_to(self._peers.head.first_segment), self._scrubber.next)
+        self._marked_at, self._unmarked_bytes = self._host.now(), 0
+
+        def saved(ok: bool) -> None:
+            self._marking, self._mark = False, mark if ok else self._mark
+
+        if mark != self._mark:
+            self._marking = True
+            self._disk.mark(mark, saved)

@@ -1,0 +1,148 @@
+"""One generation of the archive: it seals the segments since the last one as parts, and shrinks old parts.
+
+It only makes new files. They mean nothing until the active keeper has stored them on two disks and named
+their manifest in the head (keeper/archiver.py), so it can be killed at any point. The keeper runs it as
+
+    python -m headrace.ledger.compaction RUN_DIR KEEPER
+
+and writes it a head, as a line of JSON, for each generation. It answers each with a line.
+"""
+
+import gc
+import os
+import shutil
+import sys
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+from queue import SimpleQueue
+
+import msgspec
+
+from headrace.core.archive import PART_SEGMENTS, Archive, Generation, Manifest, Part
+from headrace.core.columns import checksum
+from headrace.core.config import MB, LedgerSettings
+from headrace.core.errors import HeadraceError
+from headrace.core.records import ArchiveRef, FileRef, Head, Remembered, Segment
+from headrace.ledger.claims import Claims
+from headrace.ledger.facts import Facts
+from headrace.ledger.history import Survivors
+from headrace.ledger.shrinking import shrink
+from headrace.ledger.source import Source
+from headrace.wire.run import Run
+
+MOST_NEW_PARTS = 8  # of a backlog, the rest waits for the next generation
+PARTS_SHRUNK_TOGETHER = 16
+SCRATCH = "compacting"  # in the keeper's directory
+
+
+def compact(
+    head: Head,
+    archive: Archive | None,
+    segments: Iterable[tuple[FileRef, Segment]],
+    settings: LedgerSettings,
+    directory: Path,
+) -> Generation:
+    """`segments` are those after the archive, of which there must be some. It writes in `directory`."""
+    number = head.archive.manifest.number + 1 if head.archive else 1
+    facts, keep_from = Facts(archive, number, directory), head.first_segment
+    segment_bytes, old_parts = archive.manifest.segment_bytes if archive else 0, len(facts.parts)
+    unsealed: list[int] = []  # the segments' sizes
+    for through, segment in segments:
+        # Sealing waits for twice the usual size, so that a few segments more do not make a part of their own.
+        if (
+            sum(unsealed) > 2 * settings.compact_after_mb * MB
+            or len(unsealed) > 2 * PART_SEGMENTS
+            or facts.is_full
+        ):
+            facts.seal()
+            unsealed = []
+        facts.add(segment)
+        unsealed.append(through.nbytes)
+        segment_bytes += through.nbytes
+        if any(isinstance(entry, Remembered) and entry.books for entry in segment.entries):
+            keep_from = segment.number
+        if len(facts.parts) >= old_parts + MOST_NEW_PARTS:
+            break
+    facts.seal()
+    while settings.shrink_after_s and (due := _due_to_shrink(facts, settings.shrink_after_s)):
+        facts.parts[due] = [_shrunk(facts, facts.parts[due])]
+        if due.stop - due.start == PARTS_SHRUNK_TOGETHER:
+            break  # new segments are waiting
+
+    manifest = Manifest(through, segment_bytes, facts.summary.commit, facts.save(facts.summary), facts.parts)
+    data = msgspec.msgpack.encode(manifest)
+    file = FileRef("archive", number, checksum(data), len(data))
+    (directory / file.name).write_bytes(data)
+    new = dict.fromkeys(named for named in (*manifest.files(), file) if named.number == number)
+    return Generation(ArchiveRef(file, through.number, keep_from), list(new))
+
+
+def _due_to_shrink(facts: Facts, after_s: float) -> slice | None:
+    """Several parts become one, since a lot's claims can be joined only with those in the same part."""
+    parts, now = facts.parts, facts.parts[-1].time
+    start = stop = sum(part.shrunk for part in parts)
+    for part in parts[start : start + PARTS_SHRUNK_TOGETHER]:
+        if part.time > now - after_s or part.last_version > facts.summary.committed:
+            break
+        stop += 1
+    overdue = stop > start and parts[start].time < now - 2 * after_s
+    return slice(start, stop) if overdue or stop - start == PARTS_SHRUNK_TOGETHER else None
+
+
+def _shrunk(facts: Facts, parts: list[Part]) -> Part:
+    surviving, weights = Survivors(facts.summary, facts.summary.committed), []
+
+    def weighed(batch: Claims) -> Claims:
+        weights.append(batch.weight)
+        return batch
+
+    file = facts.save_claims(map(weighed, facts.map(lambda claims: shrink(claims, surviving), parts=parts)))
+    ends = [end for part in parts for end in part.steps or ()]
+    events = tuple(events for part in parts for events in part.events)
+    steps = (min(ends), max(ends)) if ends else None
+    return Part(file, events, steps, sum(weights), parts[-1].last_version, parts[-1].time, shrunk=True)
+
+
+def compact_for_keeper(run: Run, keeper: int, head: Head) -> Generation:
+    """Leaves the new files, synced, in that keeper's archive directory."""
+    own, scratch = run.keeper_directory(keeper) / "archive", run.keeper_directory(keeper) / SCRATCH
+    shutil.rmtree(scratch, ignore_errors=True)
+    scratch.mkdir()
+    try:
+        source = Source.at(run, head, keeper)
+        generation = compact(head, source.archive(), source.stream(), run.config.ledger, scratch)
+        own.mkdir(exist_ok=True)
+        for file in generation.files:
+            with (scratch / file.name).open("rb") as written:
+                os.fsync(written)
+            (scratch / file.name).replace(own / file.name)
+    finally:
+        shutil.rmtree(scratch, ignore_errors=True)
+    return generation
+
+
+def _take_requests(requests: SimpleQueue[bytes]) -> None:
+    """The input ends when the keeper has died, or has no more use for this process."""
+    with open(0, "rb", closefd=False) as lines:
+        for line in lines:
+            requests.put(line)
+    os._exit(0)
+
+
+def main(directory: str, keeper: str) -> None:
+    os.nice(10)
+    gc.set_threshold(1_000_000)  # a part is many objects in no cycle, which the collector would walk in vain
+    requests: SimpleQueue[bytes] = SimpleQueue()
+    threading.Thread(target=_take_requests, args=(requests,), daemon=True).start()
+    try:
+        run = Run.open(directory)
+        while True:
+            generation = compact_for_keeper(run, int(keeper), Head.from_json(requests.get()))
+            print(msgspec.json.encode(generation).decode(), flush=True)
+    except (HeadraceError, OSError) as error:
+        sys.exit(f"Cannot compact the ledger: {error}")
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,275 @@
+"""Everything that a ledger says, wherever it lies: in the archive's parts, or in the segments after them.
+
+The audit, status, fates and the export all read through this, and so does compaction. Segments are folded
+in memory. When they come to too much, they are *sealed* as one more part in a scratch directory, which is
+also how compaction makes the archive's parts. Claims come out in batches of whole steps or ranks, so memory
+does not depend on the length of the run.
+"""
+
+import os
+import resource
+import tempfile
+import threading
+import weakref
+import zlib
+from collections import Counter, deque
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
+from functools import cached_property
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+import msgspec
+import numpy as np
+
+from headrace.core.archive import Archive, Part
+from headrace.core.columns import checksum
+from headrace.core.errors import HeadraceError
+from headrace.core.records import FileRef, Segment, inflate
+from headrace.core.tickets import Lot
+from headrace.ledger.claims import LOT_WEIGHT, Claims
+from headrace.ledger.fold import Events, Fold, Summary
+
+if TYPE_CHECKING:
+    from headrace.ledger.parquet import Engine
+
+BATCH_WEIGHT = 1 << 20  # judging a batch takes some 200 bytes for each
+SEAL_WEIGHT = 16 << 20
+SMALL_EVENTS_BYTES = 8 << 20
+MOST_THREADS = 8
+
+Range = tuple[int, int]  # with both ends
+EVERY: Range = (-(1 << 63), (1 << 63) - 1)
+T = TypeVar("T")
+
+
+class Facts:
+    def __init__(self, archive: Archive | None, generation: int = 0, scratch: Path | None = None) -> None:
+        """Files that are written here carry `generation`, and lie in `scratch` or else a temporary place."""
+        self._archive, self._generation, self._scratch = archive, generation, scratch
+        self._paths: dict[FileRef, Path] = {}  # of copies that have been checked
+        self._written: dict[FileRef, Path] = {}
+        self._pinned: dict[FileRef, Path] = {}
+        self._lock = threading.RLock()
+        self.parts = list(archive.manifest.parts) if archive else []
+        self.summary = self._load(archive.manifest.summary, Summary) if archive else Summary()
+        self._fold, self._time = Fold(self.summary), 0.0
+        self._preloaded: list[Events] = []
+
+    def add(self, segment: Segment) -> None:
+        """Give each segment after the archive once, in order, and all before the first question."""
+        self._fold.add(segment)
+        self._time = segment.time
+
+    @property
+    def is_full(self) -> bool:
+        return self._fold.claims.weight > SEAL_WEIGHT
+
+    def seal(self) -> None:
+        """Moves what is in memory into a new part."""
+        events, unoffered = self._fold.events, self.unoffered()
+        claims = self._recent
+        del self._recent
+        self.summary.unoffered = sorted(unoffered, key=msgspec.structs.astuple)
+        self.summary.arrivals = max(claims.arrival, default=self.summary.arrivals) + 1
+        steps = (int(claims.steps.min()), int(claims.steps.max())) if claims.lots else None
+        files = self.save_claims(iter([claims])), (self.save(events),)
+        self.parts.append(Part(*files, steps, claims.weight, self.summary.latest, self._time))
+        self._fold = Fold(self.summary)
+
+    def preload(self) -> None:
+        """Reads a small archive whole, so that later questions need neither its files nor its keepers."""
+        files = [file for part in self.parts for file in part.events]
+        small = sum(part.weight for part in self.parts) <= BATCH_WEIGHT
+        if self.parts and small and sum(file.nbytes for file in files) <= SMALL_EVENTS_BYTES:
+            self._preloaded = [self._load(file, Events) for file in files]
+            self._recent, self.parts = self.select(EVERY, EVERY), []
+            self.summary.unoffered = []
+
+    @property
+    def is_one_batch(self) -> bool:
+        return not self.parts and self._recent.weight <= BATCH_WEIGHT
+
+    def events(self) -> Iterator[Events]:
+        """In the ledger's order."""
+        yield from self._preloaded
+        for part in self.parts:
+            for file in part.events:
+                yield self._load(file, Events)
+        yield self._fold.events
+
+    def lots(self) -> set[Lot]:
+        return {
+            *self._recent.lots,
+            *self._ask(self.parts, EVERY, lambda e, paths: e.lots(paths), list[Lot]()),
+        }
+
+    def unoffered(self) -> set[Lot]:
+        """The lots that have no Offered row."""
+        recent = list(zip(self._recent.lots, self._recent.offers, strict=True))
+        lots = {lot for lot, offer in recent if offer is None}
+        steps = {lot.step for lot in lots}
+        parts = [part for part in self.parts if any(_meets(part, (step, step)) for step in steps)]
+        lots -= set(self._ask(parts, EVERY, lambda e, paths: e.offered_lots(paths, steps), list[Lot]()))
+        return lots | set(self.summary.unoffered) - {lot for lot, offer in recent if offer}
+
+    def select(self, steps: Range, ranks: Range, parts: Sequence[Part] | None = None) -> Claims:
+        """All that is said of the lots in both ranges, or else all that the given parts say."""
+        recent = self._recent
+        chosen = _within(recent.steps, steps) & _within(recent.ranks, ranks) & (parts is None)
+        recent, parts = recent.of_lots(chosen), self.parts if parts is None else parts
+        older = self._ask(parts, steps, lambda e, paths: e.claims(paths, steps, ranks), None)
+        return recent if older is None else Claims.merged([older, recent])
+
+    def map(
+        self,
+        work: Callable[[Claims], T],
+        wanted: Callable[[int], bool] = lambda step: True,
+        parts: Sequence[Part] | None = None,
+    ) -> Iterator[T]:
+        """Works on several batches at once, and gives the results in order of step and rank.
+
+        All that one rank put for one step is in one batch. Steps that are not `wanted` may be left out.
+        """
+
+        def load_and_work(steps: Range, ranks: Range) -> T:
+            return work(self.select(steps, ranks, parts))
+
+        threads = min(MOST_THREADS, len(os.sched_getaffinity(0)))
+        with ThreadPoolExecutor(threads) as pool:
+            running: deque[Future[T]] = deque()
+            for batch in self._plan(wanted, parts):
+                running.append(pool.submit(load_and_work, *batch))
+                if len(running) > threads:
+                    yield running.popleft().result()
+            while running:
+                yield running.popleft().result()
+
+    def pin(self) -> None:
+        """Keeps open the parts that keepers may replace with shrunk ones, so that a long pass can finish."""
+        room = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
+        for part in [part for part in self.parts if not part.shrunk][:room]:
+            with self._lock, suppress(OSError):
+                if part.claims not in self._pinned:
+                    descriptor = os.open(self._path(part.claims), os.O_RDONLY)
+                    weakref.finalize(self, os.close, descriptor)
+                    self._pinned[part.claims] = Path(f"/proc/self/fd/{descriptor}")
+
+    def save(self, content: msgspec.Struct) -> FileRef:
+        (self._directory / "draft").write_bytes(zlib.compress(msgspec.msgpack.encode(content), 1))
+        return self._name_draft()
+
+    def save_claims(self, batches: Iterator[Claims]) -> FileRef:
+        from headrace.ledger.parquet import write_claims
+
+        write_claims(self._directory / "draft", batches)
+        return self._name_draft()
+
+    def _name_draft(self) -> FileRef:
+        data = (self._directory / "draft").read_bytes()
+        file = FileRef("archive", self._generation, checksum(data), len(data))
+        self._written[file] = (self._directory / "draft").replace(self._directory / file.name)
+        return file
+
+    @cached_property
+    def _recent(self) -> Claims:
+        """The claims that are in no part."""
+        return self._fold.claims.build(self.summary.arrivals)
+
+    def _plan(
+        self, wanted: Callable[[int], bool], parts: Sequence[Part] | None
+    ) -> Iterator[tuple[Range, Range]]:
+        by_step = {step: n for step, n in self._weights("step", EVERY, parts).items() if wanted(step)}
+        for steps in _cut(by_step):
+            if by_step[steps[0]] <= BATCH_WEIGHT:
+                yield steps, EVERY
+            else:
+                yield from ((steps, ranks) for ranks in _cut(self._weights("rank", steps, parts)))
+
+    def _weights(self, by: str, steps: Range, parts: Sequence[Part] | None) -> Counter[int]:
+        asked = self.parts if parts is None else parts
+        weights = Counter(
+            self._ask(asked, steps, lambda e, paths: e.weights(paths, by, steps), dict[int, int]())
+        )
+        if parts is None:
+            recent = self._recent
+            own, chosen = np.bincount(recent.lot, minlength=len(recent.lots)), _within(recent.steps, steps)
+            keys = recent.steps if by == "step" else recent.ranks
+            for key, claims in zip(keys[chosen].tolist(), own[chosen].tolist(), strict=True):
+                weights[key] += claims + LOT_WEIGHT
+        return weights
+
+    def _ask(
+        self, parts: Sequence[Part], steps: Range, query: Callable[["Engine", list[Path]], T], nothing: T
+    ) -> T:
+        """Puts a query to those of the parts that may have lots of these steps."""
+        files = [part.claims for part in parts if _meets(part, steps)]
+        if not files:
+            return nothing
+        with self._lock:
+            engine = self._engine
+        try:
+            return query(engine, [self._path(file) for file in files])
+        except OSError:  # a copy has been damaged or deleted since it was checked, and there may be another
+            for file in files:
+                self._paths.pop(file, None)
+        try:
+            return query(engine, [self._path(file) for file in files])
+        except OSError as error:
+            raise HeadraceError(f"Cannot read the ledger's archive ({error}): try again.") from None
+
+    @cached_property
+    def _engine(self) -> "Engine":
+        from headrace.ledger.parquet import Engine
+
+        return Engine()
+
+    def _path(self, file: FileRef) -> Path:
+        with self._lock:
+            if path := self._written.get(file) or self._pinned.get(file) or self._paths.get(file):
+                return path
+            assert self._archive is not None
+            if (path := self._archive.locate(file)) is None:
+                (path := self._directory / f"fetched-{file.name}").write_bytes(self._archive.read(file))
+            self._paths[file] = path
+            return path
+
+    def _load(self, file: FileRef, kind: type[T]) -> T:
+        with self._lock:
+            path = self._written.get(file)
+            data = self._archive.read(file) if self._archive and not path else self._path(file).read_bytes()
+        try:
+            return msgspec.msgpack.decode(inflate(data), type=kind)
+        except (ValueError, msgspec.MsgspecError) as error:
+            raise HeadraceError(
+                f"Archive file {file.name} of the ledger makes no sense ({error}): "
+                "read it with the version of Headrace that wrote it."
+            ) from None
+
+    @cached_property
+    def _directory(self) -> Path:
+        if self._scratch:
+            return self._scratch
+        self._temporary = tempfile.TemporaryDirectory(prefix="headrace-ledger-")  # lives as long as this does
+        return Path(self._temporary.name)
+
+
+def _meets(part: Part, steps: Range) -> bool:
+    return part.steps is not None and part.steps[0] <= steps[1] and steps[0] <= part.steps[1]
+
+
+def _within(column: np.typing.NDArray[np.int64], ends: Range) -> np.typing.NDArray[np.bool_]:
+    return (ends[0] <= column) & (column <= ends[1])
+
+
+def _cut(weights: dict[int, int]) -> Iterator[Range]:
+    """Ranges of keys that each weigh at most a batch, or else hold one key."""
+    keys, start, total = sorted(weights), 0, 0
+    for place, key in enumerate(keys):
+        if total and total + weights[key] > BATCH_WEIGHT:
+            yield keys[start], keys[place - 1]
+            start, total = place, 0
+        total += weights[key]
+    if keys:
+        yield keys[start], keys[-1]

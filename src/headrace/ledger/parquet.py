@@ -1,0 +1,124 @@
+"""Claims as Parquet files, which pyarrow writes and DuckDB reads. Only this module knows their layout.
+
+A file has a row for each lot, in order of step and rank, with the lot's claims in lists. Row groups are
+small, so DuckDB finds one lot by their statistics without reading the rest. A ledger with no archive never
+imports this module, which saves its reader the two libraries' start-up.
+"""
+
+import glob
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from headrace.core.records import Offered
+from headrace.core.tickets import Lot
+from headrace.ledger.claims import COLUMNS, LOT_WEIGHT, Claims, Column
+
+ROW_GROUP_WEIGHT = 1 << 16
+ENGINE_MEMORY = "2GB"
+
+_LOT = {
+    "rank": pa.int64(),
+    "incarnation": pa.int64(),
+    "step": pa.int64(),
+    "kind": pa.string(),
+    "count": pa.int32(),
+}
+_OFFER = {"nbytes": pa.int64(), **dict.fromkeys(("keep_share", "blocked_ms", "excused_ms"), pa.float64())}
+_LISTS = {name: pa.list_(pa.from_numpy_dtype(dtype)) for name, dtype in COLUMNS.items() if name != "lot"}
+_SCHEMA = pa.schema({**_LOT, **_OFFER, "arrival": pa.int64(), "claims": pa.int32(), **_LISTS})
+
+
+def write_claims(path: Path, batches: Iterable[Claims]) -> None:
+    """Give the batches in order of step and rank."""
+    with pq.ParquetWriter(path, _SCHEMA, compression="zstd", write_statistics=["step", "rank"]) as writer:
+        for claims in batches:
+            if claims.lots:
+                lots_a_group = max(1, len(claims.lots) * ROW_GROUP_WEIGHT // claims.weight)
+                writer.write_table(_as_table(claims), row_group_size=lots_a_group)
+
+
+def _as_table(claims: Claims) -> Any:
+    order = np.lexsort((claims.ranks, claims.steps))
+    # NumPy sorts 16-bit numbers by radix, which is many times faster. Two such passes sort any others.
+    row_of = np.argsort(order)[claims.lot]
+    by_row = np.argsort(row_of.astype(np.uint16), kind="stable")
+    if len(order) > 1 << 16:
+        by_row = by_row[np.argsort((row_of[by_row] >> 16).astype(np.uint16), kind="stable")]
+    lots, offers = [claims.lots[n] for n in order.tolist()], [claims.offers[n] for n in order.tolist()]
+    lengths = np.bincount(row_of, minlength=len(lots)).astype(np.int32)
+    offsets = np.concatenate([[0], np.cumsum(lengths)]).astype(np.int32)
+    columns: dict[str, Any] = {name: [getattr(lot, name) for lot in lots] for name in _LOT}
+    columns |= {name: [offer and getattr(offer, name) for offer in offers] for name in _OFFER}
+    columns |= {"arrival": np.array(claims.arrival)[order], "claims": lengths}
+    columns |= {name: pa.ListArray.from_arrays(offsets, getattr(claims, name)[by_row]) for name in _LISTS}
+    return pa.table(columns, schema=_SCHEMA)
+
+
+class Engine:
+    """Queries over such files. Threads may share it. Each method raises OSError if a file cannot be read."""
+
+    def __init__(self) -> None:
+        # No query here needs to spill, and none may write in the working directory or fetch an extension.
+        settings = {
+            "memory_limit": ENGINE_MEMORY,
+            "temp_directory": "",
+            "autoinstall_known_extensions": False,
+        }
+        self._database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
+        self._database.execute("SET GLOBAL enable_external_file_cache = false")
+
+    def claims(self, paths: Sequence[Path], steps: tuple[int, int], ranks: tuple[int, int]) -> Claims:
+        """In the order of the files, which DuckDB keeps. Both ranges include their ends."""
+        table = self._query("*", paths, f"WHERE {_between('step', steps)} AND {_between('rank', ranks)}")
+        lots = _lots(table)
+        offered = zip(lots, *(table[name].to_pylist() for name in _OFFER), strict=True)
+        return Claims(
+            lots,
+            [None if fields[1] is None else Offered(*fields) for fields in offered],
+            table["arrival"].to_pylist(),
+            np.repeat(np.arange(len(lots), dtype=np.int32), _numbers(table["claims"].chunks, np.int32)),
+            **{name: _numbers([c.flatten() for c in table[name].chunks], COLUMNS[name]) for name in _LISTS},
+        )
+
+    def lots(self, paths: Sequence[Path]) -> list[Lot]:
+        return _lots(self._query(f"DISTINCT {', '.join(_LOT)}", paths, ""))
+
+    def offered_lots(self, paths: Sequence[Path], steps: Iterable[int]) -> list[Lot]:
+        where = f"WHERE nbytes IS NOT NULL AND step IN ({', '.join(map(str, steps))})"
+        return _lots(self._query(", ".join(_LOT), paths, where))
+
+    def weights(self, paths: Sequence[Path], by: str, steps: tuple[int, int]) -> dict[int, int]:
+        """Claims.weight for each "step" or each "rank"."""
+        weight = f"sum(claims + {LOT_WEIGHT})::BIGINT AS weight"
+        table = self._query(f"{by}, {weight}", paths, f"WHERE {_between('step', steps)} GROUP BY {by}")
+        return dict(zip(table[by].to_pylist(), table["weight"].to_pylist(), strict=True))
+
+    def _query(self, columns: str, paths: Sequence[Path], rest: str) -> Any:
+        files = ", ".join("'" + glob.escape(str(path)).replace("'", "''") + "'" for path in paths)
+        query = f"SELECT {columns} FROM read_parquet([{files}], hive_partitioning = false) {rest}"
+        try:
+            with self._database.cursor() as cursor:
+                return cursor.sql(query).to_arrow_table()
+        except duckdb.Error as error:
+            raise OSError(str(error).partition("\n")[0]) from None
+
+
+def _between(column: str, ends: tuple[int, int]) -> str:
+    return f"{column} BETWEEN {ends[0]:d} AND {ends[1]:d}"
+
+
+def _lots(table: Any) -> list[Lot]:
+    return list(map(Lot, *(table[name].to_pylist() for name in _LOT)))
+
+
+def _numbers(chunks: list[Any], dtype: Any) -> Column:
+    """Through the buffers, since pyarrow's own conversion imports pandas."""
+    size = np.dtype(dtype).itemsize
+    views = [np.frombuffer(c.buffers()[1], dtype, len(c), c.offset * size) for c in chunks if len(c)]
+    return np.concatenate(views) if views else np.empty(0, dtype)

@@ -1,0 +1,109 @@
+"""What a keeper reads when it starts and while it scrubs, and what it must have before it deletes."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from headrace.core.archive import Manifest
+from headrace.core.columns import checksum
+from headrace.core.config import MB, LedgerSettings
+from headrace.core.records import ArchiveRef, FileRef, Head, Remembered, Segment
+from headrace.keeper.ledger_copy import DELETE_AFTER_S, LedgerCopy
+from tests.simulator.network import Network
+from tests.simulator.storage import Disk, Platter
+from tests.simulator.world import Process, World
+
+SEGMENTS = 100  # of about a MB each
+
+
+class Keeper:
+    """Stands for its peers and its vault too. Whatever its disk lacks, it fetches from `elsewhere`."""
+
+    def __init__(self):
+        self.platter, self.elsewhere, self.head = Platter(), {}, Head()
+        for number in range(1, SEGMENTS + 1):
+            segment = Segment(number, self.head.segment, 0.0, [Remembered(bytes(MB))])
+            self.head = Head(number, segment=self.file("segment", number, msgspec.msgpack.encode(segment)))
+        self.noted, self.platter.files = self.head, dict(self.elsewhere)
+
+    def file(self, kind, number, data):
+        file = FileRef(kind, number, checksum(data), len(data))
+        self.elsewhere[file] = data
+        return file
+
+    def start(self, scrub_mb_s=1.0):
+        self.world, self.read = World(0, False), []
+        process = Process(Network(self.world, 0.0), "keeper", "keeper", lambda: None)
+        self.disk = Disk(self.platter, process, lambda: None)
+        self.copy = LedgerCopy(process, self.disk, self, self, LedgerSettings(scrub_mb_s=scrub_mb_s))
+
+    def get(self, file, done):
+        def on_read(data):
+            if data is None and file in self.elsewhere:
+                data = np.frombuffer(self.elsewhere[file], np.uint8)
+                return self.disk.write(file, data, lambda ok: done(data, False))
+            done(data, data is None)
+
+        self.read.append(file)
+        self.disk.read(file, on_read)
+
+    def segments(self):
+        return sorted(file.number for file in self.platter.files if file.kind == "segment")
+
+
+@pytest.fixture
+def keeper():
+    """It has been up for long enough to leave a mark."""
+    keeper = Keeper()
+    keeper.start()
+    keeper.world.run(12)
+    return keeper
+
+
+def test_a_restart_reads_only_what_the_scrubber_asks_for_and_goes_on_where_that_was(keeper):
+    keeper.start()
+    keeper.world.run(20)
+    numbers = [file.number for file in keeper.read]
+    assert keeper.copy.caught_up
+    assert 18 <= len(numbers) <= 21 and numbers[0] < SEGMENTS - 5
+    assert numbers == list(range(numbers[0], numbers[-1] - 1, -1))
+
+
+def test_rot_behind_the_mark_is_repaired_by_the_scrubber(keeper):
+    rotten = next(file for file in keeper.platter.files if file.number == 3)
+    keeper.platter.files[rotten] = b"rot"
+    keeper.start(scrub_mb_s=50)
+    keeper.world.run(3)
+    assert keeper.platter.holds(rotten)
+
+
+def test_a_segment_that_has_gone_from_behind_the_mark_is_fetched_at_once(keeper):
+    del keeper.platter.files[next(file for file in keeper.platter.files if file.number == 3)]
+    keeper.start()
+    keeper.world.run(1)
+    assert keeper.segments() == list(range(1, SEGMENTS + 1))
+
+
+@pytest.mark.parametrize("obstacle", ["head not noted", "file not to be had", "disk full"])
+def test_segments_are_deleted_only_once_the_archive_is_whole_and_noted_here(keeper, obstacle):
+    summary, orphan, coming = (
+        keeper.file("archive", n, name) for n, name in ((2, b"s"), (1, b"o"), (3, b"c"))
+    )
+    manifest = keeper.file(
+        "archive", 2, msgspec.msgpack.encode(Manifest(keeper.head.segment, 0, None, summary, []))
+    )
+    keeper.platter.files |= {orphan: b"o", coming: b"c"}
+    keeper.head = replace(keeper.head, archive=ArchiveRef(manifest, SEGMENTS, keep_from=90))
+    if obstacle != "head not noted":
+        keeper.noted = keeper.head
+    if obstacle == "file not to be had":
+        del keeper.elsewhere[summary]
+    keeper.platter.full = obstacle == "disk full"
+    keeper.world.run(3 * DELETE_AFTER_S)
+    assert len(keeper.segments()) == SEGMENTS
+
+    keeper.noted, keeper.elsewhere[summary], keeper.platter.full = keeper.head, b"s", 0
+    keeper.world.run(3 * DELETE_AFTER_S)
+    assert keeper.segments() == list(range(90, SEGMENTS + 1))
+    assert {file for file in keeper.platter.files if file.kind == "archive"} == {summary, manifest, coming}

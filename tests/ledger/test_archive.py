@@ -1,0 +1,244 @@
+"""Compacted and shrunk ledgers against the same records left in their segments; and damage to the archive."""
+
+import random
+import shutil
+import subprocess
+import sys
+import zlib
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+import headrace
+from headrace import HeadraceError, Ledger
+from headrace.core.config import Config, LedgerSettings
+from headrace.core.records import (
+    Doubted,
+    Dropped,
+    Head,
+    Held,
+    HeldOut,
+    Lost,
+    Offered,
+    Page,
+    Phase,
+    Reason,
+    Segment,
+    Superseded,
+    pack_rows,
+)
+from headrace.core.tickets import Lot
+from headrace.launch.rundir import create_run
+from headrace.ledger import claims, compaction, facts
+from headrace.ledger.compaction import compact, compact_for_keeper
+from headrace.ledger.source import Source
+from headrace.wire.run import Run
+from tests.ledger.answers import answers
+from tests.ledger.book import FEEDER, LOT, NEIGHBOUR, SEED, STAGER, Book, span
+from tests.ledger.test_export import eventful, stored
+from tests.simulator.compactor import records_of
+from tests.simulator.storage import Platter
+
+
+def random_book(seed, honest):
+    """If not `honest`, claims overlap in any way and pages come again, changed or not."""
+    draw, book = random.Random(seed), Book()
+    lots = [Lot(rank, 7, step, kind, 12) for rank in (1, 2) for step in (1, 2, 3) for kind in ("a", "é")]
+    undecided = [span(lo, lo + 3, lot) for lot in lots for lo in range(0, 12, 3)]
+    draw.shuffle(undecided)
+
+    def any_span():
+        return span(*sorted(draw.randrange(13) for _ in range(2)), draw.choice(lots))
+
+    while undecided:
+        final = undecided.pop() if honest or draw.random() < 0.7 else any_span()
+        holder = draw.choice([FEEDER, STAGER, NEIGHBOUR])
+        book.write(FEEDER, draw.choice([Held, Doubted])(any_span(), draw.randrange(3), holder))
+        book.write(FEEDER, Offered(draw.choice(lots), 1, draw.random(), draw.uniform(0, 600)))
+        match draw.randrange(8):
+            case 0 | 1 | 2:
+                book.update(final)
+            case 3:
+                book.write(STAGER, Dropped(final, draw.choice([Reason.TOO_OLD, Reason.RUN_ENDED])))
+            case 4 if not honest:
+                again = draw.choice([entry for entry in book.entries if isinstance(entry, Page)])
+                book.write(STAGER, HeldOut(final)).add(draw.choice([again, replace(again, rows=b"other")]))
+            case 5:
+                book.commit()
+            case 6 if draw.random() < 0.5:
+                book.restore(book.committed.file.number)
+    return book.write(NEIGHBOUR, Superseded(FEEDER)).add(Lost(NEIGHBOUR))
+
+
+def compacted(book, directory, settings, every=20):
+    """The book read from its segments alone, and read with an archive of all but the last few."""
+    disk, head, segments = Platter(), Head(), []
+    for number, at in enumerate(range(0, len(book.entries), 2), 1):
+        segments.append(Segment(number, head.segment, float(number), book.entries[at : at + 2]))
+        data = msgspec.msgpack.encode(segments[-1])
+        head = replace(head, segment=book.file("segment", number, data))
+        disk.files[head.segment] = data
+        if number % every == 0:
+            archive, files = compact(head, *records_of(head, [disk]), settings, directory)
+            disk.files |= {file: (directory / file.name).read_bytes() for file in files}
+            head = replace(head, archive=archive)
+    archive, later = records_of(head, [disk])
+    return (
+        Ledger(segments, Config(), lambda _: b""),
+        Ledger([segment for _, segment in later], Config(), lambda _: b"", archive=archive),
+    )
+
+
+@pytest.mark.parametrize("batch_weight", [100, facts.BATCH_WEIGHT], ids=["in batches", "read whole"])
+@pytest.mark.parametrize("seed", range(3))
+def test_compaction_changes_no_answer_whatever_the_records_say(tmp_path, monkeypatch, seed, batch_weight):
+    (directory := tmp_path / "it's [odd]=1").mkdir()
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", batch_weight)
+    plain, archived = compacted(random_book(seed, honest=False), directory, LedgerSettings())
+    found, expected = answers(archived), answers(plain)
+    # A page that changed is told after the other flaws, if the first is in an earlier part.
+    assert [v.promise for v in found.pop("audit")] == [v.promise for v in expected.pop("audit")] != []
+    assert found == expected
+    assert archived.audit()[-1] == plain.audit()[-1]
+
+
+def test_a_page_that_differs_from_its_archived_self_fails_the_audit(tmp_path):
+    book = Book().update(span(0, 6))
+    page = book.entries[-2]
+    _, same = compacted(Book().update(span(0, 6)).add(page, page, page), tmp_path, LedgerSettings(), every=5)
+    _, changed = compacted(book.add(page, page, replace(page, rows=b"")), tmp_path, LedgerSettings(), every=5)
+    assert same.audit() == [] and "two different pages 1" in str(changed.audit())
+
+
+@pytest.mark.parametrize("honest", [True, False])
+@pytest.mark.parametrize("seed", range(3))
+def test_shrinking_keeps_every_state_reason_and_total(tmp_path, seed, honest):
+    plain, shrunk = compacted(
+        random_book(seed, honest), tmp_path, LedgerSettings(shrink_after_s=15), every=10
+    )
+    found, expected = answers(shrunk, versions=False), answers(plain, versions=False)
+    assert {v.promise for v in found.pop("audit")} == {v.promise for v in expected.pop("audit")}
+    assert found == expected
+    used = [fate for lot in shrunk.lots() for fate, _ in shrunk.fates(lot) if fate.state == "used"]
+    assert {fate.version is None for fate in used} == {True, False}
+
+
+def test_a_version_that_a_restore_could_still_undo_does_not_shrink(tmp_path):
+    book = Book().update(span(0, 6))
+    for _ in range(20):
+        book.write(STAGER)
+    _, ledger = compacted(book.restore(0).write(STAGER), tmp_path, LedgerSettings(shrink_after_s=1), every=2)
+    assert ledger.fates(LOT)[0][0] == ("dropped", "rolled_back", 1, None)
+
+
+@pytest.mark.skipif(not claims.NATIVE, reason="there was no compiler")
+def test_the_native_decoder_agrees_with_python_on_sound_and_garbled_pages(monkeypatch):
+    draw, big = random.Random(0), Lot(70_000, 1 << 61, 300, "k" * 40, 100_000)
+    rows = [Offered(big, 1, 0.5, 1.0), Held(span(3, 70_000, big), 1, 1 << 62), Doubted(span(0, 2), 2, 5)]
+    rows += [Superseded(4), Dropped(span(2, 4), Reason.TOO_OLD), HeldOut(span(4, 5))]
+    pages = [sound := zlib.decompress(pack_rows(rows))]
+    for at in (draw.randrange(len(sound)) for _ in range(3000)):
+        pages.append(sound[:at] + draw.randbytes(draw.choice([0, 1, 1, 2])) + sound[at + 1 :])
+
+    def decode(page):
+        builder = claims.ClaimsBuilder((flaws := []).append)
+        try:
+            rest = builder.add_page(zlib.compress(page))
+        except ValueError:
+            rest = None
+        made = builder.build(0)
+        return repr(
+            (rest, flaws, made.lots, made.offers, [getattr(made, c).tolist() for c in claims.COLUMNS])
+        )
+
+    assert claims.scan(sound, {}, bytearray(64), claims._REASON_NUMBERS, None) is not None
+    native = [*map(decode, pages)]
+    monkeypatch.setattr(claims, "scan", None)
+    assert native == [*map(decode, pages)]
+
+
+@pytest.fixture
+def archived(tmp_path):
+    """A run that is down, with two keepers that each have an archive and no segment; and its answers."""
+    run = stored(eventful().turn(Phase.CLOSED), tmp_path / "run")
+    expected, own = answers(Ledger.open(run.directory)), run.keeper_directory(0)
+    head = Head.from_json((own / "head.json").read_bytes())
+    archive = replace(compact_for_keeper(run, 0, head).archive, keep_from=head.segment.number + 1)
+    (own / "head.json").write_bytes(replace(head, archive=archive).to_json())
+    shutil.rmtree(own / "segment")
+    shutil.copytree(own, run.keeper_directory(1))
+    _, _, port = run.config.run.keepers[0].rpartition(":")
+    keepers = [f"127.0.0.{n}:{port}" for n in (1, 2, 3)]
+    create_run(run.directory, {"run": {"keepers": keepers, "seed": SEED}})
+    return Run.open(run.directory), expected
+
+
+@pytest.mark.parametrize("batch_weight", [1, facts.BATCH_WEIGHT], ids=["in batches", "read whole"])
+def test_each_damaged_file_is_read_from_its_copy_or_else_named(archived, monkeypatch, batch_weight):
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", batch_weight)
+    run, expected = archived
+    files = sorted((run.keeper_directory(0) / "archive").iterdir())
+    assert len(files) == 4 and headrace.status(run.directory)["exact"]
+    for file in files:
+        good, copy = file.read_bytes(), run.keeper_directory(1) / "archive" / file.name
+        file.write_bytes(good[:20] + bytes([good[20] ^ 1]) + good[21:])
+        assert answers(Ledger.open(run.directory)) == expected
+        copy.unlink()
+        with pytest.raises(HeadraceError, match=f"no good copy of archive 1.*{file.name}"):
+            Ledger.open(run.directory).audit()
+        copy.write_bytes(good)
+
+
+def test_a_reader_outlives_the_deletion_of_files_that_it_has_opened(archived, monkeypatch):
+    """As when parts shrink during a long audit."""
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", 1)
+    run, expected = archived
+    create_run(run.directory, {"run": msgspec.to_builtins(run.config.run), "ledger": {"shrink_after_s": 60}})
+    ledger = Ledger.open(run.directory)
+    batches = ledger.judged()
+    lots = len(next(batches).claims.lots)
+    for file in run.directory.glob("keeper-*/archive/*"):
+        if file.read_bytes().startswith(b"PAR1"):
+            file.unlink()
+    assert lots + sum(len(judged.claims.lots) for judged in batches) == len(expected["lots"])
+    assert ledger.totals() == expected["totals"]
+
+
+def test_a_reader_whose_segments_were_compacted_away_starts_again_from_the_new_head(archived):
+    run, expected = archived
+    source = Source.with_records(run)
+    source.head = replace(source.head, archive=None)
+    assert answers(source.follow(Ledger.of)) == expected
+
+
+def test_one_fate_is_told_from_only_the_parts_that_have_its_step(tmp_path, monkeypatch):
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", 1)
+    book = Book()
+    for step in range(10, 30):
+        book.write(FEEDER, Offered(lot := replace(LOT, step=step), 1, 1.0, 1.0)).update(span(0, 10, lot))
+    _, ledger = compacted(book.commit(), tmp_path, LedgerSettings(), every=4)
+    assert len(ledger._facts.parts) == 6
+    assert ledger.fate((0, 7, 15, "tiles", 3)) == ("used", None, 6, None)
+    assert len(ledger._facts._paths) == 1
+
+
+def test_a_backlog_is_compacted_in_bounded_steps(tmp_path, monkeypatch):
+    monkeypatch.setattr(compaction, "MOST_NEW_PARTS", 2)
+    plain, archived = compacted(
+        random_book(0, True), tmp_path, LedgerSettings(compact_after_mb=1e-4), every=30
+    )
+    assert 0 < archived._facts._archive.manifest.through.number < 30
+    assert answers(archived) == answers(plain)
+
+
+def test_the_fate_command_and_the_roles_load_no_more_than_they_need(archived):
+    run, _ = archived
+    said = subprocess.check_output(
+        [sys.executable, "-m", "headrace", "ledger", "fate", run.directory, "1:6:0"]
+    )
+    assert said.startswith(b"1:6:0 (particles, incarnation 9): ")
+    roles = ", ".join(f"headrace.{role}.service" for role in ("feeder", "stager", "keeper"))
+    code = f"import sys, headrace, headrace.launch.local, {roles}; headrace.Producer; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert not {"duckdb", "pyarrow"} & set(loaded)

@@ -1,0 +1,60 @@
+"""Seeds with their usual faults, while the ledger is compacted every few segments and old ones deleted."""
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.core.config import LedgerSettings
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Head
+from headrace.keeper import archiver, ledger_copy
+from headrace.ledger.ledger import Ledger
+from tests.ledger.answers import answers
+from tests.simulator import story
+from tests.simulator.checks import Checks
+from tests.simulator.compactor import read, records_of
+from tests.simulator.scenario import draw
+from tests.simulator.truth import Truth
+from tests.simulator.world import Broken
+
+
+def check_ledger_is_durable(truth):
+    """With any one disk gone, the newest head that is left must lead to a good copy of every file."""
+    if len(truth.damaged) == len(truth.platters):
+        return
+    for destroyed in truth.damaged or (truth.platters if len(truth.platters) > 1 else [None]):
+        left = [platter for platter in truth.platters if platter is not destroyed]
+        try:
+            archive, _ = records_of(max((p.head or Head() for p in left), key=lambda head: head.serial), left)
+            for file in archive.manifest.files() if archive else ():
+                read(left, file)
+        except HeadraceError as error:
+            raise Broken("Ledger", f"a file has too few copies: {error}") from None
+
+
+def simulate_compacting(seed, patch):
+    """Returns the violations, and the checks if it came to them."""
+    seen = []
+
+    def compacting(seed):
+        scenario = draw(seed)
+        settings = LedgerSettings(compact_after_mb=0.002)
+        return scenario.__class__(**vars(scenario) | {"config": replace(scenario.config, ledger=settings)})
+
+    check_checkpoint = Truth.check_durable
+    patch.setattr(
+        Truth, "check_durable", lambda truth: (check_checkpoint(truth), check_ledger_is_durable(truth))
+    )
+    patch.setattr(story, "draw", compacting)
+    patch.setattr(story, "Checks", lambda site: seen.append(Checks(site)) or seen[0])
+    patch.setattr(ledger_copy, "DELETE_AFTER_S", 0.2)
+    patch.setattr(archiver, "RETRY_S", 0.5)
+    return story.simulate(seed).violations, seen[0] if seen else None
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_compaction_under_faults_changes_no_answer(seed, monkeypatch):
+    violations, checks = simulate_compacting(seed, monkeypatch)
+    assert violations == []
+    assert checks.head.archive.manifest.number > 1
+    config = draw(seed).config
+    assert answers(checks.ledger) == answers(Ledger(checks.segments, config, lambda commit: b"", down=True))
