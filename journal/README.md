@@ -12,6 +12,6 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists each 
 | Watching | [watching](watching.md) |
 | Plumbing | [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [launcher](launcher.md), [honest-success](honest-success.md), [slurm](slurm.md) |
 | Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md) |
-| Speed | [measuring-goodput](measuring-goodput.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md) |
+| Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.

@@ -57,3 +57,12 @@ more than the noise, and the peer keeps 25 MB, one link, lazy dialling and CUBIC
 
 A rank here keeps only 8 samples a step, so pieces are of one sample. Even so the first run's trainers had no batch for 1.0 s, because a
 reader asks only for rounds of pieces that are complete. The peer now sends its first step whole, as Headrace does.
+
+## On separate machines
+
+`python -m benchmarks scaling machine --system peer` runs it with no shared file system (`scaling/peer.py`). The one simulation machine relays
+the streams' contact files and counters over TCP. Machines that were started from one image would give SST twins, so each first uses up pids
+until it is in a range of its own. Readers open about one stream a second, so 32 ranks need a `--start` that is a minute or more ahead.
+
+In network namespaces on one machine, with 16 trainers capped at 800 Mbit/s and `machines.toml`, DDP's step ended 495 ms after the backward pass
+with buckets of 4 MB, which is one layer, and 881 ms after it with 25 MB. Those are medians of only four and two versions.

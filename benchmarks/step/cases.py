@@ -30,10 +30,10 @@ def _changed(setup: Setup, settings: dict[str, dict[str, Any]], **changes: Any) 
 # The batches are such that every size takes in samples at the rate of the layered workload, about 50 MB/s.
 # journal/measuring-the-step.md has the settings that were tried for Gloo.
 _ROWS_OF_4 = {"staging": {"group_size": 4}}
-_1M = Setup(1 << 20, 16, 50, rounds=100, batch=16, gloo=Gloo(bucket_mb=1), settings=_ROWS_OF_4)
+_1M = Setup(1 << 20, 16, 50, rounds=80, batch=16, gloo=Gloo(bucket_mb=1), settings=_ROWS_OF_4)
 _25M = Setup(24 << 20, 24, 500, rounds=12, batch=128, gloo=Gloo(bucket_mb=25), settings=_ROWS_OF_4)
 _100M = _changed(
-    _25M, {"run": {"lost_after_s": 30}}, parameters=96 << 20, compute_ms=2000, rounds=5, batch=512
+    _25M, {"run": {"lost_after_s": 30}}, parameters=96 << 20, compute_ms=2000, rounds=4, batch=512
 )
 _REAL = replace(_25M, real_rows=256, rounds=10)
 _LONG_EXCHANGE = replace(_25M, compute_ms=40, batch=16)
@@ -67,6 +67,11 @@ CASES |= {
     "lock_out_long_exchange": Case(_LONG_EXCHANGE, disturbances.lock_outs),
     "memory_25m": Case(_MEMORY, memory.model_copies),
 }
+
+
+def peer_systems(peer: str) -> tuple[str, ...]:
+    """Which of trainer.py's systems run this setup of `PEERS`."""
+    return ("ddp", "ddp_each_bucket") if peer in SIZES else ("ddp",)
 
 
 def headline(ours: Results, peers: Results) -> dict[str, Any]:

@@ -22,13 +22,12 @@ from msgspec.structs import replace
 from benchmarks.harness.drive import ROOT
 from benchmarks.harness.tracing import start_trace
 from benchmarks.harness.workload import parse_options
-from benchmarks.step.cases import CASES, PEERS, Results, headline
+from benchmarks.step.cases import CASES, PEERS, Results, headline, peer_systems
 from benchmarks.step.replay import check_means
 from benchmarks.step.runs import Run, RunFailed, start_headrace, start_without_headrace
 from benchmarks.step.setup import Setup, merge_settings
 from benchmarks.step.timing import time_versions
 
-PEER_SYSTEMS = ("ddp", "ddp_each_bucket")
 Measures = dict[str, Callable[[Run], dict[str, Any]]]
 
 
@@ -121,7 +120,7 @@ def main(argv: list[str]) -> dict[str, Any]:
         # DDP runs right after the first case that is compared with it, so that both meet the same load.
         for peer in sorted({case.peer for case in sharing.values() if case.peer} - compared):
             compared.add(peer)
-            for system in () if options.no_peer else PEER_SYSTEMS:
+            for system in () if options.no_peer else peer_systems(peer):
                 start = partial(start_without_headrace, adjusted(PEERS[peer], options), system=system)
                 peers |= in_own_directory(f"{system}_{peer}", start, {f"{system}_{peer}": time_versions})
 
