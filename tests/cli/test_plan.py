@@ -27,17 +27,16 @@ def test_only_an_overload_drops_anything():
 
 def test_a_large_model_costs_twice_its_size_on_the_wire_at_any_scale():
     for trainers in (32, 128):
-        job = replace(SMALL, trainers=trainers, parameters=100_000_000)
-        slow, fast = (predict(Config(), job, Network(speed, 0)).round_ms for speed in (1e8, 1e15))
+        job = replace(SMALL, trainers=trainers, parameters=100_000_000, layers=1)
+        slow, fast = (predict(Config(), job, Network(speed, 0)).round_ms for speed in (5e7, 1e8))
         assert (slow - fast) / 1000 * 1e8 == pytest.approx(2 * 400e6, rel=0.05)
 
 
 def test_bfloat16_shortens_a_round_and_latency_lengthens_it():
     halved = parse_config(b'training.wire_dtype = "bfloat16"')
-    usual = predict(Config(), SMALL, FAST).round_ms
-    assert (
-        predict(halved, SMALL, FAST).round_ms < usual < predict(Config(), SMALL, Network(3e9, 0.01)).round_ms
-    )
+    job, slow = replace(SMALL, compute_s=0.05), Network(1e8, 1e-4)
+    usual = predict(Config(), job, slow).round_ms
+    assert predict(halved, job, slow).round_ms < usual < predict(Config(), job, Network(1e8, 0.01)).round_ms
 
 
 def test_four_times_the_nodes_need_at_most_twice_the_sockets():
@@ -51,13 +50,46 @@ def test_one_trainer_can_be_planned():
     assert predict(Config(), replace(SMALL, trainers=1, feeders=1), FAST).groups == 1
 
 
-def test_doing_what_the_warnings_say_ends_them():
-    cramped = predict(parse_config(b"simulation.ring_mb = 8"), TARGET, FAST)
+def test_a_backward_pass_hides_the_exchange_and_stepping_ahead_hides_the_optimizer():
+    job, slow = replace(SMALL, parameters=25_000_000, compute_s=4.0), Network(1e8, 0)
+    hidden, bare = (predict(Config(), replace(job, layers=n), slow).round_ms for n in (24, 1))
+    assert hidden < 0.2 * bare
+    general, ahead = (predict(Config(), replace(job, step_ahead=a), FAST) for a in (False, True))
+    assert ahead.round_ms < 0.7 * general.round_ms
+    assert ahead.model_copies == general.model_copies + 3
+
+
+@pytest.mark.parametrize("parameters", [10**6, 10**8])
+@pytest.mark.parametrize("batch", [128, 512, 4096])
+def test_with_the_defaults_no_buffer_limits_the_target(parameters, batch):
+    found = predict(Config(), replace(TARGET, parameters=parameters, batch=batch), FAST)
+    assert not found.warnings and not found.limit.endswith("_mb")
+    assert found.memory_mb["trainer"] < 0.6 * 256e3
+
+
+def test_a_model_that_cannot_fit_is_named():
+    (warning,) = predict(Config(), replace(SMALL, parameters=10**9, node_bytes=16e9), FAST).warnings[:1]
+    assert "smaller model" in warning
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"staging.unseen_mb": 256, "simulation.ring_mb": 8},
+        {"staging.memory_mb": 999, "simulation.memory_mb": 128},
+    ],
+)
+def test_doing_what_the_warnings_say_ends_them(settings):
+    def predict_with(pairs):
+        lines = [f"{key} = {value}" for key, value in [("staging.reservoir_mb", 256), *pairs]]
+        return predict(parse_config("\n".join(lines).encode()), TARGET, FAST)
+
+    cramped = predict_with(settings.items())
     advice = [
         re.search(r"raise (\S+) from \S+ to at least (\d+)", text).groups() for text in cramped.warnings
     ]
-    assert {setting for setting, _ in advice} == {"staging.unseen_mb", "simulation.ring_mb"}
-    roomy = predict(parse_config("\n".join(f"{k} = {v}" for k, v in advice).encode()), TARGET, FAST)
+    assert {setting for setting, _ in advice} == settings.keys()
+    roomy = predict_with(advice)
     assert (roomy.warnings, roomy.limit) == ([], "what the trainers take")
     assert roomy.drop_rate < cramped.drop_rate
     assert roomy.memory_mb["trainer"] > cramped.memory_mb["trainer"]

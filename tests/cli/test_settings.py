@@ -20,7 +20,7 @@ def test_the_commented_values_are_the_defaults():
 
 def test_every_setting_is_explained_in_the_file_and_in_the_docs():
     page = (Path(__file__).parents[2] / "docs/configuration.md").read_text()
-    assert sorted(NOTES) == sorted(KEYS)
+    assert sorted(NOTES) == sorted(set(KEYS))
     assert [key for key in KEYS if f"| `{key}` |" not in page] == []
 
 

@@ -7,9 +7,11 @@ import pytest
 
 from headrace import HeadraceError
 from headrace.core.config import MB, parse_config
+from headrace.core.memory_budget import ring_bytes
 from headrace.core.tickets import Lot, Lottery
 from headrace.feeder.reader import RingReader
 from headrace.launch.rundir import render
+from headrace.wire.machine import local_ranks, node_bytes
 from tests.clients.native import NativeProducer
 
 KINDS = ["plain", "a.b", 'φ "😀"', "c\\d"]
@@ -27,6 +29,8 @@ SPELLINGS = [
             "drops": {"policy": "weighted", **WEIGHTS},
         }
     ),
+    "simulation = { memory_mb = 200, ring_mb = 0 }",
+    "simulation = { memory_mb = 2e3, ring_mb = 100 }",
     "run.seed = 0xff_ff\r\nsimulation = { 'ring_mb' = +1_0e-1, deadline_ms = 450 }\r\n",
     r'''
     [ "run" ]  # seed = 1
@@ -55,7 +59,8 @@ def test_every_spelling_means_what_it_does_in_python(world, text):
     config = parse_config(text.encode())
     out, path = world.producer_and_ring()
     reader = RingReader(memory := np.memmap(path))
-    assert len(memory) - reader.geometry.data_at == pytest.approx(config.simulation.ring_mb * MB)
+    data_at = reader.geometry.data_at
+    assert len(memory) - data_at == ring_bytes(config, node_bytes(), local_ranks(), data_at)
     reader.steer(0.0003, stopped=False)
     reader.next()
     for kind in KINDS:
@@ -64,6 +69,16 @@ def test_every_spelling_means_what_it_does_in_python(world, text):
         share = min(1, 0.0003 * config.drops.weight(0, kind))
         assert reader.next()[1].keep_share == share
         assert receipt.indices().tolist() == sorted(lottery.indices(0, lottery.kept(share)))
+
+
+@pytest.mark.parametrize(
+    ("variable", "value"), [("MPI_LOCALNRANKS", "8"), ("SLURM_STEP_TASKS_PER_NODE", "8(x3),4")]
+)
+def test_the_ranks_of_a_node_divide_its_memory(world, monkeypatch, variable, value):
+    (world.directory / "run.toml").write_text("simulation.memory_mb = 1024")
+    monkeypatch.setenv(variable, value)
+    _out, path = world.producer_and_ring()
+    assert len(np.memmap(path)) == (1024 - 128) * MB // 8
 
 
 def test_a_damaged_file_is_opened_or_refused_but_never_when_python_would_read_it(world):

@@ -52,7 +52,7 @@ class Replica:
         self.state = np.random.default_rng(seed).random((2, self.spec.elements))
         self.batch: tuple[int, list[Part]] = (0, [])  # the number of the next offer, and its samples
         self.non_finite = self.glitch = False  # each spoils the next gradient, or step
-        self.steps_ahead = trainer % 2 == 0
+        self.steps_ahead, self.state_bytes = trainer % 2 == 0, 0
         self._sink: GradientSink | None = None
         self._pattern: Vector | None = None  # the gradient, once any of it has been written
         self._written_from = self.spec.elements  # as in a backward pass, the end comes first

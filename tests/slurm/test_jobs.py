@@ -29,7 +29,7 @@ class User(Rig):
 
     def stage_little(self):
         """Only to save time, where a run is to drain to its end and no time limit is in play."""
-        self.edit("run.toml", "# unseen_mb = 256.0", "unseen_mb = 1")
+        self.edit("run.toml", "# unseen_mb = 0.0", "unseen_mb = 1")
 
     def edit(self, name, old, new):
         text = (self.directory / name).read_text()

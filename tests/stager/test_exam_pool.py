@@ -7,9 +7,9 @@ import pytest
 
 from headrace.core.columns import Columns, encode_schema
 from headrace.core.config import MB, Config, StagingSettings, TrainingSettings
-from headrace.core.diary import Diary
 from headrace.core.tickets import Lot, Span
 from headrace.stager.exam_pool import ExamPool
+from headrace.stager.view import View
 
 SCHEMA = encode_schema([("x", np.dtype("u1"), (1024,), False)])
 
@@ -18,7 +18,7 @@ def filled(steps, held_out_mb, size_of=lambda step: 9):
     config = Config(
         staging=StagingSettings(held_out_mb=held_out_mb), training=TrainingSettings(held_out_share=0.5)
     )
-    pool = ExamPool(SimpleNamespace(config=config, diary=Diary(1), host=SimpleNamespace(random=Random(0))))
+    pool = ExamPool(View(SimpleNamespace(random=Random(0), now=float), None, config, 1, lambda: None))
     for step in range(steps):
         count = size_of(step)
         span = Span(Lot(0, 1, step, "a", count), 0, count)

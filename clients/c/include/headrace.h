@@ -100,7 +100,7 @@ headrace_status headrace_open_abi(int abi, headrace **out, const char *run, int6
 /* It changes when the rank goes back to an earlier step. 0 if `out` is NULL. */
 int64_t headrace_incarnation(const headrace *out);
 
-/* Optional: make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB. */
+/* Optional: make room for this much, up to the ring's limit, and fault it in. A GB may take a second. */
 headrace_status headrace_reserve(headrace *out, int64_t bytes);
 
 /* Call it before the kind's first put, and again only to move the origin. A NULL kind is "default". */

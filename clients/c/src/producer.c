@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "handover.h"
+#include "memory.h"
 #include "rank.h"
 #include "status.h"
 
@@ -78,9 +79,9 @@ static headrace_status check_open(const headrace *out) {
 static headrace_status start(headrace *out, const char *run, int64_t number, const char *node) {
     Rank *rank = &out->rank;
     TRY(hr_read_settings(&rank->settings, run, number, node));
-    int64_t data_at = offsetof(Ring, data), ram_bytes = sysconf(_SC_PAGESIZE) * sysconf(_SC_PHYS_PAGES);
+    int64_t data_at = offsetof(Ring, data);
     TRY(hr_create_ring(&out->handover, &rank->settings, data_at,
-                       data_at + MIN(rank->settings.ring_bytes, ram_bytes)));
+                       data_at + hr_ring_bytes(&rank->settings, data_at)));
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
     rank->budget.deadline_s = rank->settings.deadline_s;

@@ -44,16 +44,20 @@ static bool read_integer(const char *value, int64_t *number) {
     return end && !*end;
 }
 
-static bool read_positive(const char *value, double most, double *number) {
+static bool read_amount(const char *value, double most, double *number) {
     int64_t integer;
     char plain[TOML_TEXT_BYTES], *end;
-    if (read_integer(value, &integer)) return (*number = (double)integer) > 0 && *number <= most;
+    if (read_integer(value, &integer)) return (*number = (double)integer) <= most;
     drop_underscores(value, plain);
     locale_t with_points = newlocale(LC_ALL_MASK, "C", 0); /* the simulation's may have a decimal comma */
     if (!with_points) return false;
     *number = strtod_l(plain, &end, with_points);
     freelocale(with_points);
-    return !*end && isgreater(*number, 0) && *number <= most;
+    return end != plain && !*end && isgreaterequal(*number, 0) && *number <= most;
+}
+
+static bool read_positive(const char *value, double most, double *number) {
+    return read_amount(value, most, number) && *number > 0;
 }
 
 static bool note_kind_weight(Settings *settings, const char *kind, double weight) {
@@ -90,8 +94,12 @@ static bool note_setting(void *context, const TomlPath *path, const char *value)
         if (!read_positive(value, 450, &number)) return false;
         settings->deadline_s = number / 1e3;
     } else if (is(path, 2, "simulation", "ring_mb")) {
-        if (!read_positive(value, 1e9, &number)) return false;
+        if (!read_amount(value, 1e9, &number)) return false;
         settings->ring_bytes = (int64_t)(number * MB);
+        settings->has_ring_mb = number > 0;
+    } else if (is(path, 2, "simulation", "memory_mb")) {
+        if (!read_amount(value, 1e9, &number)) return false;
+        settings->memory_bytes = (int64_t)(number * MB);
     } else if (is(path, 3, "drops", "kind_weights")) {
         return read_positive(value, 1e9, &number) && number >= 1e-9 &&
                note_kind_weight(settings, path->keys[2], number);
@@ -187,8 +195,7 @@ static headrace_status rank_from_environment(int64_t *rank) {
 }
 
 headrace_status hr_read_settings(Settings *settings, const char *run, int64_t rank, const char *node) {
-    *settings = (Settings){
-        .deadline_s = 0.4, .ring_bytes = 4096 * MB, .least_rank_weight = 1, .least_kind_weight = 1};
+    *settings = (Settings){.deadline_s = 0.4, .least_rank_weight = 1, .least_kind_weight = 1};
     if (!(run = or_variable(run, "HEADRACE_RUN")))
         return hr_fail(HEADRACE_BAD_RUN,
                        "Start this program with `headrace run`, or set HEADRACE_RUN to the run directory.");

@@ -1,4 +1,4 @@
-/* What a rank needs of its run: five settings, and two keys that are derived from the secret.
+/* What a rank needs of its run: six settings, and two keys that are derived from the secret.
  *
  * They come from the same two files and the same variables as in wire/run.py, so no other process need be up.
  */
@@ -19,7 +19,8 @@ typedef struct KindWeight {
 } KindWeight;
 
 typedef struct {
-    int64_t rank, ring_bytes;
+    int64_t rank, ring_bytes, memory_bytes; /* the last is 0 if run.toml leaves it to the machine */
+    bool has_ring_mb;
     uint64_t seed;
     double deadline_s;
     KindWeight *kind_weights;

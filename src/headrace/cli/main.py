@@ -79,6 +79,9 @@ def plan(
     parameters: Annotated[int, Option(min=1, max=10**10)] = 1_000_000,
     batch: Annotated[int, Option(min=1)] = 128,
     compute_ms: Annotated[float, Option(min=0, help="For one batch.")] = 50,
+    layers: Annotated[int, Option(min=1, help="Of equal size; their gradients leave one by one.")] = 24,
+    step_ahead: Annotated[bool, Option("--step-ahead", help="As in Trainer(step_ahead=True).")] = False,
+    node_gb: Annotated[float, Option(min=0.1, help="The memory of each node.")] = 256,
     link_gbit_s: Annotated[float, Option(min=1e-6, help="Each node's link, each way.")] = 25,
     latency_ms: Annotated[float, Option(min=0, help="A round trip between two nodes.")] = 0.1,
     as_json: Annotated[bool, Option("--json", help="For programs.")] = False,
@@ -88,9 +91,8 @@ def plan(
 
     from headrace.cli.plan import Job, Network, describe, predict
 
-    job = Job(
-        feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3, trainers, parameters, batch, compute_ms / 1e3
-    )
+    stream = feeders, ranks, step_mb * 1e6, step_s, sample_kb * 1e3
+    job = Job(*stream, trainers, parameters, batch, compute_ms / 1e3, layers, step_ahead, node_gb * 1e9)
     prediction = predict(Run.open(run_dir).config, job, Network(link_gbit_s * 1e9 / 8, latency_ms / 1e3))
     print(msgspec.json.encode(prediction).decode() if as_json else describe(prediction))
 

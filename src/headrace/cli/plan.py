@@ -1,17 +1,22 @@
 """What a job will need, on paper: a pure model over the real layout and its routes.
 
-A round is four stages (along the rows, down the columns, and back), each as long as its busiest node
-needs, plus the control messages' hops and the swap. Goodput is the least of several ceilings. The model
-knows of no faults, no stragglers and no switch that is shared. journal/scaling.md has its errors.
+Gradients are summed during the backward pass, in four stages (along the rows, down the columns, and back),
+each as long as its busiest node needs. What is left afterwards is the *tail*: the slices that have not got
+through, the trainer's checks, the control messages' hops, the swap and the optimizer. Goodput is the least of
+several ceilings. The model knows of no faults, no stragglers, no accelerator and no switch that is shared.
+journal/planning.md has its errors.
 """
 
 import math
-from collections import Counter, defaultdict
+from bisect import bisect_left
+from collections import defaultdict
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from headrace.core.config import MB, Config
-from headrace.core.layout import Layout, Member, ModelSpec, Routes, arrange
+from headrace.core.config import LEAST_MEMORY_MB, Config
+from headrace.core.layout import MAX_SLICE_BYTES, Layout, Member, ModelSpec, Routes, arrange
+from headrace.core.memory_budget import Budget, Models, divide_trainer_node, ring_bytes
 from headrace.feeder.sender import LINKS_A_STAGER
 from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
 from headrace.keeper.feeders import FANOUT as KEEPER_FANOUT
@@ -19,19 +24,27 @@ from headrace.keeper.orders import HEADS
 from headrace.keeper.throttle import TARGET_FILL
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
 from headrace.stager.service import MAX_FEEDER_LINKS
-from headrace.stager.updates import MAX_UPDATES
 
 # Costs on one core, as measured on loopback.
 MESSAGE_S = 0.0002
 SWAP_S = 0.005
-REPLICA_BYTES_S = 250e6  # packing a gradient, digesting the state, and one step of Adam
+SLICE_BYTES_S = 2e9  # a stager's slices, each way, however fast its link is
+WRITE_BYTES_S = 5e9  # a hook scales a gradient into its slot, and hashes it
+STAGE_S, STAGE_BYTES_S = 0.0013, 700e6  # for one slice to be sent, checked, summed and handed between threads
+CHECK_BYTES_S, DIGEST_BYTES_S = 10e9, 24e9  # hashing the gradient again; and the state, on several threads
+ADOPT_BYTES_S = 5e9  # of weights: what is left after the decision for a trainer that steps ahead
+ADAM_BYTES_S = 2e9  # of weights
+LOOP_S = 0.003  # a trainer's own Python, from an update to its next forward pass
 STAGER_BYTES_S = 600e6  # samples, from the socket into a batch
 COPY_BYTES_S = 5e9
 PYTHON_BYTES, PYTORCH_BYTES, ETCD_BYTES = 30e6, 250e6, 40e6
 LOOP_SOCKETS = 2  # an event loop wakes itself through a pair
 
-CONTROL_HOPS = 8  # through a head each time: offered, plan, held, decided
-MODEL_COPIES, BATCH_COPIES, CHECKPOINT_COPIES = 16, 4, 6  # on a trainer node, twice; and on a keeper
+CONTROL_HOPS = 4  # through a head each time: offered or held, and decided
+BACKWARD_SHARE = 2 / 3  # of the compute
+STATE_COPIES = 3  # of the weights: themselves and Adam's two moments
+BATCH_COPIES, CHECKPOINT_COPIES = 4, 6  # on a trainer node; and on a keeper
+CALM_VECTORS = 3  # between pauses, joins and checkpoints: a slot, the mean that is arriving, and slices
 
 
 class Job(Struct, frozen=True):
@@ -44,6 +57,9 @@ class Job(Struct, frozen=True):
     parameters: int
     batch: int
     compute_s: float
+    layers: int = 24
+    step_ahead: bool = False
+    node_bytes: float = 256e9
 
 
 class Network(Struct, frozen=True):
@@ -57,6 +73,7 @@ class Prediction(Struct):
     slices: int
     sockets: dict[str, int]
     memory_mb: dict[str, int]
+    model_copies: float
     round_ms: float
     cycle_ms: float
     goodput_mb_s: float
@@ -65,7 +82,7 @@ class Prediction(Struct):
     warnings: list[str]
 
 
-Stage = Counter[tuple[int, int]]  # the bytes that go from one stager to another, with each message's own cost
+Stage = dict[tuple[int, int], float]  # how long the slices take that go from one stager to another
 
 
 def predict(config: Config, job: Job, network: Network) -> Prediction:
@@ -74,14 +91,17 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     layout = Layout(1, arrange((), members, config.staging.group_size), ModelSpec(elements, "float32", 0))
     routes = Routes(layout, ())
     stages = _stages(routes, network)
-    sum_s, decide_s = _sum_and_decide_s(stages, network)
-    round_s = sum_s + decide_s + 4 * job.parameters / REPLICA_BYTES_S
+    exchange_s = 2 * sum(map(_busiest, stages))  # the mean comes back the way that the gradients went
+    round_s = _tail_s(job, routes.model.nbytes, exchange_s, 2 * sum(map(bool, stages)), network)
     cycle_s = job.compute_s + round_s
+    models = Models(routes.model.nbytes, STATE_COPIES * 4 * job.parameters, 1, job.step_ahead)
+    budget = divide_trainer_node(config, job.node_bytes, models)
+    ring = ring_bytes(config, job.node_bytes, job.ranks)
 
     # All in bytes a step, over the whole run.
     offered = job.feeders * job.step_bytes
     trained = job.trainers * job.batch * (1 - config.training.replay_share) * job.sample_bytes
-    intake_bytes_s = min(network.link_bytes_s, STAGER_BYTES_S) * (1 - sum_s / cycle_s)
+    intake_bytes_s = min(network.link_bytes_s * (1 - exchange_s / cycle_s), STAGER_BYTES_S)
     rates = {
         "what the simulation offers": offered,
         "what the trainers take": trained / cycle_s * job.step_s,
@@ -92,12 +112,10 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
     # Training goes on while a burst arrives, so only part of it is ever waiting.
     burst_s = wanted / min(job.trainers * intake_bytes_s, job.feeders * network.link_bytes_s)
     waiting_share = max(1 - burst_s / job.step_s, 0.01)
-    buffered = job.trainers * config.staging.unseen_mb * MB * TARGET_FILL / waiting_share
-    rooms = {
-        "staging.unseen_mb": (config.staging.unseen_mb, buffered),
-        "simulation.ring_mb": (config.simulation.ring_mb, ranks * config.simulation.ring_mb * MB),
-    }
-    ceilings = rates | {setting: room for setting, (_, room) in rooms.items()}
+    buffered = job.trainers * budget.unseen_bytes * TARGET_FILL / waiting_share
+    rooms = {"staging": buffered, "simulation": ranks * ring}
+    settings = {section: _setting(config, section) for section in rooms}
+    ceilings = rates | {settings[section]: room for section, room in rooms.items()}
     ceilings["the ranks' deadline"] = ranks * COPY_BYTES_S * config.simulation.deadline_ms / 1000
     limit, kept = min(ceilings.items(), key=lambda ceiling: ceiling[1])
     return Prediction(
@@ -105,16 +123,20 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
         width=max(map(len, layout.groups)),
         slices=routes.slices,
         sockets=_sockets(config, job, routes, stages),
-        memory_mb=_memory_mb(config, job, routes.model.nbytes, kept / ranks),
+        memory_mb=_memory_mb(
+            config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, STEPS_OF_ROOM * kept / ranks))
+        ),
+        model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
         round_ms=round(1000 * round_s, 1),
         cycle_ms=round(1000 * cycle_s, 1),
         goodput_mb_s=round(kept / job.step_s / 1e6, 1),
         drop_rate=round(1 - kept / offered, 4),
         limit=limit,
-        warnings=[
-            f"A step's burst does not fit: raise {setting} from {value:g} to at least "
-            f"{math.ceil(value * wanted / room)}."
-            for setting, (value, room) in rooms.items()
+        warnings=[budget.error] * bool(budget.error)
+        + [
+            f"A step's burst does not fit: raise {settings[section]} "
+            + _enough(config, job, models, section, wanted / room)
+            for section, room in rooms.items()
             if room < wanted
         ],
     )
@@ -126,43 +148,82 @@ def describe(prediction: Prediction) -> str:
         "layout": f"{p.groups} group(s) of up to {p.width}; {p.slices} slice(s)",
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
-        "round": f"{p.round_ms:,.0f} ms, so a version every {p.cycle_ms:,.0f} ms",
+        "model": f"{p.model_copies:g} copies on a trainer node, beside the plain loop's and the log",
+        "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
         "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
         "dropped": f"{p.drop_rate:.1%}",
     }
     return "\n".join(["Predicted, not measured:", *(f"  {k:9}{v}" for k, v in rows.items()), *p.warnings])
 
 
-def _sum_and_decide_s(stages: tuple[Stage, Stage], network: Network) -> tuple[float, float]:
-    hop_s = network.round_trip_s / 2 + MESSAGE_S
-    # The mean comes back the way that the gradients went.
-    sum_s = 2 * sum(_busiest(stage) / network.link_bytes_s + hop_s for stage in stages if stage)
-    return sum_s, CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
+def _tail_s(job: Job, wire_bytes: int, exchange_s: float, stages: int, network: Network) -> float:
+    """What a version takes beyond the compute."""
+    model_bytes, hop_s = 4 * job.parameters, network.round_trip_s / 2 + MESSAGE_S
+    digest_s = STATE_COPIES * model_bytes / DIGEST_BYTES_S
+    optimizer_s = model_bytes / ADAM_BYTES_S + digest_s
+    stage_s = hop_s + STAGE_S + min(wire_bytes / job.layers, MAX_SLICE_BYTES) / STAGE_BYTES_S
+
+    def left_over(work_s: float) -> float:
+        """Of work that is done layer by layer, and can begin once the first layer's gradient is there."""
+        return max(work_s / job.layers, work_s - BACKWARD_SHARE * job.compute_s * (1 - 1 / job.layers))
+
+    written_s = left_over(model_bytes / WRITE_BYTES_S)
+    summed_s = max(written_s + exchange_s / job.layers, left_over(exchange_s)) + stages * stage_s
+    # A trainer that steps ahead checks only its weights.
+    offered_s = written_s + model_bytes / CHECK_BYTES_S + digest_s / (STATE_COPIES if job.step_ahead else 1)
+    decided_s = max(summed_s, offered_s) + CONTROL_HOPS * hop_s + SWAP_S + network.round_trip_s
+    if job.step_ahead:
+        stepped_s = max(summed_s + optimizer_s / job.layers, left_over(optimizer_s))
+        return max(decided_s, stepped_s) + model_bytes / ADOPT_BYTES_S + LOOP_S
+    return decided_s + optimizer_s + LOOP_S
 
 
 def _stages(routes: Routes, network: Network) -> tuple[Stage, Stage]:
     """From members to owners, and from owners to roots."""
-    rows, columns = Stage(), Stage()
+    element_s = routes.model.nbytes / routes.model.elements / min(network.link_bytes_s, SLICE_BYTES_S)
+    slices_s = [(hi - lo) * element_s + MESSAGE_S for lo, hi in map(routes.bounds, range(routes.slices))]
+    rows: Stage = defaultdict(float)
+    columns: Stage = defaultdict(float)
     for group in routes.groups:
-        owned = Counter[int]()
-        for piece in range(routes.slices):
-            (lo, hi), owner, root = routes.bounds(piece), routes.owner(group, piece), routes.root(piece)
-            cost = 4 * (hi - lo) + round(MESSAGE_S * network.link_bytes_s)
-            owned[owner] += cost
-            if owner != root:
-                columns[owner, root] += cost
-        for owner, cost in owned.items():
-            rows.update({(member, owner): cost for member in routes.present[group] if member != owner})
+        owned_s: dict[int, float] = defaultdict(float)
+        for piece, slice_s in enumerate(slices_s):
+            owned_s[owner := routes.owner(group, piece)] += slice_s
+            if owner != (root := routes.root(piece)):
+                columns[owner, root] += slice_s
+        rows |= {(m, owner): s for owner, s in owned_s.items() for m in routes.present[group] if m != owner}
     return rows, columns
 
 
-def _busiest(stage: Stage) -> int:
-    """The most that one stager sends, or receives."""
-    sent, received = Counter[int](), Counter[int]()
-    for (sender, receiver), count in stage.items():
-        sent[sender] += count
-        received[receiver] += count
-    return max(*sent.values(), *received.values())
+def _busiest(stage: Stage) -> float:
+    """The longest that one stager sends, or receives."""
+    busy_s: dict[tuple[str, int], float] = defaultdict(float)
+    for (sender, receiver), seconds in stage.items():
+        busy_s["sends", sender] += seconds
+        busy_s["receives", receiver] += seconds
+    return max(busy_s.values(), default=0.0)
+
+
+def _setting(config: Config, section: str) -> str:
+    """The one that sizes that section's buffer."""
+    own = "unseen_mb" if section == "staging" else "ring_mb"
+    return f"{section}.{own if getattr(getattr(config, section), own) else 'memory_mb'}"
+
+
+def _enough(config: Config, job: Job, models: Models, section: str, times: float) -> str:
+    """The least value of that section's setting that makes its buffer so many times as large."""
+    key, settings = _setting(config, section).partition(".")[2], getattr(config, section)
+    if key != "memory_mb":
+        return f"from {getattr(settings, key):g} to at least {math.ceil(getattr(settings, key) * times)}."
+
+    def size_with(memory_mb: float) -> float:
+        changed = replace(config, **{section: replace(settings, memory_mb=memory_mb)})
+        if section == "staging":
+            return divide_trainer_node(changed, job.node_bytes, models).unseen_bytes
+        return ring_bytes(changed, job.node_bytes, job.ranks)
+
+    values = range(LEAST_MEMORY_MB, 10**9)
+    least = values.start + bisect_left(values, times * size_with(settings.memory_mb), key=size_with)
+    return f"from {settings.memory_mb or 'its default'} to at least {least}."
 
 
 def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stage]) -> dict[str, int]:
@@ -197,15 +258,20 @@ def _sockets(config: Config, job: Job, routes: Routes, stages: tuple[Stage, Stag
     return {"rank": 1, "trainer": 1, "etcd": 2 + 10 * (keepers - 1) + 2 * keepers} | looped
 
 
-def _memory_mb(config: Config, job: Job, wire_bytes: int, kept_a_rank: float) -> dict[str, int]:
-    model_bytes, staging = 4 * job.parameters, config.staging
-    ring = min(config.simulation.ring_mb * MB, max(MIN_CAPACITY_BYTES, STEPS_OF_ROOM * kept_a_rank))
-    log = min(config.training.update_log_mb * MB, MAX_UPDATES * wire_bytes)
-    working = MODEL_COPIES * model_bytes + BATCH_COPIES * job.batch * job.sample_bytes
-    buffers = (staging.unseen_mb + staging.reservoir_mb) * MB
+def _calm_bytes(models: Models) -> float:
+    return CALM_VECTORS * models.vector_bytes + models.stepping_ahead * models.state_bytes
+
+
+def _memory_mb(config: Config, job: Job, models: Models, budget: Budget, ring: float) -> dict[str, int]:
+    """With full buffers and a full log. A trainer node's includes the plain loop's state and gradient."""
+    model_bytes = 4 * job.parameters
+    loop = PYTORCH_BYTES + models.state_bytes + model_bytes + BATCH_COPIES * job.batch * job.sample_bytes
+    buffers = budget.unseen_bytes + budget.reservoir_bytes * (config.training.replay_share > 0)
+    buffers += budget.held_out_bytes * (config.training.held_out_share > 0)
+    log = budget.log_updates * models.vector_bytes
     nodes = {
         "simulation": PYTHON_BYTES + job.ranks * ring,
-        "trainer": PYTHON_BYTES + PYTORCH_BYTES + buffers + log + working,
+        "trainer": PYTHON_BYTES + loop + buffers + log + _calm_bytes(models),
         "keeper": PYTHON_BYTES + ETCD_BYTES + CHECKPOINT_COPIES * model_bytes,
     }
     return {node: round(nbytes / 1e6) for node, nbytes in nodes.items()}

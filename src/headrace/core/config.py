@@ -10,6 +10,8 @@ from headrace.core.errors import HeadraceError
 
 MB = 1 << 20
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
+Size = Annotated[float, Meta(ge=0, le=1e9)]  # in MB; 0 leaves it to memory_budget.py
+LEAST_MEMORY_MB = 128
 Weight = Annotated[float, Meta(ge=1e-9, le=1e9)]
 Count = Annotated[int, Meta(ge=0, lt=1 << 31)]
 
@@ -42,7 +44,11 @@ class SimulationSettings(Section, frozen=True):
     # The stream ends once this many have finished; with 0, at `headrace stop`. A ledger may list them all.
     ranks: Annotated[int, Meta(ge=0, le=1 << 22)] = 0
     deadline_ms: Annotated[float, Meta(gt=0, le=450)] = 400.0
-    ring_mb: Positive = 4096.0  # the most that one rank's ring may grow to
+    ring_mb: Size = 0.0  # the most that one rank's ring may grow to
+    memory_mb: Size = 0.0  # for a simulation node's rings and its feeder
+
+    def __post_init__(self) -> None:
+        _check_memory(self.memory_mb)
 
 
 class DropSettings(Section, frozen=True):
@@ -65,17 +71,21 @@ class DropSettings(Section, frozen=True):
 
 
 class StagingSettings(Section, frozen=True):
-    unseen_mb: Positive = 256.0
-    reservoir_mb: Positive = 256.0
+    unseen_mb: Size = 0.0
+    reservoir_mb: Size = 0.0
     group_size: Count = 0  # 0 picks it from the number of stagers
     feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
-    held_out_mb: Positive = 64.0
+    held_out_mb: Size = 0.0
+    memory_mb: Size = 0.0  # for all that Headrace allocates on a trainer node
+
+    def __post_init__(self) -> None:
+        _check_memory(self.memory_mb)
 
 
 class TrainingSettings(Section, frozen=True):
     replay_share: Annotated[float, Meta(ge=0, lt=1)] = 0.5
     checkpoint_every_s: Positive = 30.0
-    update_log_mb: Positive = 256.0
+    update_log_mb: Size = 0.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
     wire_dtype: Literal["float32", "bfloat16"] = "float32"
     held_out_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
@@ -105,6 +115,11 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
         raise HeadraceError(
             f"Correct {source} (docs/configuration.md lists the settings): {problem}."
         ) from None
+
+
+def _check_memory(memory_mb: float) -> None:
+    if 0 < memory_mb < LEAST_MEMORY_MB:
+        raise ValueError(f"set memory_mb to at least {LEAST_MEMORY_MB}, or to 0 for a share of the node's")
 
 
 def _rank_range(text: str) -> range:

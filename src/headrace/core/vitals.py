@@ -30,3 +30,5 @@ class Vitals(Struct, array_like=True):
     reservoir: Amount
     transit_s: Amount  # the age of the oldest block that arrived since then
     sockets: Int31
+    unseen_mb: Amount = 0.0  # the sizes of the two buffers
+    reservoir_mb: Amount = 0.0

@@ -23,6 +23,7 @@ log = logging.getLogger(__name__)
 
 FANOUT = 16
 BLOCKS_A_BUFFER = 2048
+FILLING_MB = 256  # a buffer that is sized by the node's memory counts as no larger than this, for that
 BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
 MIN_EVERY_S = 0.25
 REPORTS_PER_S = 4096
@@ -39,6 +40,7 @@ class Feeders:
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
+        self._capacity: float = FILLING_MB * MB  # of a stager's buffer, on average
         self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
         live = [
             feeder
@@ -132,7 +134,8 @@ class Feeders:
 
     def _block_bytes(self, trainers: int) -> float:
         """By the flow. While buffers first fill it is many times the intake, so their size is the guide."""
-        filling = self._config.staging.unseen_mb * MB / BLOCKS_A_BUFFER
+        buffer_bytes = self._config.staging.unseen_mb * MB or min(FILLING_MB * MB, self._capacity)
+        filling = buffer_bytes / BLOCKS_A_BUFFER
         most = max(filling, 2 * self.throttle.intake / trainers / BLOCKS_PER_S)
         return min(self._supply / trainers / BLOCKS_PER_S or most, most)
 
@@ -167,6 +170,7 @@ class Feeders:
         self.stocks = balance.Stocks({status.stager: status for status in statuses})
         if not (fed := [status for status in statuses if status.active] or statuses):
             return
+        self._capacity = statistics.fmean(status.capacity for status in statuses)
         reports = self._current_reports()
         offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode its order
@@ -175,7 +179,7 @@ class Feeders:
             flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
-            capacity = sum(status.payload for status in fed) * self._config.staging.unseen_mb * MB
+            capacity = sum(status.payload * status.capacity for status in fed)
             step_s = max(statistics.median(steps_s or [0.0]), cycle_s(flows))
             self.throttle.update(
                 self._clock(),
@@ -203,5 +207,5 @@ class Feeders:
             books.keep_rate, self._supply = self.keep_rate, self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something.
             payload = statistics.fmean([status.payload for status in statuses if status.fill] or [1.0])
-            buffer_bytes = max(1.0, payload * self._config.staging.unseen_mb * MB)
+            buffer_bytes = max(1.0, payload * self._capacity)
             self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes

@@ -26,6 +26,7 @@ from headrace.ledger import client
 from headrace.ledger.exits import record_exits
 from headrace.ledger.keepers import ask
 from headrace.ledger.vigil import last_close, phase_on_disk
+from headrace.wire.machine import NODES_VARIABLE, RANKS_VARIABLE
 from headrace.wire.run import Run
 from headrace.wire.settled import check_settled
 
@@ -104,7 +105,7 @@ class LocalRun:
             exits.callback(self._leaving.set)
             self._supervisor.add(
                 *(self._make.keeper(index, to_reopen) for index in range(self._keepers)),
-                *(self._make.role("stager", f"stager-{i}", f"stager-{i}") for i in range(self._stagers)),
+                *map(self._stager, range(self._stagers)),
                 *(self._make.role("feeder", f"feeder-{i}", f"feeder-{i}") for i in range(self._feeders)),
                 *(self._trainer(i, i * self._stagers // self._trainers, i) for i in range(self._trainers)),
             )
@@ -252,6 +253,11 @@ class LocalRun:
         except OSError:  # it is down
             return False
 
+    def _stager(self, index: int) -> Child:
+        child = self._make.role("stager", f"stager-{index}", f"stager-{index}")
+        child.env.setdefault(NODES_VARIABLE, str(self._stagers))  # they share this machine's memory
+        return child
+
     def _trainer(self, index: int, stager: int, local_rank: int, name: str | None = None) -> Child:
         child = self._make.trainer(f"trainer-{index}", self._training, f"stager-{stager}", local_rank)
         child.env["HEADRACE_NAME"] = name or child.name
@@ -261,6 +267,8 @@ class LocalRun:
         node = f"feeder-{rank * self._feeders // self._ranks}"
         child = self._make.process(f"rank-{rank}", self._simulation, node=node)
         child.env["HEADRACE_RANKS"] = str(self._ranks)
+        child.env.setdefault(NODES_VARIABLE, str(self._feeders))
+        child.env.setdefault(RANKS_VARIABLE, str(-(-self._ranks // self._feeders)))
         if not self._mpi:  # or every rank would inherit the one number
             child.env["HEADRACE_RANK"] = str(rank)
         child.restart = self._restart_ranks

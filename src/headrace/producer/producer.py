@@ -13,8 +13,8 @@ from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from headrace.core.atomics import require_ordering
-from headrace.core.config import MB
 from headrace.core.errors import HeadraceError
+from headrace.core.memory_budget import ring_bytes
 from headrace.core.tickets import MAX_COUNT
 from headrace.producer import declaration
 from headrace.producer.footprint import Footprint
@@ -24,7 +24,8 @@ from headrace.producer.rank import Rank, checked_step
 from headrace.producer.receipt import Receipt
 from headrace.producer.ring import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
 from headrace.producer.stopwatch import Stopwatch, core_waits_s
-from headrace.wire.memory import MADV_POPULATE_WRITE, RAM_BYTES
+from headrace.wire.machine import RAM_BYTES, local_ranks, node_bytes
+from headrace.wire.memory import MADV_POPULATE_WRITE
 from headrace.wire.run import Run
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
@@ -74,9 +75,9 @@ class Producer:
             raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")
         geometry = Geometry()
         self._data_at = geometry.data_at
-        ring_bytes = min(int(opened.config.simulation.ring_mb * MB), RAM_BYTES)
+        most_bytes = min(ring_bytes(opened.config, node_bytes(), local_ranks(), self._data_at), RAM_BYTES)
         try:
-            fd, self._memory = create_ring_file(self._data_at, self._data_at + ring_bytes)
+            fd, self._memory = create_ring_file(self._data_at, self._data_at + most_bytes)
         except OSError as error:
             raise HeadraceError(
                 f"Cannot make this rank's shared memory ({error.strerror}): raise the limits in `ulimit -a`."
@@ -109,7 +110,7 @@ class Producer:
 
     @_alone
     def reserve(self, nbytes: int) -> None:
-        """Make room for this much, up to `ring_mb`, and fault it in. It may take a second for each GB."""
+        """Make room for this much, up to the ring's limit, and fault it in. A GB may take a second."""
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
         writer = self._rank.writer

@@ -17,7 +17,8 @@ from random import Random
 import numpy as np
 
 from headrace.core.columns import Columns
-from headrace.core.config import MB, Config
+from headrace.core.config import Config
+from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.records import Reason
 from headrace.core.tickets import Span
 from headrace.stager.strata import DrawOrder
@@ -172,11 +173,12 @@ class Reservoir(Shelf):
 
 class ReplayBuffer:
     def __init__(self, config: Config, random: Random, drop: Callable[[Draw, Reason], None]) -> None:
+        usual = divide_trainer_node(config, USUAL_NODE_BYTES, Models())  # until `resize`
         self._config, self._random, self._drop = config, random, drop
-        self._unseen = Shelf(config.staging.unseen_mb * MB, lambda stock: stock.ticket)
+        self._unseen = Shelf(usual.unseen_bytes, lambda stock: stock.ticket)
         self._order: DrawOrder[Stock] = DrawOrder(random)  # those of them that are not open
         self._thresholds = Thresholds()
-        self._reservoir = Reservoir(config.staging.reservoir_mb * MB)
+        self._reservoir = Reservoir(usual.reservoir_bytes)
         self._open: dict[Stock, int] = {}  # being drawn from, and their sizes; few, so that few are half used
         self.ready = 0  # unseen samples that can be drawn
         self.dealt = 0  # unseen samples in batches whose fate is not known yet
@@ -184,6 +186,14 @@ class ReplayBuffer:
         self.used_bytes = 0.0  # of fresh samples, ever
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
+
+    @property
+    def capacity(self) -> float:
+        return self._unseen.capacity
+
+    @property
+    def nbytes(self) -> int:
+        return self._unseen.nbytes + self._reservoir.nbytes
 
     @property
     def fill(self) -> float:
@@ -220,6 +230,12 @@ class ReplayBuffer:
         self.schemas[lot.kind] = columns.schema
         self._count_ready(stock, len(span))
         self._shelve(stock)
+
+    def resize(self, unseen_bytes: float, reservoir_bytes: float) -> None:
+        self._unseen.capacity, self._reservoir.capacity = unseen_bytes, reservoir_bytes
+        self._evict_overflow()
+        for stock in self._reservoir.overflow():
+            self._reservoir.remove(stock)
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
@@ -316,6 +332,9 @@ class ReplayBuffer:
         if stock not in self._unseen:
             self._unseen.add(stock)
             self._order.add(stock, stock.span.lot, stock.born)
+        self._evict_overflow()
+
+    def _evict_overflow(self) -> None:
         for worst in self._unseen.overflow():
             self.evicted_bytes += worst.nbytes
             self._thresholds.add(worst.ticket)

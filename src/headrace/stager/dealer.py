@@ -180,7 +180,7 @@ class Dealer:
     @property
     def window(self) -> int:
         """The bytes of our buffer that each of the stagers that hand samples to us may fill."""
-        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self._view.config.staging.unseen_mb * MB
+        free = max(0.0, HUNGRY_FILL - self.buffer.fill) * self.buffer.capacity
         if level_bytes := self._bytes_for(self._stocking.level_s):
             lacking = max(0.0, level_bytes - self.buffer.ready_bytes)
             free = min(free, lacking / max(self.buffer.payload, 1e-3))  # a window counts overhead too

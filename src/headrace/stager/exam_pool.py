@@ -8,7 +8,6 @@ the whole run; letting one go is not a drop.
 from itertools import accumulate
 
 from headrace.core.columns import Columns
-from headrace.core.config import MB
 from headrace.core.holdout import Holdout
 from headrace.core.records import HeldOut
 from headrace.core.tickets import Span
@@ -21,7 +20,7 @@ MOST_PARTS = 64  # of an exam; each costs a little Python at both ends
 class ExamPool:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
-        self._shelf = Shelf(view.config.staging.held_out_mb * MB, lambda stock: stock.luck)
+        self._shelf = Shelf(view.budget.held_out_bytes, lambda stock: stock.luck)
 
     def claim(self, span: Span, columns: Columns) -> bool:
         """Take the block if it is held out, and say whether it was."""

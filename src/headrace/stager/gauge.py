@@ -5,6 +5,7 @@ Where their time goes is sampled and not timed, so that no code runs for it in a
 
 from collections import defaultdict
 
+from headrace.core.config import MB
 from headrace.core.vitals import Activity, TrainerState, TrainerVitals, Vitals
 from headrace.stager.batching import Batcher
 from headrace.stager.buffer import ReplayBuffer
@@ -74,6 +75,8 @@ class Gauge:
             self._buffer.reservoir_fill,
             self._gate.oldest_s,
             view.host.sockets(),
+            view.budget.unseen_bytes / MB,
+            view.budget.reservoir_bytes / MB,
         )
         self._spent_s.clear()
         self._unseen = self._gate.oldest_s = 0.0

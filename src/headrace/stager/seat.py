@@ -53,6 +53,7 @@ class Seat:
     heard_at: float
     orphaned_offer: int
     furthest: int  # the latest version that it has held: no snapshot may take it back
+    state_bytes: int = 0
     steps_ahead: bool = False
     owed: deque[Vector | None] = field(default_factory=deque)  # an update, or None for a snapshot, unanswered
     saving: bool = False

@@ -9,6 +9,7 @@ from headrace.ledger.vigil import Vigil
 from headrace.stager.stager import Stager
 from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import start_logging
+from headrace.wire.machine import node_bytes
 from headrace.wire.memory import Arena
 from headrace.wire.run import Run, node_name
 from headrace.wire.settled import check_settled
@@ -30,7 +31,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         endings.append(expelled)
         world.stop()
 
-    stager = Stager(world, arena, run.config, end)
+    stager = Stager(world, arena, run.config, end, node_bytes())
     ip = own_address(run, host)
     door = run.local_address("stager", node)
     try:

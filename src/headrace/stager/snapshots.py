@@ -10,9 +10,10 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.files import Download, Standstill, transfer_time_s
 from headrace.core.host import Link, Receiver
+from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Message, Snapshot, Unavailable, WantSnapshot, WantUpdates
 from headrace.stager.trainers import Trainers
-from headrace.stager.updates import MAX_UPDATES, UpdateLog
+from headrace.stager.updates import UpdateLog
 from headrace.stager.view import View
 
 KEEP_S = 2.0  # joiners come in crowds, and can share a snapshot
@@ -56,7 +57,7 @@ class Donor(Receiver):
                 self._states[order.decision.version - 1] = order.decision.base_state
             if order.state:
                 self._states[order.decision.version] = order.state
-            while len(self._states) > MAX_UPDATES:
+            while len(self._states) > MOST_UPDATES:
                 del self._states[next(iter(self._states))]
         self.serve()
 

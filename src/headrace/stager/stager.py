@@ -4,9 +4,10 @@ from collections import Counter
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
-from headrace.core.config import MB, Config
+from headrace.core.config import Config
 from headrace.core.host import Host, Link, Memory, Receiver, new_id
 from headrace.core.layout import Layout, Member
+from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Hello, Message, Order, Status, Trace, Tracing, appetite
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
@@ -35,8 +36,15 @@ class Stager(Receiver):
     with new memory and a new id, and with False when the run has closed.
     """
 
-    def __init__(self, host: Host, memory: Memory, config: Config, on_end: Callable[[bool], None]) -> None:
-        self.view = view = View(host, memory, config, new_id(host.random), self._changed)
+    def __init__(
+        self,
+        host: Host,
+        memory: Memory,
+        config: Config,
+        on_end: Callable[[bool], None],
+        node_bytes: int = USUAL_NODE_BYTES,
+    ) -> None:
+        self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
         self._dealer = Dealer(view, lambda: self.trainers.deal())
         self._log = UpdateLog(view, self._on_update, lambda: self.trainers.lacks())
@@ -141,6 +149,7 @@ class Stager(Receiver):
     def _tick(self) -> None:
         view, buffer = self.view, self._dealer.buffer
         view.host.after(TICK_S, self._tick)
+        buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
         self._warm()
         self._ebb.tick()
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
@@ -149,7 +158,7 @@ class Stager(Receiver):
         if not view.closing:
             self._dealer.tick(idle=not self.trainers.active())
         self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
-        self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / (view.config.staging.unseen_mb * MB)
+        self._overflow = 0.8 * self._overflow + buffer.evicted_bytes / buffer.capacity
         self._peak_fill, buffer.evicted_bytes = buffer.fill, 0
         self._gauge.glance([seat for seat in self.trainers.seats.values() if not seat.dismissed])
         if view.clock() >= self._page_at:
@@ -157,11 +166,14 @@ class Stager(Receiver):
             self._uplink.send_pages(self._gauge.read())
 
     def _warm(self) -> None:
-        """Buffers fill in a run's first steps, and page faults would then slow every round several times."""
-        view, staging = self.view, self.view.config.staging
+        """Buffers fill in a run's first steps, and page faults would then slow every round several times.
+
+        It keeps one step ahead of what they hold, so a light load leaves large buffers untouched.
+        """
+        view, budget = self.view, self.view.budget
         if view.order and self.trainers.seats:
-            room = (staging.unseen_mb + staging.reservoir_mb) * MB
-            nbytes = min(SLACK * room, WARM_STEPS * view.order.burst_bytes)
+            room, burst = budget.unseen_bytes + budget.reservoir_bytes, view.order.burst_bytes
+            nbytes = min(SLACK * min(room, self._dealer.buffer.nbytes + burst), WARM_STEPS * burst)
             if model := view.layout.model:
                 nbytes += (self._log.capacity + 1 + len(self.trainers.seats)) * model.nbytes
             view.memory.warm(int(nbytes))
@@ -224,6 +236,7 @@ class Stager(Receiver):
             lateness=self._offers.lateness,
             stock=self._dealer.buffer.ready_bytes,
             intake=self._intake.rate,
+            capacity=self._dealer.buffer.capacity,
         )
         self._uplink.send_status(status)
         self._log.fetch(status.lacks)

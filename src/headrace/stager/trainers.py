@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
+from headrace.core.memory_budget import Models
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -44,7 +45,7 @@ from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Result
 from headrace.stager.seat import Dealt, Seat, lay_out
-from headrace.stager.updates import JOINING_UPDATES, UpdateLog
+from headrace.stager.updates import UpdateLog
 from headrace.stager.view import View
 
 SHORT_BATCH_AFTER_S = 1.0
@@ -320,15 +321,27 @@ class Trainers(Receiver):
             orphaned_offer=message.orphaned_offer,
             furthest=message.furthest,
             steps_ahead=message.steps_ahead,
+            state_bytes=message.state_bytes,
         )
         self._offers.reseat(seat)
         self._write(seat, "attached", seat.version)
         link.send(Committed(self._committed))
+        self._make_room_for(seat)
         if self._view.order:
             if self._view.order.trace:
                 link.send(Tracing(self._view.order.trace))
             self.on_order()
         self._view.changed()
+
+    def _make_room_for(self, seat: Seat) -> None:
+        """One whose model is not the run's is refused for that, and must leave the budget as it was."""
+        if self._view.layout.model not in (None, seat.model):
+            return
+        seats = [other for other in self.seats.values() if not other.dismissed]
+        models = Models(seat.model.nbytes, seat.state_bytes, len(seats), sum(s.steps_ahead for s in seats))
+        if error := self._view.make_room_for(models):
+            self._write(seat, "refused", seat.version)
+            self._dismiss(seat, error)
 
     def _on_offer(self, seat: Seat, offer: Offer) -> None:
         view, dealt = self._view, seat.batches.pop(offer.batch)
@@ -408,7 +421,7 @@ class Trainers(Receiver):
         return decision is not None and decision.restores is not None and seat.sent < decision.version
 
     def _can_take_update(self, seat: Seat) -> bool:
-        room = len(seat.owed) < max(self._log.capacity, JOINING_UPDATES)
+        room = len(seat.owed) < self._view.budget.backlog_updates
         return room and 0 <= seat.sent < self._view.version and not seat.dismissed
 
     def _move(self, seat: Seat, version: int, message: Message, *payload: Bytes) -> None:

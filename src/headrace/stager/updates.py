@@ -12,13 +12,12 @@ from headrace.core.columns import Bytes, checksum
 from headrace.core.config import MB
 from headrace.core.files import Standstill, transfer_time_s
 from headrace.core.host import Link, Receiver
+from headrace.core.memory_budget import JOINING_UPDATES
 from headrace.core.messages import LoggedUpdate, Message, Unavailable, WantUpdates
 from headrace.core.records import Decision
 from headrace.core.sums import Vector
 from headrace.stager.view import View
 
-MAX_UPDATES = 256
-JOINING_UPDATES = 16  # however large they are, a joiner needs those made while its snapshot travels
 FETCH_BYTES = 32 * MB
 
 
@@ -38,9 +37,7 @@ class UpdateLog(Receiver):
 
     @property
     def capacity(self) -> int:
-        model = self._view.layout.model
-        affordable = int(self._view.config.training.update_log_mb * MB / model.nbytes) if model else 0
-        return min(MAX_UPDATES, max(affordable, 2))
+        return self._view.budget.log_updates
 
     def add(self, decision: Decision, vector: Vector, token: int = 0) -> None:
         self.entries.setdefault(decision.version, (decision, vector, token))
@@ -50,7 +47,8 @@ class UpdateLog(Receiver):
         # Our own trainers will need whatever follows the update, or the snapshot, that they are waiting for.
         waited_for = 1 if self.joining else self._lacks()
         newest = sorted(self.entries)[-JOINING_UPDATES:]
-        needed = {newest[-1], *(version for version in newest if 0 < waited_for <= version)}
+        affordable = newest[-self._view.budget.backlog_updates :]
+        needed = {newest[-1], *(version for version in affordable if 0 < waited_for <= version)}
         spare = sorted(
             self.entries.keys() - needed, key=lambda version: (version in self._our_turns, version)
         )

@@ -1,4 +1,4 @@
-"""What a stager has been told about the run. All of its parts read this, and only `adopt` changes it."""
+"""What a stager has been told about the run. All of its parts read this, and none sets its fields."""
 
 from collections.abc import Callable
 
@@ -6,6 +6,7 @@ from headrace.core.config import Config
 from headrace.core.diary import Diary
 from headrace.core.host import AwakeClock, Host, Link, Memory, Receiver
 from headrace.core.layout import Layout, Member, Routes
+from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages import Hello, Lane, Order
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
@@ -15,11 +16,21 @@ THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time
 
 
 class View:
-    def __init__(self, host: Host, memory: Memory, config: Config, me: int, changed: Callable[[], None]):
+    def __init__(
+        self,
+        host: Host,
+        memory: Memory,
+        config: Config,
+        me: int,
+        changed: Callable[[], None],
+        node_bytes: int = USUAL_NODE_BYTES,
+    ):
         self.host, self.memory, self.config, self.me = host, memory, config, me
         self.changed = changed  # call it when the keeper should hear of something before the next beat
         self.clock = AwakeClock(host, 2 * TICK_S)
         self.diary = Diary(me)
+        self._node_bytes, self._models = node_bytes, Models()
+        self.budget = divide_trainer_node(config, node_bytes, self._models)
         self.order: Order | None = None
         self.version = -1
         self.recorder = Recorder(host.now, lambda: self.version)
@@ -42,6 +53,17 @@ class View:
         """Whether slices are large enough to be moved and summed on threads of their own."""
         return self.routes is not None and self.routes.model.nbytes >= THREADS_FROM_BYTES * self.routes.slices
 
+    def make_room_for(self, models: Models) -> str:
+        """Returns why they do not fit, if they do not.
+
+        Room is not taken back when a trainer leaves, since it would cost samples again when that restarts.
+        """
+        models = Models(*map(max, models, self._models))
+        budget = divide_trainer_node(self.config, self._node_bytes, models)
+        if not budget.error:
+            self._models, self.budget = models, budget
+        return budget.error
+
     def is_planned(self, bundle: int) -> bool:
         plan = self.order.plan if self.order else None
         return plan is not None and (self.me, bundle) in plan.bundles
@@ -52,6 +74,10 @@ class View:
             self.layout = layout
             self.members = {member.id: member for member in layout.members()}
             self.group = next(g for g, group in enumerate(layout.groups) if self.members[self.me] in group)
+        if layout.model and layout.model.nbytes != self._models.vector_bytes:
+            # A stager sums and keeps a log even if it has no trainer.
+            self._models = self._models._replace(vector_bytes=layout.model.nbytes)
+            self.budget = divide_trainer_node(self.config, self._node_bytes, self._models)
         if layout.model and (moved or self.order is None or order.quiet != self.order.quiet):
             self.routes = Routes(layout, order.quiet)
         if order.decision and order.decision.version != self.version:

@@ -130,8 +130,8 @@ class Follower(Generic[BatchT]):
         orphaned = self._offers if self._outcome is None else 0
         version = self.version if self._sound else -1
         spec = self._replica.spec
-        ahead = self._replica.steps_ahead
-        send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, pins, ahead))
+        habits = pins, self._replica.steps_ahead, self._replica.state_bytes
+        send(Attach(self.id, self._name, spec, version, self._state, orphaned, self.version, *habits))
         self._ask()
 
     def disconnected(self) -> None:

@@ -37,6 +37,7 @@ class Replica(Protocol):
 
     spec: ModelSpec
     steps_ahead: bool
+    state_bytes: int  # about the size of a snapshot, once the optimizer has stepped
 
     def digest(self) -> int:
         """Of the whole state, never 0. What a forward pass has done to the buffers does not count."""

@@ -96,7 +96,7 @@ class TorchReplica:
                 [type(optimizer).__name__, type(scheduler).__name__],
             ]
         )
-        self.steps_ahead = step_ahead
+        self.steps_ahead, self.state_bytes = step_ahead, 0
         self._ahead = StepAhead(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         self.spec = ModelSpec(
@@ -367,7 +367,9 @@ class TorchReplica:
         self._clear_gradients()
         for step in range(1, TRIAL_STEPS + 1):
             if reload and step == TRIAL_STEPS:
-                self.load(self.save())
+                self.state_bytes = len(saved := self.save())
+                self.load(saved)
+                del saved
             if ahead:
                 ahead.finish(known[step:], token=0)
                 ahead.flip(user_code_follows=True)

@@ -16,9 +16,12 @@ from collections.abc import Callable, Iterator
 from numbers import Integral, Real
 from typing import Any, NoReturn
 
+from torch import nn
+
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING, new_id
+from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
     Begin,
     Deal,
@@ -43,6 +46,7 @@ from headrace.trainer.scaling import Scaling
 from headrace.trainer.tracing import with_spans
 from headrace.wire.blocking import Connection
 from headrace.wire.logs import offer_logging
+from headrace.wire.machine import machine_bytes
 from headrace.wire.memory import ArenaView
 from headrace.wire.run import Run, node_name
 from headrace.wire.settled import check_settled
@@ -86,6 +90,7 @@ class Trainer:
         self._vigil = Vigil(self._run, f"`headrace stager` on node {self._node}")
         self.id = new_id(random.SystemRandom())
         seed, wire_dtype = self._run.config.run.seed, self._run.config.training.wire_dtype
+        _check_room(self._run, model)
         self._replica = replica = TorchReplica(model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead)
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
@@ -436,3 +441,11 @@ class Trainer:
         if connection:
             connection.close()
         self._device.share(NOTHING)
+
+
+def _check_room(run: Run, model: Any) -> None:
+    """By the weights alone, before the optimizer's trial copies them. The stager checks the rest later."""
+    parameters = model.parameters() if isinstance(model, nn.Module) else ()
+    nbytes = sum(p.numel() * p.element_size() for p in parameters if not nn.parameter.is_lazy(p))
+    if error := divide_trainer_node(run.config, machine_bytes(), Models(0, nbytes, trainers=1)).error:
+        raise HeadraceError(error)

@@ -68,7 +68,9 @@ def _at_the_source(run: Situation) -> Finding | None:
         "ring",
         "the size of the ranks' rings",
         evidence,
-        f"raise simulation.ring_mb from {simulation.ring_mb:g} to hold two steps of a rank",
+        f"raise simulation.ring_mb from {simulation.ring_mb:g} to hold two steps of a rank"
+        if simulation.ring_mb
+        else "raise simulation.memory_mb to hold two steps of a node",
     )
 
 
@@ -94,6 +96,8 @@ def _why_starved(run: Situation, shed: float) -> Finding:
         enough_mb = math.ceil(max(3 * burst_mb, 2 * config.staging.unseen_mb))
         evidence = f"{shed:.0%} of samples shed, yet {idle}"
         advice = f"raise staging.unseen_mb from {config.staging.unseen_mb:g} to about {enough_mb:,}"
+        if not config.staging.unseen_mb:
+            advice = f"raise staging.memory_mb until the buffer of unseen samples has about {enough_mb:,} MB"
         return Finding("buffers", "the size of the stagers' buffers", evidence, advice)
     if scene.lately.transit_s > max(2.0, 2 * scene.step_s):
         return _network(run, idle)

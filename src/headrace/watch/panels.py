@@ -105,9 +105,11 @@ def buffers(scene: Scene, config: Config) -> dict[str, Any]:
         return {"mb": mb, "mean": fmean([fill for fill, _ in fills] or [0.0]), "fullest": fullest, "on": node}
 
     nodes, staging = scene.nodes.values(), config.staging
+    unseen_mb = staging.unseen_mb or round(fmean([node.vitals.unseen_mb for node in nodes] or [0.0]))
+    reservoir_mb = staging.reservoir_mb or round(fmean([node.vitals.reservoir_mb for node in nodes] or [0.0]))
     return {
-        "unseen": summary(staging.unseen_mb, [(node.vitals.unseen, node.name) for node in nodes]),
-        "reservoir": summary(staging.reservoir_mb, [(node.vitals.reservoir, node.name) for node in nodes]),
+        "unseen": summary(unseen_mb, [(node.vitals.unseen, node.name) for node in nodes]),
+        "reservoir": summary(reservoir_mb, [(node.vitals.reservoir, node.name) for node in nodes]),
     }
 
 

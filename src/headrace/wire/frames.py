@@ -19,7 +19,7 @@ from xxhash import xxh3_64, xxh3_64_intdigest
 from headrace.core.columns import Bytes
 from headrace.core.host import NOTHING
 from headrace.core.messages import Cargo, Message, all_messages
-from headrace.wire.memory import RAM_BYTES
+from headrace.wire.machine import RAM_BYTES
 from headrace.wire.tls import Stream
 
 MAX_MESSAGE_BYTES = 64 << 20

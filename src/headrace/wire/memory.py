@@ -26,9 +26,9 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.extents import Extents
 from headrace.wire.disuse import GRAIN_BYTES, Disuse
+from headrace.wire.machine import RAM_BYTES
 from headrace.wire.pool import Pool
 
-RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
 MADV_POPULATE_WRITE = 23  # Linux 5.14 and later
 WARM_BYTES = 1 << 20  # at a time, since the rest of the process cannot map memory meanwhile
 SHED_BYTES = 4 << 20  # at a time, which takes about a millisecond

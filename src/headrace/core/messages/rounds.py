@@ -134,6 +134,7 @@ class Status(Message):
     grain: Amount = 0.0  # see ReplayBuffer.grain
     stock: Amount = 0.0  # bytes of unseen samples that can be dealt
     intake: Amount = 0.0  # see stager/intake.py
+    capacity: Amount = 0.0  # the bytes of a fill of 1, since nodes may differ in memory
 
 
 class Pages(Message):

@@ -23,6 +23,7 @@ class Attach(Message):
     furthest: int = -1  # the latest version that it has ever held
     pins: bool = True  # it may pin the shared memory, though not before it is told an offset
     steps_ahead: bool = False  # it wants to hear of the mean as that arrives
+    state_bytes: Natural = 0  # of its weights and its optimizer's state
 
 
 class WantBatch(Message):

@@ -1,0 +1,61 @@
+#include "memory.h"
+
+#include <limits.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define FEEDER_BYTES (64 * MB)
+
+/* The number at the start of the first of these variables that has one, or 1. */
+static int64_t count_in(const char *const *names) {
+    for (; *names; names++) {
+        const char *text = getenv(*names);
+        int count;
+        if (text && *text >= '1' && *text <= '9' && sscanf(text, "%9d", &count) == 1) return count;
+    }
+    return 1;
+}
+
+/* Lowers `bytes` to the limits of this cgroup and of those above it. `group` is cut short on the way. */
+static int64_t within_cgroup(int64_t bytes, const char *mount, char *group, const char *name) {
+    for (char *end = group + strlen(group); end; end = strrchr(group, '/')) {
+        char *path;
+        long long limit;
+        *end = 0;
+        if (asprintf(&path, "/sys/fs/cgroup%s%s/%s", mount, group, name) < 0) break;
+        FILE *file = fopen(path, "re");
+        free(path);
+        if (!file) continue;
+        if (fscanf(file, "%lld", &limit) == 1 && limit < bytes) bytes = limit;
+        fclose(file);
+    }
+    return bytes;
+}
+
+static int64_t machine_bytes(int64_t bytes) {
+    char line[PATH_MAX];
+    FILE *file = fopen("/proc/self/cgroup", "re");
+    while (file && fgets(line, sizeof line, file)) {
+        line[strcspn(line, "\n")] = 0;
+        char *rest = line + strcspn(line, ":");
+        if (!strncmp(rest, "::", 2)) bytes = within_cgroup(bytes, "", rest + 2, "memory.max");
+        else if (!strncmp(rest, ":memory:", 8))
+            bytes = within_cgroup(bytes, "/memory", rest + 8, "memory.limit_in_bytes");
+    }
+    if (file) fclose(file);
+    return bytes;
+}
+
+int64_t hr_ring_bytes(const Settings *settings, int64_t tables_bytes) {
+    static const char *const nodes[] = {"HEADRACE_LOCAL_NODES", NULL};
+    static const char *const ranks[] = {"HEADRACE_LOCAL_RANKS", "OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS",
+                                        "PALS_LOCAL_SIZE",      "SLURM_STEP_TASKS_PER_NODE",  NULL};
+    int64_t ram_bytes = sysconf(_SC_PAGESIZE) * sysconf(_SC_PHYS_PAGES), total = settings->memory_bytes;
+    int64_t most = settings->has_ring_mb ? MIN(settings->ring_bytes, ram_bytes) : ram_bytes;
+    if (settings->has_ring_mb && !total) return most;
+    if (!total) total = machine_bytes(ram_bytes) / count_in(nodes) / 4;
+    int64_t share = (total - MAX(FEEDER_BYTES, total / 8)) / count_in(ranks) - tables_bytes;
+    return MIN(MAX(share, MB), most);
+}

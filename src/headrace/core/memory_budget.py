@@ -1,0 +1,109 @@
+"""Divides a node's one memory setting among all that Headrace allocates there.
+
+On a trainer node the copies of the model come first, since training cannot do without them, and samples get
+the rest. A buffer whose size is set in run.toml keeps that size. Everything here is a ceiling: memory is
+touched only when the load needs it.
+"""
+
+from typing import NamedTuple
+
+from headrace.core.config import MB, Config
+
+TRAINER_NODE_SHARE, SIMULATION_NODE_SHARE = 1 / 2, 1 / 4  # of a node's memory, unless run.toml has a figure
+USUAL_NODE_BYTES = 4096 * MB  # where no machine is known
+PROCESS_BYTES = 64 * MB  # a stager or a feeder that holds nothing, with its links' buffers
+
+# Vectors of the size of a gradient on the wire. A stager has the mean that is arriving, that of a plan that
+# was replaced, and the slices that it sums. A trainer has its slot, and the last one, which links may still
+# be sending from.
+STAGER_VECTORS, TRAINER_VECTORS = 4, 2
+# Copies of the weights and the optimizer's state. A snapshot is held by the stager, and by a trainer both as
+# bytes and as tensors while it is saved or loaded. A trainer that steps ahead also has its shadows.
+STAGER_STATES, TRAINER_STATES = 1, 2
+
+LEAST_UPDATES, MOST_UPDATES = 2, 256  # in the log
+JOINING_UPDATES = 16  # however large they are, a joiner needs those made while its snapshot travels
+LOG_BYTES, HELD_OUT_BYTES = 256 * MB, 64 * MB  # unless that is more than a sixteenth
+LEAST_SAMPLE_BYTES = 32 * MB
+SAMPLE_OVERHEAD = (
+    1.25  # blocks on their way through, the gaps between blocks, and trainers' copies of batches
+)
+LEAST_RING_BYTES = MB
+
+
+class Models(NamedTuple):
+    """The replicas on one trainer node."""
+
+    vector_bytes: int = 0
+    state_bytes: int = 0
+    trainers: int = 0
+    stepping_ahead: int = 0  # how many of them
+
+    @property
+    def nbytes(self) -> int:
+        """Besides the log, and besides what a plain training loop would hold."""
+        vectors = STAGER_VECTORS + TRAINER_VECTORS * self.trainers
+        states = STAGER_STATES + TRAINER_STATES * self.trainers + self.stepping_ahead
+        return vectors * self.vector_bytes + states * self.state_bytes
+
+
+class Budget(NamedTuple):
+    unseen_bytes: float
+    reservoir_bytes: float
+    held_out_bytes: float
+    log_updates: int
+    backlog_updates: int  # the most that are held for one trainer that is paused or joining
+    error: str  # why these models do not fit
+
+
+def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Budget:
+    """`node_bytes` is all that the node has.
+
+    A figure in run.toml is a limit. The default share is only an aim, which a large model may exceed.
+    """
+    staging, vector = config.staging, max(1, models.vector_bytes)
+    limit = staging.memory_mb * MB or node_bytes
+    aim = staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
+    log_bytes = config.training.update_log_mb * MB or min(LOG_BYTES, aim / 16)
+    log = min(MOST_UPDATES, max(LEAST_UPDATES, int(log_bytes / vector)))
+    held_out = staging.held_out_mb * MB or min(HELD_OUT_BYTES, aim / 16)
+    unseen, reservoir = staging.unseen_mb * MB, staging.reservoir_mb * MB
+    replays, holds_out = config.training.replay_share > 0, config.training.held_out_share > 0
+
+    taken = PROCESS_BYTES + models.nbytes + log * models.vector_bytes
+    settled = SAMPLE_OVERHEAD * (unseen + reservoir * replays + held_out * holds_out)
+    open_buffers = (not unseen) + (replays and not reservoir)
+    least: float = taken + models.trainers * LEAST_UPDATES * vector
+    if staging.memory_mb:
+        least += settled + bool(open_buffers) * SAMPLE_OVERHEAD * LEAST_SAMPLE_BYTES
+    # Trainers that are behind may have up to half of what is spare.
+    affordable = LEAST_UPDATES + int(max(0, limit - least) / 2 / vector / max(1, models.trainers))
+    backlog = min(max(log, JOINING_UPDATES), affordable)
+    left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
+    each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
+    error = _too_large(config, least, limit, models) if least > limit else ""
+    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error)
+
+
+def ring_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int = 0) -> int:
+    """The most data in the ring of one of a node's ranks. clients/c/src/memory.c does the same."""
+    simulation = config.simulation
+    if simulation.ring_mb and not simulation.memory_mb:
+        return int(simulation.ring_mb * MB)
+    total = int(simulation.memory_mb * MB or SIMULATION_NODE_SHARE * node_bytes)
+    for_feeder = max(PROCESS_BYTES, total // 8)  # it cuts tiles out of the rings into memory of its own
+    share = max(LEAST_RING_BYTES, (total - for_feeder) // ranks - tables_bytes)
+    return min(share, int(simulation.ring_mb * MB) or share)
+
+
+def _too_large(config: Config, least: float, limit: float, models: Models) -> str:
+    need = (
+        f"With this model and {models.trainers} trainer(s), Headrace needs at least "
+        f"{-(-least // MB):,.0f} MB on the node beside the model and its optimizer"
+    )
+    if config.staging.memory_mb:
+        return f"{need}: raise staging.memory_mb from {config.staging.memory_mb:g}, or train a smaller model."
+    return (
+        f"{need}, and the node has {limit // MB:,.0f} MB: give it more memory or fewer trainers, "
+        "or train a smaller model. If it does have more, say so with staging.memory_mb."
+    )

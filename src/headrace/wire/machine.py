@@ -1,0 +1,56 @@
+"""How much memory a node has: its machine's or its cgroup's, divided if several nodes share the machine.
+
+clients/c/src/memory.c does the same for ranks in C and Fortran.
+"""
+
+import contextlib
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+RAM_BYTES = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES")
+NODES_VARIABLE, RANKS_VARIABLE = "HEADRACE_LOCAL_NODES", "HEADRACE_LOCAL_RANKS"
+# Ours, Open MPI's, MPICH's and Intel MPI's, Cray PALS's, and Slurm's, which is a list such as "8(x3),4".
+RANKS_VARIABLES = (
+    RANKS_VARIABLE,
+    "OMPI_COMM_WORLD_LOCAL_SIZE",
+    "MPI_LOCALNRANKS",
+    "PALS_LOCAL_SIZE",
+    "SLURM_STEP_TASKS_PER_NODE",
+)
+
+
+def node_bytes() -> int:
+    return machine_bytes() // _count_in(NODES_VARIABLE)
+
+
+def local_ranks() -> int:
+    """How many ranks share this simulation node, as their launcher tells; 1 if it does not."""
+    return _count_in(*RANKS_VARIABLES)
+
+
+def machine_bytes(root: Path = Path("/")) -> int:
+    return min([RAM_BYTES, *_cgroup_limits(root)])
+
+
+def _cgroup_limits(root: Path) -> Iterator[int]:
+    """Of this process's cgroup and of those above it, under either version of cgroups."""
+    try:
+        lines = (root / "proc/self/cgroup").read_text(errors="replace").splitlines()
+    except OSError:
+        return
+    for line in lines:
+        controllers, _, path = line.partition(":")[2].partition(":")
+        if controllers in ("", "memory"):
+            name, own = "memory.limit_in_bytes" if controllers else "memory.max", Path(path.lstrip("/"))
+            for group in (own, *own.parents):
+                with contextlib.suppress(OSError, ValueError):  # a container sees only its own; "max" is none
+                    yield int((root / "sys/fs/cgroup" / controllers / group / name).read_text())
+
+
+def _count_in(*variables: str) -> int:
+    for variable in variables:
+        if number := re.match(r"[1-9][0-9]{0,8}", os.environ.get(variable, "")):
+            return int(number[0])
+    return 1

@@ -1,0 +1,56 @@
+"""One setting covers a node: whatever it is divided into adds up to no more."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from headrace.core.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
+from headrace.core.memory_budget import PROCESS_BYTES, Models, divide_trainer_node, ring_bytes
+
+GB = 1024 * MB
+
+
+def total_bytes(budget, models):
+    updates = budget.log_updates + models.trainers * budget.backlog_updates
+    samples = budget.unseen_bytes + budget.reservoir_bytes + budget.held_out_bytes
+    return PROCESS_BYTES + models.nbytes + updates * models.vector_bytes + samples
+
+
+@given(
+    st.integers(128, 100_000),
+    st.sampled_from([0, 1, 500]),
+    st.integers(10, 32).map(lambda bits: 1 << bits),
+    st.integers(1, 8),
+)
+def test_the_parts_fit_the_setting_or_the_model_is_refused(memory_mb, unseen_mb, vector_bytes, trainers):
+    staging = StagingSettings(unseen_mb=unseen_mb, memory_mb=memory_mb)
+    config = Config(staging=staging, training=TrainingSettings(held_out_share=0.1))
+    models = Models(vector_bytes, 3 * vector_bytes, trainers, stepping_ahead=1)
+    budget = divide_trainer_node(config, 256 * GB, models)
+    if budget.error:
+        assert "raise staging.memory_mb" in budget.error
+    else:
+        assert 0.75 * memory_mb * MB < total_bytes(budget, models) <= memory_mb * MB
+
+
+def test_the_default_is_half_a_node_which_only_a_large_model_exceeds():
+    small, large = Models(4 * MB, 12 * MB, 1), Models(400 * MB, 1200 * MB, 1)
+    assert 3 * GB < total_bytes(divide_trainer_node(Config(), 8 * GB, small), small) <= 4 * GB
+    budget = divide_trainer_node(Config(), 8 * GB, large)
+    assert not budget.error and 4 * GB < total_bytes(budget, large) <= 8.2 * GB
+    assert "the node has 4,096 MB" in divide_trainer_node(Config(), 4 * GB, large).error
+
+
+def test_sizes_that_are_set_stand_whatever_the_node_has():
+    config = Config(
+        simulation=SimulationSettings(ring_mb=4096),
+        staging=StagingSettings(unseen_mb=8192, reservoir_mb=3, held_out_mb=2),
+        training=TrainingSettings(update_log_mb=40),
+    )
+    assert divide_trainer_node(config, GB, Models(4 * MB, 12 * MB, 1)) == (8 * GB, 3 * MB, 2 * MB, 10, 16, "")
+    assert ring_bytes(config, GB, 8) == 4 * GB
+
+
+@pytest.mark.parametrize("ranks", [1, 8, 128])
+def test_rings_leave_room_for_the_feeder(ranks):
+    assert 48 * GB < ranks * ring_bytes(Config(), 256 * GB, ranks) < 64 * GB - PROCESS_BYTES

@@ -1,0 +1,67 @@
+"""`memory_mb` and its default, on real processes, as the kernel counts their memory."""
+
+import sys
+
+import psutil
+import pytest
+
+import headrace
+from tests.system.rig import ENV, until
+from tests.system.test_memory import MIB, shared_bytes
+
+SIMULATION = """
+import headrace, itertools, numpy, sys, time
+x = numpy.ones((int(sys.argv[1]), 1 << 14), "f4")  # 64 kB a sample
+with headrace.Producer() as out:
+    for step in itertools.count():
+        out.put(step, x=x)
+        time.sleep(0.05)
+"""
+TRAINING = """
+import headrace, sys, torch
+model = torch.nn.Linear(int(sys.argv[1]), 1024)
+trainer = headrace.Trainer(model, torch.optim.Adam(model.parameters()))
+for batch in trainer.batches(32):
+    loss = model(batch["x"][:, : model.in_features]).square().mean()
+    loss.backward()
+    trainer.step(loss)
+"""
+
+
+def launch(directory, samples, width, **options):
+    simulation, training = [sys.executable, "-c", SIMULATION], [sys.executable, "-c", TRAINING]
+    return headrace.LocalRun(
+        directory,
+        simulation=[*simulation, str(samples)],
+        training=[*training, str(width)],
+        env=ENV,
+        **options,
+    )
+
+
+def buffers(run):
+    return headrace.overview(run.directory).get("buffers") or {"unseen": {"mb": 0}, "reservoir": {"mean": 0}}
+
+
+def test_a_flooded_stager_stays_within_the_setting(tmp_path):
+    with launch(tmp_path, 512, 256, settings={"staging": {"memory_mb": 320}}) as run:
+        until(lambda: buffers(run)["reservoir"]["mean"] > 0.9, "for the reservoir to fill")
+        own = psutil.Process(stager := run.pid("stager-0")).memory_info()
+        assert 160 * MIB < own.rss - own.shared + shared_bytes(stager) < 320 * MIB
+
+
+def test_stagers_divide_their_machine_and_a_light_load_touches_little_of_it(tmp_path):
+    with launch(tmp_path, 1, 1, stagers=2, trainers=2) as run:
+        until(lambda: run.status().get("version", 0) > 3 and buffers(run)["unseen"]["mb"], "for training")
+        assert buffers(run)["unseen"]["mb"] * MIB < psutil.virtual_memory().total / 2 / 2 / 2
+        assert shared_bytes(run.pid("stager-0")) < 32 * MIB
+
+
+@pytest.mark.parametrize(("width", "by_weights_alone"), [(8192, True), (2048, False)])
+def test_a_model_that_cannot_fit_is_refused_at_the_start(tmp_path, width, by_weights_alone):
+    with launch(tmp_path, 1, width, settings={"staging": {"memory_mb": 160}}) as run:
+        until(lambda: run.exit_codes().get("trainer-0"), "for the trainer to fail")
+        log = (tmp_path / "logs/trainer-0.log").read_text()
+        assert "raise staging.memory_mb from 160" in log
+        assert ("in __init__" in log) == by_weights_alone
+        assert run.status().get("version", -1) == -1
