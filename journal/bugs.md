@@ -449,3 +449,7 @@ versions. Its learning rate never decayed. Now it does.
 - The test of a commit that the disk forgot failed once, and then in 8 of 72 trials. The test was right, and the observer's P4 check was blind: it knew a commit by its
   number alone, and the run that had forgotten three commits reached the same three numbers again. P2, P3 and P5 did fail those runs. P4 now also fails if a commit's number has two
   states, and catches all eight from their kept records. The test is unchanged. No earlier verdict changes, since P3 already failed any such run.
+- A step of tiny blocks that found every buffer empty overflowed the only trainer's stager, though others had room. With nothing in stock the keeper took
+  blocks to have no overhead, and so took the step to fit. It now remembers the last share that it saw. The simulator had hidden this: scaling down `dealer.MB` also shrank
+  the window for handovers a thousandfold, so its buffers never ran empty. Once the window came from the buffer's own capacity, the test of a step
+  that is too large failed on 8 seeds of 8. With the fix it passes on all 8, and it is unchanged.

@@ -41,6 +41,7 @@ class Feeders:
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
         self._capacity: float = FILLING_MB * MB  # of a stager's buffer, on average
+        self._payload = 1.0
         self._step_fill = 0.0  # how many stagers' buffers the samples kept of one step would fill
         live = [
             feeder
@@ -205,7 +206,8 @@ class Feeders:
                 ),
             )
             books.keep_rate, self._supply = self.keep_rate, self.keep_rate * demand
-            # An empty buffer cannot say how much of it would be overhead, so go by those that hold something.
-            payload = statistics.fmean([status.payload for status in statuses if status.fill] or [1.0])
-            buffer_bytes = max(1.0, payload * self._capacity)
+            # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
+            # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.
+            self._payload = statistics.fmean([s.payload for s in statuses if s.stock] or [self._payload])
+            buffer_bytes = max(1.0, self._payload * self._capacity)
             self._step_fill = self.keep_rate * (1 - held_out) * offered / buffer_bytes
