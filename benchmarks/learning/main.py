@@ -4,6 +4,9 @@ The turbulence example runs through the real system, under overload and with sta
 model is then trained offline for as many steps, and as a control with shards and drops tied to space.
 Each ratio is a run's held-out loss in its worst radial region, over the offline run's in its own.
 `largest_region_ratio` is harsher, and not judged: journal/learning.md says why.
+
+A second run has a slow simulation, which offers a fifth of what the trainers could take. Its figures begin
+with `slow_`. Offline training gets the same samples, and as many rounds as the trainers had time for.
 """
 
 import argparse
@@ -17,21 +20,21 @@ import torch
 
 import headrace
 from benchmarks.learning.offline import Stream, fit, shuffled, tied_to_space
-from benchmarks.learning.roles import Experiment, appetite, command
+from benchmarks.learning.roles import Experiment, appetite, command, slowed
 from headrace.examples.turbulence.evaluate import Score, score
 from headrace.examples.turbulence.surrogate import Surrogate
 
 MOST_RATIO = 1.15
 LEAST_CONTROL_RATIO = 1.3
 LEAST_OVERLOAD = 2.9  # what the buffers hold at the end is used too, which takes a little off 3
-# A stager's. All the unseen buffers together hold under 1% of the stream, so they cannot hide the overload.
-STAGING = {"unseen_mb": 0.5, "reservoir_mb": 16, "group_size": 4}
+MOST_SLOW_LOAD = 0.22
+STAGING = {"reservoir_mb": 16, "group_size": 4}
 
 
 def train_online(experiment: Experiment, directory: Path) -> tuple[Surrogate, dict]:
     """The committed model, and what the ledger says of the conditions that it was trained under."""
     directory.mkdir(parents=True)
-    appetite(directory, experiment, "w+")
+    taken = appetite(directory, experiment, "w+")
     with headrace.LocalRun(
         directory,
         simulation=command("rank", experiment),
@@ -42,7 +45,7 @@ def train_online(experiment: Experiment, directory: Path) -> tuple[Surrogate, di
         stagers=experiment.trainers,
         settings={
             "run": {"seed": experiment.seed},
-            "staging": STAGING,
+            "staging": STAGING | {"unseen_mb": experiment.unseen_mb},
             "training": {"replay_share": experiment.replay_share},
         },
         env={"OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"},
@@ -60,6 +63,7 @@ def train_online(experiment: Experiment, directory: Path) -> tuple[Surrogate, di
         "rounds": len(rounds),
         "mean_batch": sum(part.samples for parts in rounds for part in parts) / len(rounds),
         "overload": totals["offered"] / totals["used"],
+        "load": totals["offered"] / float(taken.sum()),
         "stalled_share": 1 - statistics.mean(turns[: experiment.stalling]) / len(rounds),
         "promises_held": not ledger.audit() and totals["offered"] == experiment.offered,
     }
@@ -78,12 +82,29 @@ def compare(experiment: Experiment, directory: Path) -> dict:
         "seed": experiment.seed,
         "worst_region_loss_ratio": worst_ratio(scores["online"], scores["offline"]),
         "control_loss_ratio": worst_ratio(scores["control"], scores["offline"]),
-        "largest_region_ratio": max(
-            loss / scores["offline"].by_region[region] for region, loss in scores["online"].by_region.items()
-        ),
+        "largest_region_ratio": largest_ratio(scores["online"], scores["offline"]),
         **conditions,
         "loss_by_region": {name: result.by_region for name, result in scores.items()},
     }
+
+
+def compare_slow(experiment: Experiment, directory: Path) -> dict:
+    model, conditions = train_online(experiment, directory)
+    # Trainers that stood idle make fewer rounds, and that must not shorten the offline run.
+    rounds = max(conditions["rounds"], experiment.rounds)
+    online = score(model, experiment.seed)
+    offline = score(fit(experiment, Stream(experiment), shuffled(experiment, rounds)), experiment.seed)
+    return {
+        "slow_worst_region_loss_ratio": worst_ratio(online, offline),
+        "slow_largest_region_ratio": largest_ratio(online, offline),
+        "slow_used_share": 1 / conditions.pop("overload"),
+        **{f"slow_{key}": value for key, value in conditions.items()},
+        "slow_loss_by_region": {"online": online.by_region, "offline": offline.by_region},
+    }
+
+
+def largest_ratio(run: Score, offline: Score) -> float:
+    return max(loss / offline.by_region[region] for region, loss in run.by_region.items())
 
 
 def worst_ratio(run: Score, offline: Score) -> float:
@@ -101,20 +122,23 @@ def main(argv: list[str]) -> dict:
     runs = []
     with tempfile.TemporaryDirectory(prefix="headrace-learning-") as scratch:
         for seed in options.seeds:
-            runs.append(
-                compare(Experiment(seed, options.steps), Path(options.keep or scratch, f"seed-{seed}"))
-            )
+            experiment, directory = Experiment(seed, options.steps), Path(options.keep or scratch)
+            overloaded = compare(experiment, directory / f"seed-{seed}")
+            runs.append(overloaded | compare_slow(slowed(experiment), directory / f"seed-{seed}-slow"))
             print(runs[-1], file=sys.stderr)
     medians = {
         key: round(statistics.median(run[key] for run in runs), 3)
         for key, value in runs[0].items()
         if isinstance(value, float)
     }
-    promises_held = all(run["promises_held"] for run in runs)
+    promises_held = all(run["promises_held"] and run["slow_promises_held"] for run in runs)
     passed = (
         promises_held
         and medians["overload"] >= LEAST_OVERLOAD
         and medians["worst_region_loss_ratio"] <= MOST_RATIO
         and medians["control_loss_ratio"] >= LEAST_CONTROL_RATIO
+        and medians["slow_worst_region_loss_ratio"] <= MOST_RATIO
+        and medians["slow_load"] <= MOST_SLOW_LOAD
+        and all(run["slow_used_share"] == 1 for run in runs)
     )
     return {**medians, "promises_held": promises_held, "passed": passed, "runs": runs}

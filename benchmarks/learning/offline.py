@@ -63,11 +63,12 @@ def fit(experiment: Experiment, stream: Stream, batches: Iterable[np.ndarray]) -
 
 
 def shuffled(experiment: Experiment, rounds: int) -> Iterator[np.ndarray]:
-    """Every trainer's full batch in every round, from the whole stream, with nothing seen twice."""
-    order = np.random.default_rng(experiment.seed).permutation(experiment.offered)
-    size = experiment.trainers * experiment.batch
+    """Every trainer's full batch in every round, from the whole stream, shuffled anew for each epoch."""
+    random, size = np.random.default_rng(experiment.seed), experiment.trainers * experiment.batch
+    epochs = -(-rounds * size // experiment.offered)
+    order = np.concatenate([random.permutation(experiment.offered) for _ in range(epochs)])
     for number in range(rounds):
-        yield order.take(np.arange(number * size, (number + 1) * size), mode="wrap")
+        yield order[number * size : (number + 1) * size]
 
 
 def tied_to_space(experiment: Experiment, rounds: int, stalled_share: float) -> Iterator[np.ndarray]:

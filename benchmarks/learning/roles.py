@@ -2,13 +2,13 @@
 
 How fast trainers go depends on the machine, so no fixed pace gives three times what they take. Instead
 each trainer adds up, in a small shared file, the fresh samples that its applied batches had room for,
-and the ranks offer three times that.
+and the ranks offer three times that. The slow simulation offers a fifth of it.
 """
 
 import os
 import sys
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -18,7 +18,7 @@ import headrace
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
 from headrace.examples.turbulence.simulate import put_step, wait_for_trainers
 
-PATIENCE_S = 0.5  # a rank never waits longer for the trainers, who may be waiting for it
+SLOW_LOAD = 0.2
 
 
 @dataclass(frozen=True)
@@ -30,6 +30,9 @@ class Experiment:
     batch: int = 64
     replay_share: float = 0.5
     overload: float = 3.0
+    patience_s: float = 0.5  # a rank never waits longer for the trainers, who may be waiting for it
+    # A stager's. All of them together hold under 1% of the stream, so they cannot hide the overload.
+    unseen_mb: float = 0.5
     stall_s: float = 1.0  # a quarter of the trainers sleep this long, in mid-batch,
     stall_every: int = 25  # once in so many batches
 
@@ -48,6 +51,12 @@ class Experiment:
         return round(self.offered / self.overload / fresh)
 
 
+def slowed(experiment: Experiment) -> Experiment:
+    """As many rounds, on a stream of a fifth of what trainers could take. A buffer has room for a step."""
+    steps = max(1, round(experiment.steps * SLOW_LOAD / experiment.overload))
+    return replace(experiment, steps=steps, overload=SLOW_LOAD, patience_s=5.0, unseen_mb=8.0)
+
+
 def appetite(directory: Path, experiment: Experiment, mode: str = "r+") -> np.memmap:
     """For each trainer, the fresh samples that full batches would have held, over its applied gradients."""
     return np.memmap(directory / "appetite", np.float64, mode, shape=(experiment.trainers,))
@@ -58,7 +67,7 @@ def rank(experiment: Experiment, taken: np.memmap) -> None:
         plasma = Plasma(experiment.seed, out.rank, experiment.ranks)
         wait_for_trainers(experiment.trainers)
         for step in range(experiment.steps):
-            deadline = time.monotonic() + PATIENCE_S
+            deadline = time.monotonic() + experiment.patience_s
             while step * SAMPLES_PER_STEP > experiment.overload * taken.sum() and time.monotonic() < deadline:
                 time.sleep(0.002)
             put_step(out, plasma, step, experiment.steps)

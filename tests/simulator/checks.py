@@ -43,7 +43,7 @@ class Checks:
 
     def violations(self) -> list[Broken]:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
-        checkers["Held out"] = self.held_out
+        checkers |= {"Held out": self.held_out, "Reuse": self.reuse}
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
         return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
 
@@ -267,6 +267,26 @@ class Checks:
                 yield f"the loss of version {version} is not the mean of its exams"
         if self._site.scenario.calm and (missing := [v for v in exams if v < self.ledger.committed]):
             yield f"with no faults, the exams of versions {missing} are not on record"
+
+    def reuse(self) -> Iterator[str]:
+        """Replays keep to their limit, and are never counted as used."""
+        training, scenario, steps = self._config.training, self._site.scenario, self._truth.updates
+        counts: Counter[bool] = Counter()
+        for number, step in steps.items():
+            own: Counter[bool] = Counter()
+            for part in (part for gradient in step.gradients for part in gradient.parts):
+                own[part.fresh] += len(part.span)
+            if (claimed := sum(b.fresh for b in self._truth.decided[number].bundles)) != own[True]:
+                yield f"version {number} claims {claimed} fresh samples, and has {own[True]}"
+            counts += own
+        if counts[False] and not training.replay_share:
+            yield f"{counts[False]} samples were replayed, though replay_share is 0"
+        # A version that no trainer lived to apply has earned replays too.
+        fresh = sum(bundle.fresh for version in self._truth.decided.values() for bundle in version.bundles)
+        usual = training.replay_share / (1 - training.replay_share)
+        most = max(training.max_replays, usual) * fresh + scenario.batch * len(scenario.homes)
+        if counts[False] > most and not (training.train_on_s or training.train_on_versions):
+            yield f"{counts[False]} samples were replayed for {fresh} fresh ones"
 
     def _read(self, file: FileRef) -> bytes:
         return read(self._site.platters, file)

@@ -96,6 +96,11 @@ CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchangi
         ({"lately": replace(CALM, blocked=(612.0, 40, 7))}, "critical", "rank 7 for 612 ms in step 40"),
         ({"congested": True}, "critical", "the ledger cannot be written"),
         ({"lately": replace(CALM, counts={"offered": 100, "used": 70})}, "ok", "buffers filling"),
+        (
+            {"lately": replace(CALM, spent_s={"computing": 2.0, "replaying": 8.0})},
+            "ok",
+            "the simulation: nothing shed and trainers idle 0% of the time, and replaying",
+        ),
         ({"commit_age_s": 200.0}, "warning", "checkpoint overdue"),
         (
             {"lately": replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})},

@@ -255,9 +255,15 @@ def stop(
         float, Option(min=0, help="Drain for at most this long. What is left is reported as dropped.")
     ] = 30,
     wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
+    train_on_s: Annotated[
+        float | None, Option(min=0, max=1e9, help="After the drain, train on the reservoirs for this long.")
+    ] = None,
+    train_on_versions: Annotated[
+        int | None, Option(min=0, max=10**9, help="After the drain, train on for this many versions.")
+    ] = None,
 ) -> None:
     """Drain the stream, commit a checkpoint and close the ledger."""
-    headrace.stop(run_dir, patience_s=patience_s, wait=wait)
+    headrace.stop(run_dir, patience_s, wait, train_on_s=train_on_s, train_on_versions=train_on_versions)
     print("The run has closed." if wait else "The run is draining.")
 
 

@@ -27,6 +27,7 @@ from headrace.core.records import (
     Phase,
     PhaseChange,
     Reason,
+    TrainOn,
     Version,
 )
 
@@ -75,6 +76,8 @@ class Books(Struct):
     streams: dict[int, tuple[int, int]] = field(default_factory=dict)  # by bridge rank: (stream, step due)
     attendance: Attendance = field(default_factory=Attendance)
     applied_at: dict[int, float] = field(default_factory=dict)  # by trainer: the time of its last_applied
+    stop_train_on: TrainOn | None = None  # what a stop asked for, in place of the settings
+    training_on_from: tuple[float, int] | None = None  # the time of day and the version when that began
 
     @property
     def closed(self) -> bool:
@@ -162,6 +165,7 @@ class Books(Struct):
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
+                    self.stop_train_on = self.training_on_from = None
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS

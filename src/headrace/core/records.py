@@ -13,7 +13,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Tally
+from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Tally
 from headrace.core.tickets import MAX_COUNT, Lot, Span
 
 
@@ -245,6 +245,16 @@ class Bundle(Struct, array_like=True):
     fresh: int
     fresh_bytes: int
     receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
+
+
+class TrainOn(Struct, frozen=True, array_like=True):
+    """How long a run trains on its reservoirs after the drain: until the first of these that is not 0."""
+
+    seconds: Seconds = 0.0
+    versions: Int31 = 0
+
+    def __bool__(self) -> bool:
+        return bool(self.seconds or self.versions)
 
 
 class Decision(Struct, frozen=True, array_like=True):

@@ -10,7 +10,8 @@ from msgspec import Struct
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 
 TrainerState = Literal["training", "waiting", "catching_up", "slow", "silent"]
-Activity = Literal["computing", "exchanging", "starved"]
+# Time is "replaying" as far as replayed samples stood in for fresh ones, whether in computing or in a round.
+Activity = Literal["computing", "exchanging", "starved", "replaying"]
 
 
 class TrainerVitals(Struct, array_like=True, gc=False):

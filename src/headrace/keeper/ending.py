@@ -1,4 +1,7 @@
-"""How a run ends: drain the stream, commit, let everybody sign off, close the ledger."""
+"""How a run ends: drain the stream, train on if asked to, commit, let everybody sign off, close the ledger.
+
+Training on is the last part of the phase `draining`. Stagers then deal batches from their reservoirs alone.
+"""
 
 import logging
 import math
@@ -7,7 +10,7 @@ from collections.abc import Callable
 from headrace.core.config import Config
 from headrace.core.host import Host
 from headrace.core.messages import Stop
-from headrace.core.records import Phase, PhaseChange
+from headrace.core.records import Phase, PhaseChange, TrainOn
 from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.feeders import Feeders
 from headrace.keeper.roster import Roster
@@ -18,6 +21,7 @@ log = logging.getLogger(__name__)
 
 FIND_KEEPER_S = 2.5  # for feeders and stagers that have just started, or lost their keeper, to be heard of
 EMPTY_BEATS = 4  # a block between two stagers could slip through one round of statuses
+TRAIN_ON_PATIENCE_S = 30.0  # with no new version, beyond the time of a few batches, before training on ends
 
 
 class Ending:
@@ -49,9 +53,26 @@ class Ending:
 
     @property
     def out_of_patience(self) -> bool:
-        patience_s = self._scribe.books.stop_patience_s
-        still_since = max(self._rounds.decided_at, self._asked_at)
-        return self._past_deadline or (patience_s is not None and self._clock() - still_since > patience_s)
+        books = self._scribe.books
+        if books.stop_train_on:  # that stop's patience was for the drain
+            return self._stalled
+        return self._past_deadline or (
+            books.stop_patience_s is not None and self._still_s > books.stop_patience_s
+        )
+
+    @property
+    def train_on(self) -> TrainOn:
+        asked, training = self._scribe.books.stop_train_on, self._config.training
+        return TrainOn(training.train_on_s, training.train_on_versions) if asked is None else asked
+
+    @property
+    def _still_s(self) -> float:
+        return self._clock() - max(self._rounds.decided_at, self._asked_at)
+
+    @property
+    def _stalled(self) -> bool:
+        batch_s = max((status.compute_s for status in self._rounds.statuses()), default=0.0)
+        return self._still_s > max(TRAIN_ON_PATIENCE_S + 3 * batch_s, self._scribe.books.stop_patience_s or 0)
 
     @property
     def _past_deadline(self) -> bool:
@@ -63,6 +84,8 @@ class Ending:
         books, patience_s = self._scribe.books, request.patience_s
         if request.deadline_s is not None:
             books.stop_deadline = min(self._host.wall() + request.deadline_s, books.stop_deadline or math.inf)
+        if request.train_on is not None or request.deadline_s is not None:
+            books.stop_train_on = request.train_on  # so a later, plain stop keeps its own deadline
         if books.stop_patience_s is None or patience_s < books.stop_patience_s:
             books.stop_patience_s, self._asked_at = patience_s, self._clock()
         if books.phase is Phase.RUNNING:
@@ -85,11 +108,32 @@ class Ending:
             if finished and not self._held_open():
                 self.change_phase(Phase.DRAINING)
         elif books.phase is Phase.DRAINING:
-            self._rounds.frozen |= self._has_drained() or self.out_of_patience or not self._drain
+            drained = self._has_drained() or self._past_deadline
+            self._rounds.frozen |= self.out_of_patience or not self._drain
+            if drained and self.train_on and not self._rounds.frozen and books.training_on_from is None:
+                log.info("The stream has ended, and training goes on from the reservoirs")
+                books.training_on_from = self._host.wall(), self._rounds.version
+            self._rounds.frozen |= self._training_on_is_over() if books.training_on_from else drained
             if self._rounds.frozen and self._checkpoints.saved:
                 self.change_phase(Phase.CLOSING)
         elif books.phase is Phase.CLOSING and not any(account.live for account in books.accounts.values()):
             self.change_phase(Phase.CLOSED)
+
+    def on_version(self) -> None:
+        """Call before a version is announced, so that a stated number of them is not overshot."""
+        if self._scribe.books.training_on_from and self._has_trained_enough():
+            self._rounds.frozen = True
+
+    def _has_trained_enough(self) -> bool:
+        assert self._scribe.books.training_on_from is not None
+        (since, version), length = self._scribe.books.training_on_from, self.train_on
+        timed_out = 0 < length.seconds <= self._host.wall() - since
+        return not length or timed_out or 0 < length.versions <= self._rounds.version - version
+
+    def _training_on_is_over(self) -> bool:
+        statuses = [seen.status for seen in self._roster.seen.values()]
+        nothing_left = self._empty_beats >= EMPTY_BEATS and not any(s and s.seen for s in statuses)
+        return self._has_trained_enough() or nothing_left or self._stalled
 
     def _has_drained(self) -> bool:
         everybody_heard = self._scribe.books.count_ranks().opened >= self._config.simulation.ranks > 0

@@ -72,7 +72,7 @@ class Orders(Receiver):
         for link in self.links.values():
             link.close()
 
-    def broadcast(self, last_samples: bool, error: str, feeders: Feeders) -> None:
+    def broadcast(self, last_samples: bool, trains_on: bool, error: str, feeders: Feeders) -> None:
         scribe, roster, rounds, published = self._scribe, self._roster, self._rounds, self._scribe.published
         assert published is not None
         self._serial += 1
@@ -104,6 +104,7 @@ class Orders(Receiver):
                 epoch=rounds.layout.epoch,
                 phase=published.head.phase,
                 last_samples=last_samples,
+                trains_on=trains_on,
                 decision=scribe.head.decision if rounds.layout.model else None,
                 state=scribe.head.state if rounds.layout.model else 0,
                 committed=commit.file.number if commit else -1,

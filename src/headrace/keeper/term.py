@@ -160,6 +160,7 @@ class Term:
         )
         error = self._checkpoints.error or self._checkpoints.ruin
         status |= {"etcd_leader": self._store.leader, "error": error or None}
+        status["training_on"] = status["phase"] == "draining" and bool(self.scribe.books.training_on_from)
         # A keeper knows only of the feeders that have reported to it, and the chronicle of all.
         status["max_block_ms"] = max(status["max_block_ms"], self._monitor.worst_block_ms)
         link.send(Answer(published.head, status, self._monitor.pack() if chronicle else b""))
@@ -212,7 +213,9 @@ class Term:
 
     def _announce(self) -> None:
         if self._serving and not self.ended:
-            self._orders.broadcast(self._ending.last_samples, self._checkpoints.error, self._feeders)
+            ending, error = self._ending, self._checkpoints.error
+            ending.on_version()
+            self._orders.broadcast(ending.last_samples, bool(ending.train_on), error, self._feeders)
 
 
 def turn_away(link: Link, message: Knock | Adopt | Ask | Stop | WantTrace, error: str = "") -> None:

@@ -1,12 +1,13 @@
 """Looking at a run, and stopping it, from outside."""
 
+import operator
 import os
 import time
 from typing import Any
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.core.records import Head, Phase
+from headrace.core.records import Head, Phase, TrainOn
 from headrace.ledger.keepers import ask
 from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source, heads_on_disk
@@ -26,21 +27,32 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
     return read_records(run, Source(run, replies), exact).status | {"error": replies.error or None}
 
 
-def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, wait: bool = True) -> None:
+def stop(
+    run_dir: str | os.PathLike[str] | None = None,
+    patience_s: float = 30,
+    wait: bool = True,
+    *,
+    train_on_s: float | None = None,
+    train_on_versions: int | None = None,
+) -> None:
     """Drain for at most `patience_s`, then commit and close. What is left is dropped as `run_ended`.
 
+    With `train_on_s` or `train_on_versions`, training goes on from the reservoirs for so long after the
+    drain. Without, it goes on as the settings of those names say, but within `patience_s`.
     Without `wait`, returns once the keepers have agreed to.
     """
     if not patience_s >= 0:
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
+    train_on = _train_on(run, train_on_s, train_on_versions)
     heard: Head | None = None
     told_in_term: int | None = None
     heard_at = began_at = time.monotonic()
     while True:
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
-        request = Stop(float(patience_s), deadline_s=max(0.0, began_at + patience_s - time.monotonic()))
+        left_s = max(0.0, began_at + patience_s - time.monotonic())
+        request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on)
         answer, alive, error, _, refusal = ask(run, request if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.head, time.monotonic()
@@ -63,6 +75,17 @@ def stop(run_dir: str | os.PathLike[str] | None = None, patience_s: float = 30, 
                 "start its keepers, then stop it again."
             )
         time.sleep(POLL_S)
+
+
+def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn | None:
+    if seconds is None and versions is None:
+        return None
+    train_on = TrainOn(float(seconds or 0), operator.index(versions or 0))
+    if not (0 <= train_on.seconds <= 1e9 and 0 <= train_on.versions < 1 << 31):
+        raise ValueError("Pass a train_on_s and a train_on_versions from 0 to a billion.")
+    if train_on and not run.config.training.replay_share:
+        raise HeadraceError("This run has nothing to train on, as its replay_share is 0: stop it plainly.")
+    return train_on
 
 
 def _has_closed(run: Run, heard: Head | None) -> bool:

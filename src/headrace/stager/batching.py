@@ -38,14 +38,15 @@ class Batcher:
         """About how many samples its next batch will have."""
         return max(min(seat.size, FEWEST_SAMPLES), round(self._full_samples(seat) * self._scale(seat)))
 
-    def draw(self, seat: Seat) -> Dealt:
+    def draw(self, seat: Seat, fill: bool = False) -> Dealt:
+        """With `fill`, replayed samples take the place of fresh ones that are lacking."""
         buffer, target_s = self._buffer, self._view.order.batch_s if self._view.order else 0.0
         seat.scale = self._scale(seat)
         usual = self.usual_size(seat)
         draws = [draw for draw in self._carried if buffer.take_again(draw)]
         wanted = seat.size if usual >= seat.size else min(seat.size, math.ceil(OVERDRAW * usual) + 1)
         if (missing := wanted - _count(draws)) > 0:
-            draws += self._draw_more(missing, self._view.host.random)
+            draws += self._draw_more(missing, fill, self._view.host.random)
 
         least_bytes = MIN_SCALE * self._full_samples(seat) * self._sample_bytes
 
@@ -63,9 +64,9 @@ class Batcher:
         buffer.give_back(rest)
         return Dealt(batch, nbytes, self._view.clock())
 
-    def _draw_more(self, size: int, random: Random) -> list[Draw]:
+    def _draw_more(self, size: int, fill: bool, random: Random) -> list[Draw]:
         """In random order, so that what is left over is as often fresh as the rest."""
-        draws = self._buffer.draw(size)
+        draws = self._buffer.draw(size, fill)
         random.shuffle(draws)
         if draws:
             mean = sum(draw.nbytes for draw in draws) / _count(draws)

@@ -128,6 +128,7 @@ class Reservoir(Shelf):
     def __init__(self, capacity: float) -> None:
         super().__init__(capacity, lambda stock: stock.luck)
         self._counts = array("q")  # of seen samples, in the order of `stocks`
+        self.samples = 0  # their sum
 
     def note_seen(self, stock: Stock, lo: int, hi: int) -> None:
         if stock not in self:  # what was seen of it before has been let go
@@ -135,11 +136,13 @@ class Reservoir(Shelf):
             self.add(stock)
             self._counts.append(0)
         self._counts[self._place[stock.luck]] += hi - lo
+        self.samples += hi - lo
         if stock.seen and stock.seen[-1][1] == lo:
             lo = stock.seen.pop()[0]
         stock.seen.append((lo, hi))
 
     def remove(self, stock: Stock) -> None:
+        self.samples -= self._counts[self._place[stock.luck]]
         self._counts[self._place[stock.luck]] = self._counts[-1]
         self._counts.pop()
         super().remove(stock)
@@ -183,7 +186,8 @@ class ReplayBuffer:
         self.ready = 0  # unseen samples that can be drawn
         self.dealt = 0  # unseen samples in batches whose fate is not known yet
         self.evicted_bytes = 0
-        self.used_bytes = 0.0  # of fresh samples, ever
+        self.used = 0  # fresh samples, ever
+        self.used_bytes = 0.0  # and their bytes
         self._ready_bytes = 0.0
         self.schemas: dict[str, bytes] = {}
 
@@ -217,6 +221,11 @@ class ReplayBuffer:
     def grain(self) -> float:
         """The size of the block that an unseen byte is in, on average, as a share of the buffer."""
         return self._unseen.squares / max(1, self._unseen.nbytes) / self._unseen.capacity
+
+    @property
+    def seen(self) -> int:
+        """The samples in the reservoir."""
+        return self._reservoir.samples
 
     @property
     def reservoir_fill(self) -> float:
@@ -261,13 +270,16 @@ class ReplayBuffer:
         """How many of a batch's samples should be fresh."""
         return max(1, size - round(size * self._config.training.replay_share))
 
-    def draw(self, size: int) -> list[Draw]:
-        """A batch, smaller if fresh samples are short. Each kind in it has a single schema."""
+    def draw(self, size: int, fill: bool = False) -> list[Draw]:
+        """A batch, in which each kind has a single schema.
+
+        If fresh samples are short it is smaller, or with `fill` has replayed ones in their place.
+        """
         schemas: dict[str, bytes] = {}
         wanted = self.fresh_in(size)
         draws = self._draw_fresh(wanted, schemas)
         fresh = _count(draws)
-        replayed = (size - wanted) * fresh // wanted
+        replayed = size - fresh if fill else (size - wanted) * fresh // wanted
         draws += self._reservoir.draw(replayed, schemas, self._random)
         # While there is little to replay the batch is short, but not of one sample: BatchNorm refuses that.
         return draws + self._draw_fresh(max(0, min(2, size) - _count(draws)), schemas)
@@ -277,6 +289,7 @@ class ReplayBuffer:
             stock, count = draw.stock, draw.hi - draw.lo
             stock.used_in, stock.used = version, stock.used + count
             stock.stands_for += count / draw.chance
+            self.used += count
             self.used_bytes += stock.bytes_of(count)
             if self._config.training.replay_share:
                 self._reservoir.note_seen(draw.stock, draw.lo, draw.hi)

@@ -47,7 +47,9 @@ class Gauge:
             if seat.version < 0 or self._view.version - seat.version >= BEHIND_VERSIONS:
                 self._behind_at[seat] = now
             elif not self._is_silent(seat):
-                self._spent_s[activity] += elapsed_s
+                replaying_s = 0.0 if activity == "starved" else seat.filled_share * elapsed_s
+                self._spent_s[activity] += elapsed_s - replaying_s
+                self._spent_s["replaying"] += replaying_s
         self._behind_at = {seat: at for seat, at in self._behind_at.items() if now - at < CATCHING_UP_S}
 
     def read(self) -> Vitals | None:
@@ -86,7 +88,9 @@ class Gauge:
         if seat.base >= 0:
             return "computing"
         short = self._buffer.ready < self._buffer.fresh_in(self._batcher.usual_size(seat))
-        return "starved" if seat.wants and short else "exchanging"
+        # One whose last batch was filled with replays gets its next only when the round is over.
+        in_round = seat.filled_share and seat.offered_on >= self._view.version
+        return "starved" if seat.wants and short and not in_round else "exchanging"
 
     def _is_silent(self, seat: Seat) -> bool:
         """It owes us something, and has taken far longer than usual. A first batch may take any time."""

@@ -64,6 +64,7 @@ class Seat:
     max_bytes: int = 0  # and the most bytes, or 0 for no limit
     wants: bool = False
     wanted_at: float = 0.0
+    filled_share: float = 0.0  # of its last batch's places for fresh samples, those that went to replays
     batches: dict[int, Dealt] = field(default_factory=dict)
     exam: tuple[int, list[Draw]] | None = None  # the version, and held-out samples that it may be reading
     base: int = -1  # the version that it is computing a gradient on; -1 if it is not

@@ -231,6 +231,7 @@ class Stager(Receiver):
             fill=self._peak_fill + self._overflow,
             appetite=appetite(sum(seat.scale for seat in active), max(0.0, 1 - fill)),
             payload=self._dealer.buffer.payload,
+            seen=self._dealer.buffer.seen,
             grain=self._dealer.buffer.grain,
             batch_s=min(filter(None, map(trainers.batcher.full_s, active)), default=0.0),
             lateness=self._offers.lateness,

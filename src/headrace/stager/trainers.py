@@ -44,6 +44,7 @@ from headrace.stager.exams import Exams
 from headrace.stager.gate import Gate
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Result
+from headrace.stager.reuse import Reuse
 from headrace.stager.seat import Dealt, Seat, lay_out
 from headrace.stager.updates import UpdateLog
 from headrace.stager.view import View
@@ -77,6 +78,7 @@ class Trainers(Receiver):
         self._gate, self._exams, self._on_saved = gate, exams, on_saved
         self.seats: dict[Link, Seat] = {}
         self.batcher = Batcher(view, buffer)
+        self._reuse = Reuse(view, buffer, self.batcher)
         self._batches = 0
         self._committed = -1
         # A GPU may finish copying a gradient out after its trainer has died, so that memory lies fallow.
@@ -169,7 +171,7 @@ class Trainers(Receiver):
         self.deal()
         if self._view.order and self._view.order.last_samples and not self._buffer.ready:
             for seat in self.seats.values():
-                if seat.wants and seat.batches and seat.base < 0:
+                if seat.wants and seat.batches and seat.base < 0 and not self._reuse.can_fill(seat):
                     seat.wants = False
                     seat.link.send(Exhausted())
         if self._view.order and self._view.order.phase is Phase.DRAINING:
@@ -202,7 +204,7 @@ class Trainers(Receiver):
         view, buffer = self._view, self._buffer
         if not buffer.ready:
             self._empty_at = view.clock()
-        if not buffer.ready or view.order is None or view.closing or view.diary.full:
+        if view.order is None or view.closing or view.diary.full:
             return
         now = view.clock()
         hungry = [
@@ -216,11 +218,15 @@ class Trainers(Receiver):
         for seat in sorted(hungry, key=lambda seat: seat.wanted_at):
             if self._is_unmixed(seat):
                 return
-            if buffer.ready < buffer.fresh_in(self.batcher.usual_size(seat)):
-                waited = view.clock() - max(seat.wanted_at, self._empty_at) > SHORT_BATCH_AFTER_S
-                if not buffer.ready or not (waited or view.order.last_samples or buffer.fill > 0.5):
-                    return
-            self._deal_to(seat)
+            waited = now - max(seat.wanted_at, self._empty_at) > SHORT_BATCH_AFTER_S
+            if buffer.ready >= buffer.fresh_in(self.batcher.usual_size(seat)):
+                self._deal_to(seat, fill=False)
+            elif self._reuse.may_fill(seat):
+                self._deal_to(seat, fill=True)
+            elif buffer.ready and (waited or view.order.last_samples or buffer.fill > 0.5):
+                self._deal_to(seat, fill=False)
+            elif not self._reuse.can_fill(seat):
+                return  # it has waited longest, so one that takes smaller batches must not go first
 
     def _is_unmixed(self, seat: Seat) -> bool:
         """The first blocks to reach a stager that joins a run are from one region, so it waits for more."""
@@ -229,9 +235,12 @@ class Trainers(Receiver):
             return False
         return view.clock() - max(seat.wanted_at, self._empty_at) < MIXED_AFTER_S
 
-    def _deal_to(self, seat: Seat) -> None:
-        view = self._view
-        dealt = self.batcher.draw(seat)
+    def _deal_to(self, seat: Seat, fill: bool) -> None:
+        view, buffer = self._view, self._buffer
+        wanted = buffer.fresh_in(self.batcher.usual_size(seat))
+        seat.filled_share = 1 - buffer.ready / wanted if fill else 0.0
+        dealt = self.batcher.draw(seat, fill)
+        self._reuse.charge(dealt.draws)
         parts, schemas = lay_out(dealt.draws, view.memory, self._buffer.schemas)
         self._batches += 1
         seat.batches[self._batches], seat.wants = dealt, False
@@ -259,6 +268,8 @@ class Trainers(Receiver):
                 late_s = seat.heard_at - view.opened_at
                 seat.began_on_time = base == view.version and late_s < 0.5 * seat.turnaround_s
                 self._offers.begin(seat, message, any(other.base < 0 for other in self.working()))
+                if base < 0:  # a loop that fetches ahead is waiting for a batch
+                    self.deal()
             case Written(ranges=ranges):
                 if ranges == [(0, seat.model.elements)]:  # only the end of the round is left
                     self._give_way_to_gradients(seat)

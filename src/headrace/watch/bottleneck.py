@@ -30,7 +30,7 @@ def bottleneck(run: Situation) -> Finding | None:
     if not any(shares.values()) or run.scene.overall.seconds < LEAST_EVIDENCE_S:
         return None
     shed = run.dropped(Reason.KEEP_RATE, Reason.BUFFER_FULL, Reason.TOO_OLD)
-    if shares["starved"] > HUNGRY:
+    if run.spare_share > HUNGRY:
         return _why_starved(run, shed)
     taken = (run.count("used") + run.count("held_out")) / max(1, run.offered)
     if shed > NOTICEABLE:  # while full buffers are run down, more is taken than kept
@@ -86,6 +86,8 @@ def _network(run: Situation, evidence: str) -> Finding:
 def _why_starved(run: Situation, shed: float) -> Finding:
     scene, config = run.scene, run.config
     idle = f"trainers idle {run.time_shares['starved']:.0%} of the time"
+    if (replaying := run.time_shares["replaying"]) >= 0.005:
+        idle += f", and replaying for want of fresh samples {replaying:.0%}"
     if run.dropped(Reason.TOO_OLD) > max(NOTICEABLE, shed / 2):
         evidence = f"{run.dropped(Reason.TOO_OLD):.0%} of samples dropped as too old, yet {idle}"
         advice = f"raise drops.max_age_s from {config.drops.max_age_s:g}, or set it to 0"
@@ -101,9 +103,12 @@ def _why_starved(run: Situation, shed: float) -> Finding:
         return Finding("buffers", "the size of the stagers' buffers", evidence, advice)
     if scene.lately.transit_s > max(2.0, 2 * scene.step_s):
         return _network(run, idle)
-    needed = max(1, math.ceil(len(run.trainers) * (1 - run.time_shares["starved"]) * 1.25))
+    needed = max(1, math.ceil(len(run.trainers) * (1 - run.spare_share) * 1.25))
     fewer = f", or make do with {plural(needed, 'trainer')}" if needed < len(run.trainers) else ""
-    return Finding("simulation", "the simulation", f"{_lost(shed)} and {idle}", f"put more samples{fewer}")
+    at_limit = config.training.replay_share and run.time_shares["starved"] > HUNGRY
+    more = f", raise training.max_replays from {config.training.max_replays:g}" if at_limit else ""
+    advice = f"put more samples{more}{fewer}"
+    return Finding("simulation", "the simulation", f"{_lost(shed)} and {idle}", advice)
 
 
 def _why_busy(run: Situation, taken: float, evidence: str) -> Finding:

@@ -61,6 +61,11 @@ class Situation:
         total_s = sum(spent_s.values())
         return {what: spent_s.get(what, 0.0) / total_s if total_s > 0 else 0.0 for what in get_args(Activity)}
 
+    @property
+    def spare_share(self) -> float:
+        """The share of the trainers' time that more fresh samples could have filled."""
+        return self.time_shares["starved"] + self.time_shares["replaying"]
+
 
 def plural(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"

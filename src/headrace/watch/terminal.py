@@ -164,6 +164,7 @@ def _trainers(seen: Overview, room: int) -> Iterator[Text]:
     shares = seen["time_shares"]
     if any(shares.values()):
         words = "time: {computing:.0%} computing, {exchanging:.0%} in rounds, {starved:.0%} without samples"
+        words += ", {replaying:.0%} on replays alone" if shares["replaying"] else ""
         yield Text(words.format(**shares), "dim")
 
 

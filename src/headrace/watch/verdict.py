@@ -166,7 +166,7 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
         advice = "check that two keepers are up and have room on their disks"
         yield Finding("disks", "Stalled", f"{still}, as the ledger cannot be written", advice)
     patience_s = max(STALLED_S, 5e-3 * median([cell["compute_ms"] for cell in run.trainers] or [0]))
-    fed = run.time_shares["starved"] < 0.1 and scene.overall.seconds > patience_s
+    fed = run.spare_share < 0.1 and scene.overall.seconds > patience_s
     if scene.version_age_s > patience_s and not run.in_state("waiting"):
         if late := run.in_state("late"):
             evidence = f"{still}, with {few([cell['name'] for cell in late])} late"
@@ -197,6 +197,9 @@ def _waiting(run: Situation) -> Finding | None:
     status = run.status
     if run.finished:
         return None
+    if status.get("training_on"):
+        evidence = "the stream has ended, and batches come from the reservoirs"
+        return Finding("finishing", "Training on", evidence, "wait, or end it with `headrace stop`")
     if status["phase"] != "running":
         evidence = f"{plural(status['samples']['in_flight'], 'sample')} still in flight"
         return Finding("finishing", "Finishing", evidence, "wait for the last checkpoint")

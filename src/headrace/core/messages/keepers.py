@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from msgspec import Meta
 
 from headrace.core.messages.base import Cargo, Message
-from headrace.core.records import FileRef, Head
+from headrace.core.records import FileRef, Head, TrainOn
 
 
 class Pulse(Message):
@@ -46,6 +46,7 @@ class Stop(Message):
     patience_s: Annotated[float, Meta(ge=0)]
     drain: bool = True  # if not, training ends now, and the patience is only for a busy trainer's snapshot
     deadline_s: Annotated[float, Meta(ge=0)] | None = None  # give up this long from now, still or not
+    train_on: TrainOn | None = None  # in place of the settings. The deadline is then only for the drain.
 
 
 class Answer(Message):

@@ -86,6 +86,7 @@ class Order(Message):
     batch_s: Seconds = (
         0.0  # how long a batch should take its trainer, so that all finish together; 0 for any time
     )
+    trains_on: bool = False  # once there are no more samples, replay without limit until the run closes
     trace: int = 0  # while it is not 0, record a timeline under this name
 
 
@@ -131,6 +132,7 @@ class Status(Message):
         0,
         0.0,
     )  # a count of its offers, and how much later than expected the last was
+    seen: Natural = 0  # in its reservoir
     grain: Amount = 0.0  # see ReplayBuffer.grain
     stock: Amount = 0.0  # bytes of unseen samples that can be dealt
     intake: Amount = 0.0  # see stager/intake.py

@@ -163,7 +163,7 @@ function drawMap({ map: { shows, steps, steps_each, ranks, shares, full_scale } 
 }
 
 function drawPlumbing({ time_shares, buffers, sockets }) {
-  const parts = [["used", "computing", time_shares.computing], ["flight", "in rounds", time_shares.exchanging], ["shed", "no samples", time_shares.starved]];
+  const parts = [["used", "computing", time_shares.computing], ["flight", "in rounds", time_shares.exchanging], ["held", "replays alone", time_shares.replaying], ["shed", "no samples", time_shares.starved]];
   put("#plumbing .stack", parts.map(([colour, , share]) => slab(colour, 100 * share)));
   put("#plumbing .legend", parts.map(([colour, name, share]) => html("span", {}, swatch(colour), html("b", {}, percent(share)), ` ${name}`)));
   put("#plumbing .meters", Object.entries(buffers).flatMap(([name, { mb, mean, fullest, on }]) => [

@@ -1,0 +1,47 @@
+"""When a batch may be filled with replayed samples, because too few fresh ones are waiting.
+
+A stager has an allowance of replays. Each fresh sample that is used adds `training.max_replays` to it, and
+each replayed sample that is dealt takes one away, whether its gradient counts or not. The allowance never
+exceeds that many passes over the reservoir, so that a busy stretch cannot save up to overfit a small one.
+A batch's usual `replay_share` is charged too, but never refused.
+
+The limit is on the mean, and not on each sample. Retiring each sample at a limit would retire the oldest
+first, and the reservoir would no longer be a uniform draw from the whole run.
+"""
+
+from headrace.stager.batching import Batcher
+from headrace.stager.buffer import Draw, ReplayBuffer
+from headrace.stager.seat import Seat
+from headrace.stager.view import View
+
+
+class Reuse:
+    def __init__(self, view: View, buffer: ReplayBuffer, batcher: Batcher) -> None:
+        self._view, self._buffer, self._batcher = view, buffer, batcher
+        self._allowance = 0.0
+        self._credited = 0  # the fresh samples that have added to it
+
+    def may_fill(self, seat: Seat) -> bool:
+        """Whether this trainer, for which fresh samples are short, should now get replays in their place."""
+        # Fresh samples may yet come, so wait until the trainer would otherwise stand idle.
+        return seat.base < 0 and seat.offered_on < self._view.version and self.can_fill(seat)
+
+    def can_fill(self, seat: Seat) -> bool:
+        """Whether the reservoir and the allowance are enough for that, now or later."""
+        order, buffer, size = self._view.order, self._buffer, self._batcher.usual_size(seat)
+        if order is None or not buffer.seen or buffer.seen + buffer.ready < min(2, size):
+            return False
+        if order.last_samples:
+            # In a plain drain, rounds of replays would only outrun the slow trainers that hold the rest.
+            return order.trains_on
+        return self._balance() >= min(size - buffer.ready, buffer.seen)
+
+    def charge(self, draws: list[Draw]) -> None:
+        """Call for each batch that is dealt."""
+        self._allowance = self._balance() - sum(draw.hi - draw.lo for draw in draws if not draw.fresh)
+
+    def _balance(self) -> float:
+        buffer, limit = self._buffer, self._view.config.training.max_replays
+        earned, self._credited = limit * (buffer.used - self._credited), buffer.used
+        self._allowance = min(self._allowance + earned, limit * buffer.seen)
+        return self._allowance
