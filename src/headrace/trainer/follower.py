@@ -105,6 +105,7 @@ class Follower(Generic[BatchT]):
         self._sat_out: int | None = None  # the last version that it was too late for
         self._mid_gradient = False  # the loop waits for a batch with a gradient partly or wholly computed
         self._spoiled = False  # and the replica has moved on under that gradient
+        self._mid_update = False  # we are changing the replica ourselves, or were interrupted in that
         self._began_at = self._compute_s = 0.0
         self._offers = 0
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
@@ -356,6 +357,7 @@ class Follower(Generic[BatchT]):
             case Update():
                 self._apply(message)
             case Snapshot(_, version, state):
+                self._mid_update = True
                 self._replica.load(payload)
                 if self._replica.digest() != state:
                     raise HeadraceError(
@@ -398,8 +400,10 @@ class Follower(Generic[BatchT]):
         if not self._check() or (decision.version, decision.base_state) != (self.version + 1, self._state):
             return self._give_way(outvoted=self._sound and decision.version == self.version + 1)
         try:
+            self._mid_update = True
             self._replica.apply(self._vector(update.offset), decision.loss, update.token)
         except StateChanged:
+            self._mid_update = False
             return self._note_change(self._replica.digest(), answers=True)
         self._newest = update.newest
         # An offer that counts hears so before its update; one that has not heard yet came too late.
@@ -410,7 +414,7 @@ class Follower(Generic[BatchT]):
 
     def _arrive(self, version: int, state: int, how: str) -> None:
         self.version, self._state, self._sound, self._unchecked = version, state, True, False
-        self._on_time_until, self._spoiled = 0.0, self._mid_gradient
+        self._on_time_until, self._spoiled, self._mid_update = 0.0, self._mid_gradient, False
         if self._draft:
             self._stop_computing()
         if how == "load":
@@ -433,8 +437,14 @@ class Follower(Generic[BatchT]):
         replica = self._replica
         if self._sound and (self._unchecked or (to_save and replica.steps_ahead)):
             self._unchecked = False
-            if (state := replica.digest() if to_save else replica.check_digest()) != self._state:
+            state = replica.digest() if to_save else replica.check_digest()
+            if state != self._state and self._mid_update:  # no fault of the loop's, however often it happens
+                log.warning("An update of version %d was interrupted, so it will be reloaded.", self.version)
+                self._state = state
+                self._go_blank(answers=False)
+            elif state != self._state:
                 self._note_change(state, answers=False)
+            self._mid_update = False
         return self._sound
 
     def _note_change(self, state: int, answers: bool) -> None:

@@ -1,0 +1,51 @@
+"""An update that an exception cuts short leaves the replica changed, but that is not the loop's doing."""
+
+import numpy as np
+import pytest
+
+from headrace.core.errors import HeadraceError
+from headrace.core.layout import ModelSpec
+from headrace.core.messages import Snapshot, Update, WantSnapshot
+from headrace.core.records import Decision
+from headrace.trainer.follower import MAX_CHANGES_IN_A_ROW, Follower
+from tests.simulator.model import model_spec
+
+GOOD, SPOILED = 1, 2
+
+
+class Replica:
+    steps_ahead, state = False, 0
+    spec: ModelSpec = model_spec(4, "float32")
+
+    def digest(self):
+        return self.state
+
+    def load(self, data):
+        self.state = GOOD
+
+    def apply(self, *update):
+        self.state = SPOILED
+        raise KeyboardInterrupt
+
+
+def spoil_again_and_again(by_the_loop):
+    replica, sent = Replica(), []
+    follower = Follower(1, "trainer", replica, lambda: 0.0, None, None, None, lambda: None)
+    for version in range(2 * MAX_CHANGES_IN_A_ROW):
+        follower.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
+        follower.on_message(Snapshot(0, version, GOOD), b"")
+        if by_the_loop:
+            replica.state = SPOILED
+        else:
+            with pytest.raises(KeyboardInterrupt):
+                follower.on_message(Update(Decision(version + 1, GOOD), 0, version + 1, 0), b"")
+        follower.disconnected()
+        follower.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
+        follower.on_message(WantSnapshot(version), b"")
+        assert sent[-1].version == -1, "a spoiled replica was saved"
+
+
+def test_a_trainer_is_not_turned_away_for_updates_that_were_interrupted():
+    spoil_again_and_again(by_the_loop=False)
+    with pytest.raises(HeadraceError, match="keeps changing"):
+        spoil_again_and_again(by_the_loop=True)
