@@ -81,6 +81,12 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 
 The simulator had missed the cuts because it asked for progress only after healing.
 
+### Updates that were interrupted
+
+Once replays kept rounds going without a gap, the test of a trainer that is interrupted every 37 ms failed in 2 of 5 runs on a busy machine.
+An update that Ctrl-C had cut short counted as a change made by the training loop, and a few in a row turned the trainer away.
+The replica is still reloaded, but that is no longer counted. The test is unchanged.
+
 ### Keepers, late starts and missed ends
 
 | Bug | Found by | Fix |
