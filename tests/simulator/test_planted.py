@@ -38,7 +38,7 @@ def plant(promise, words, first_seed=0):
 
 def wrap(patch, owner, name, wrapper):
     original = getattr(owner, name)
-    patch.setattr(owner, name, lambda *arguments: wrapper(original, *arguments))
+    patch.setattr(owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options))
 
 
 @plant("P1", "blocked", first_seed=89)
@@ -90,8 +90,8 @@ def used_samples_go_back_among_the_unseen(patch):
 
 @plant("P2", "not those that were put")
 def a_batch_is_freed_while_its_trainer_may_read_it(patch):
-    def deal(original, self, seat):
-        original(self, seat)
+    def deal(original, self, seat, **options):
+        original(self, seat, **options)
         for draw in seat.batches[self._batches].draws:
             draw.stock.columns.data = draw.stock.columns.data[:0].copy()
 
