@@ -62,7 +62,8 @@ class Levels:
                     memory = _with_rings(process) if name.startswith("feeder") else process.memory_info().rss
                     self._process(name, process, memory, at_s)
                     for child in process.children() if name.startswith("keeper") else ():
-                        self.sample_etcd(name, child, at_s)
+                        if is_etcd(child):  # the other has no level to keep, as it lives for seconds
+                            self.sample_etcd(name, child, at_s)
         for directory in filter(Path.is_dir, self._run.glob("keeper-*/*")):
             size = max(_size(directory), self._glimpsed.pop(directory, 0.0))
             self.series[str(directory.relative_to(self._run)), "disk MiB"].append((at_s, size))
@@ -108,6 +109,11 @@ class Levels:
             for place, value in enumerate(sorted(values, reverse=True), start=1):
                 series[f"{role}, busiest-{place}", "descriptors"].append((at_s, value))
         return series
+
+
+def is_etcd(child: psutil.Process) -> bool:
+    """A keeper's other child compacts the ledger."""
+    return not any("compaction" in word for word in child.cmdline()[:3])
 
 
 def _with_rings(feeder: psutil.Process) -> int:

@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from observer import records
+from observer.levels import is_etcd
 from observer.samples import MARKER
 
 
@@ -45,7 +46,7 @@ class Usage:
                     process = psutil.Process(pid)
                     self._sample(name, process)
                     for child in process.children() if name.startswith("keeper") else ():
-                        self._sample(f"{name}'s etcd", child)
+                        self._sample(f"{name}'s {'etcd' if is_etcd(child) else 'compactor'}", child)
 
     def _sample(self, name: str, process: psutil.Process) -> None:
         self._processes[process] = name

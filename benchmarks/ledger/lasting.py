@@ -106,11 +106,11 @@ def measure(
             raise RuntimeError(f"The audit did not find {samples:,} samples used: {spent.said}")
         return spent
 
-    def fate(step: int) -> float:
+    def fate(step: int) -> Spent:
         spent = command(directory, "ledger", "fate", directory, f"{traffic.ranks // 3}:{step}:7")
         if "used, version" not in spent.said:
             raise RuntimeError(f"That sample was used: {spent.said}")
-        return spent.seconds
+        return spent
 
     with free_keepers(1) as keepers:
         settings = {"run": {"keepers": keepers}, "ledger": {"compact_after_mb": compact_after_mb}}
@@ -118,6 +118,7 @@ def measure(
         in_fresh_process(build, directory, traffic)
         own = directory / "keeper-0"
         archive_bytes, audited = sum(file.nbytes for file in list_files(own, "archive")), audit()
+        fates = [fate(step) for step in (0, steps // 2, steps - 1)]
         figures = {
             "run_s": run_s,
             "archive_gb": round(archive_bytes / 1e9, 6),
@@ -127,10 +128,13 @@ def measure(
             "audit_speed": round(run_s / audited.seconds, 1),
             "audit_cpu_s": round(audited.cpu_s, 1),
             "audit_peak_gb": round(audited.peak_gb, 2),
-            "fates_s": [round(fate(step), 2) for step in (0, steps // 2, steps - 1)],
+            "fates_s": [round(spent.seconds, 2) for spent in fates],
+            "fates_cpu_s": [round(spent.cpu_s, 2) for spent in fates],
+            "load": round(os.getloadavg()[0]),
             "first_start_read_mb": round(in_fresh_process(start_keeper, directory), 1),
             "restart_read_mb": round(in_fresh_process(start_keeper, directory), 1),
         }
+        print(figures, file=sys.stderr, flush=True)  # the rest takes minutes more
         if export:
             spent = command(directory, "ledger", "export", directory, "--spans-only")
             figures |= {

@@ -3,8 +3,9 @@
 Real diaries write a row for every hop of every block, and a receipt for every round, four rounds a second.
 Three real keepers file them, on their disks and in etcd. Headroom is 1 over the share of a core that a
 process needs; for the decisions, which come one at a time, over the share of the time that one is under way.
-The active keeper compacts the ledger meanwhile, and its compactor counts among the processes. At the end,
-every row and receipt is read back and compared with what was written.
+The active keeper compacts the ledger meanwhile. No round waits for its compactor, which has a figure of its
+own, `compactor_headroom`: below 1, it would fall behind for good. At the end, every row and receipt is read
+back and compared with what was written.
 
 Then ten minutes of such records are built, and one minute for comparison, to see what grows with the length
 of a run: see lasting.py.
@@ -214,12 +215,12 @@ def play(run: Run, traffic: Traffic) -> dict[str, Any]:
         "decisions": deciding_s * traffic.rounds / max(1, decided),
     }
     compacted = archive.manifest.parts[-1].last_version if archive else 0
-    if compacted > 0:
-        shares["compactor"] = compacting_s * traffic.rounds / compacted
+    compacted_s = max(0, compacted) * traffic.round_s
     return {
         "headrooms": {kind: round(seconds / max(cpu_s, 1e-6), 2) for kind, cpu_s in shares.items()},
         "rounds_behind": traffic.rounds - decided,
-        "compaction_behind_s": round((traffic.rounds - compacted) * traffic.round_s, 1),
+        "compactor_headroom": round(compacted_s / compacting_s, 2) if compacting_s else None,
+        "compaction_behind_s": round(seconds - compacted_s, 1),
         "writers_late_s": round(max(late_s for _, late_s, _ in writers), 2),
         "durable_after_s": round(max(at for _, _, at in writers) - opens_at.value - seconds, 2),
         "etcd_mb": round(etcd_mb),
