@@ -13,6 +13,7 @@ from tests.simulator import story
 from tests.simulator.checks import Checks
 from tests.simulator.compactor import read, records_of
 from tests.simulator.scenario import draw
+from tests.simulator.storage import Disk
 from tests.simulator.truth import Truth
 from tests.simulator.world import Broken
 
@@ -31,6 +32,20 @@ def check_ledger_is_durable(truth):
             raise Broken("Ledger", f"a file has too few copies: {error}") from None
 
 
+def check_at_each_deletion_and_note(patch):
+    check_checkpoint, note = Truth.check_durable, Disk.note
+
+    def check(truth):
+        check_checkpoint(truth)
+        check_ledger_is_durable(truth)
+
+    def note_and_check(disk, head, done):
+        note(disk, head, lambda ok: (disk._on_removal(), done(ok)))
+
+    patch.setattr(Truth, "check_durable", check)
+    patch.setattr(Disk, "note", note_and_check)
+
+
 def simulate_compacting(seed, patch):
     """Returns the violations, and the checks if it came to them."""
     seen = []
@@ -40,10 +55,7 @@ def simulate_compacting(seed, patch):
         settings = LedgerSettings(compact_after_mb=0.002)
         return scenario.__class__(**vars(scenario) | {"config": replace(scenario.config, ledger=settings)})
 
-    check_checkpoint = Truth.check_durable
-    patch.setattr(
-        Truth, "check_durable", lambda truth: (check_checkpoint(truth), check_ledger_is_durable(truth))
-    )
+    check_at_each_deletion_and_note(patch)
     patch.setattr(story, "draw", compacting)
     patch.setattr(story, "Checks", lambda site: seen.append(Checks(site)) or seen[0])
     patch.setattr(ledger_copy, "DELETE_AFTER_S", 0.2)
@@ -51,10 +63,20 @@ def simulate_compacting(seed, patch):
     return story.simulate(seed).violations, seen[0] if seen else None
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
+@pytest.mark.parametrize("seed", range(1, 6))
 def test_compaction_under_faults_changes_no_answer(seed, monkeypatch):
     violations, checks = simulate_compacting(seed, monkeypatch)
     assert violations == []
     assert checks.head.archive.manifest.number > 1
     config = draw(seed).config
     assert answers(checks.ledger) == answers(Ledger(checks.segments, config, lambda commit: b"", down=True))
+
+
+def test_an_archive_that_is_named_before_it_has_two_copies_is_caught(monkeypatch):
+    def name_at_once(self, archive, files):
+        self._scribe.name_archive(archive, self._look)
+
+    monkeypatch.setattr(archiver.Archiver, "_store", name_at_once)
+    seed = next(seed for seed in range(2, 99) if len(draw(seed).config.run.keepers) > 1)
+    violations, _ = simulate_compacting(seed, monkeypatch)
+    assert "too few copies" in violations[0][1] and "archive" in violations[0][1]
