@@ -32,16 +32,16 @@ class Model(nn.Module):
         self.out = nn.Linear(16, 1)
         self.fourth = Witness(witnesses)
 
-    def _witnesses(self) -> list[Witness]:
+    def witnesses(self) -> list[Witness]:
         return [self.first, self.second, self.third, self.fourth]
 
     def forward(self, features: torch.Tensor, pattern: torch.Tensor) -> torch.Tensor:
         features = torch.cat([features, 1 - features])  # batch normalisation needs two rows
         guess = self.out(self.norm(self.hidden(features)).relu())
-        return (guess - features[:, :1]).square().mean() + sum(w(pattern) for w in self._witnesses())
+        return (guess - features[:, :1]).square().mean() + sum(w(pattern) for w in self.witnesses())
 
     def witness_gradient(self) -> np.ndarray:
-        return torch.cat([w.coordinates.grad for w in self._witnesses()]).numpy()
+        return torch.cat([w.coordinates.grad for w in self.witnesses()]).numpy()
 
 
 def digest(values: Iterable[object]) -> str:

@@ -83,6 +83,7 @@ class Offered(Event):
     replayed: list[Sample]
     poisoned: bool = False
     slow: bool = False
+    habit: str = ""  # how a layered trainer steps, and how it makes its gradient
 
 
 class Stepped(Event):

@@ -1,145 +1,18 @@
 """One observed trainer: `python -m observer.training`.
 
-Needs OBSERVER_RECORDS, and Headrace's own variables. Each process starts from its own random weights, so
-that falling back to fresh ones cannot pass for anything else. One whose name starts with "slow" is always
-half as fast as the rest.
+Needs OBSERVER_RECORDS, and Headrace's own variables.
 """
 
-import os
-import random
-import time
 import traceback
 
-import numpy as np
-import torch
-
-import headrace
-from observer import meshes, records, samples, witness
-from observer.model import Model, digest, optimizer_digest, weights_digest
-from observer.orders import Orders
-from observer.workload import Workload, records_directory
-
-
-class Training:
-    def __init__(self) -> None:
-        torch.set_num_threads(1)
-        torch.manual_seed(random.getrandbits(32))
-        self.workload = Workload.from_environment()
-        self.model = Model(self.workload.witnesses)
-        self.optimizer = torch.optim.Adam(self.model.parameters(), lr=1e-3)
-        self.scheduler = torch.optim.lr_scheduler.StepLR(self.optimizer, step_size=50, gamma=0.99)
-        self.optimizer.register_step_pre_hook(self.see_gradient)
-        name = os.environ.get("HEADRACE_NAME", "trainer")
-        self.slow = name.startswith("slow")
-        self.cap = self.workload.batch + random.randint(-1, 1)
-        self.orders = Orders(records_directory())
-        self.gradient: tuple[str, list[bytes]] = ("", [])
-        self.moves = 0
-        self.committed = -1
-        self.lives: set[tuple[int, int, int]] = set()
-        self.recorder = records.Recorder(records_directory(), "trainer", name)
-
-    def state(self) -> records.State:
-        return records.State(
-            weights_digest(self.model.state_dict()), optimizer_digest(self.optimizer, self.scheduler)
-        )
-
-    def see_gradient(self, *_: object) -> None:
-        whole = digest(parameter.grad for parameter in self.model.parameters())
-        self.gradient = whole, witness.fold(self.model.witness_gradient())
-
-    def on_version(self, version: int, how: str) -> None:
-        gradient = self.gradient if how == "update" else ("", [])
-        self.recorder.write(records.Moved(version, how, self.state(), *gradient))
-        self.gradient = ("", [])
-        self.moves += 1
-        self.orders.reached("applied" if how == "update" else "loaded")
-
-    def run(self) -> None:
-        def evaluate(batch) -> torch.Tensor:
-            ids = [sample for part in self.verify(batch) for sample in part]
-            loss = self.model(_features(ids), torch.zeros(witness.PERIOD))
-            self.recorder.write(records.Evaluated(trainer.version, float(loss), ids))
-            return loss
-
-        trainer = headrace.Trainer(
-            self.model,
-            self.optimizer,
-            self.scheduler,
-            on_version=self.on_version,
-            evaluate=evaluate if self.workload.held_out_share else None,
-        )
-        for number, batch in enumerate(trainer.batches(self.cap), start=1):
-            self.train(trainer, number, batch)
-            self.see_commit(trainer)
-        self.see_commit(trainer)
-        self.recorder.write(records.Finished())
-
-    def train(self, trainer, number: int, batch) -> None:
-        start = time.monotonic()
-        fresh, replayed = self.verify(batch)
-        if self.orders.take("tamper"):
-            self.recorder.write(records.Tampered())
-            self.model.third.coordinates.data[0, 7] += 1e-3
-        poisoned = self.orders.take("nan")
-        state, base = self.state(), trainer.version
-        pattern = witness.pattern((self.recorder.token, number))
-        loss = self.model(_features(fresh + replayed), torch.from_numpy(pattern))
-        loss.backward()
-        if poisoned:
-            self.model.fourth.coordinates.grad[-1, -1] = float("nan")
-        compute_s = self.workload.compute_s * len(batch) / self.cap * (2 if self.slow else 1)
-        if not self.orders.stands("offered"):  # else offer early, so that the decision is still to come
-            time.sleep(max(0.0, start + compute_s - time.monotonic()))
-        self.recorder.write(
-            records.Offered(str(trainer.id), number, base, state, fresh, replayed, poisoned, self.slow)
-        )
-        moves, delay_s = self.moves, random.uniform(0.1, 1.1) * self.workload.compute_s
-        with self.orders.inside("offered", delay_s, lambda: self.moves == moves and not self.gradient[0]):
-            outcome = trainer.step(loss)
-        self.recorder.write(
-            records.Stepped(
-                str(trainer.id), outcome.number, outcome.status, outcome.version, trainer.version, len(fresh)
-            )
-        )
-
-    def verify(self, batch) -> tuple[list[records.Sample], list[records.Sample]]:
-        fresh: list[records.Sample] = []
-        replayed: list[records.Sample] = []
-        for kind, part in batch.kinds.items():
-            if not len(part):
-                continue
-            ranks, incarnations = part.rank.tolist(), part.incarnation.tolist()
-            ids = list(zip(ranks, incarnations, part.step.tolist(), part.index.tolist(), strict=True))
-            for (rank, incarnation, step, index), is_fresh in zip(ids, part.fresh, strict=True):
-                (fresh if is_fresh else replayed).append((rank, incarnation, step, kind, index))
-            if kind in meshes.RULES:
-                wrong, lives = meshes.wrong_fields(self.workload, kind, part), meshes.lives(kind, part)
-            else:
-                wrong, lives = samples.wrong_fields(kind, part), part["life"].tolist()
-            if wrong:
-                self.recorder.write(records.Damaged(f"{wrong} of {kind} among {ids}"))
-            for life in set(zip(ranks, incarnations, lives, strict=True)) - self.lives:
-                self.lives.add(life)
-                self.recorder.write(records.SawLife(*life))
-        if not 0 < len(batch) == len(fresh) + len(replayed) <= self.cap:
-            self.recorder.write(records.Damaged(f"a batch of {len(batch)} held {fresh + replayed}"))
-        return fresh, replayed
-
-    def see_commit(self, trainer) -> None:
-        if trainer.committed != self.committed:
-            self.committed = trainer.committed
-            self.recorder.write(records.SawCommit(self.committed))
-            self.orders.reached("commit")
-
-
-def _features(ids: list[records.Sample]) -> torch.Tensor:
-    features = np.array([[step % 9, index % 7, rank % 5, 1] for rank, _, step, _, index in ids])
-    return torch.from_numpy(features / 9).float()
+from observer import records
+from observer.layered import LayeredTraining
+from observer.loop import Training
+from observer.workload import Workload
 
 
 def main() -> None:
-    training = Training()
+    training = LayeredTraining() if Workload.from_environment().layers else Training()
     try:
         training.run()
     except Exception:

@@ -15,7 +15,9 @@ class Workload(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     batch: int = 16  # the mean cap; trainers differ, so that a wrong weight shows
     compute_s: float = 0.05  # for a full batch
     step_s: float = 0.2
-    witnesses: int = 30_000  # coordinates in each of the model's four witness tensors
+    witnesses: int = 30_000  # coordinates in each of the model's witness tensors
+    layers: int = 0  # with a witness tensor each: see layered.py. With 0, the plain model, which has four
+    first_habit: int = 0  # shifts which layered trainer has which habit
     side: int = 32  # of a tile
     ring_mb: int = 8  # buffers are small, so that overload fills them within seconds
     unseen_mb: int = 4

@@ -16,7 +16,7 @@ from functools import partial
 
 import psutil
 
-from benchmarks.chaos.stage import MOMENTS, Cut, Kill, Pause, Stage, soon
+from benchmarks.chaos.stage import BACKWARD, MOMENTS, Cut, Kill, Pause, Stage, soon
 
 TARGETS = (
     "feeder", "simulation node", "stager", "training node", "reducer", "head", "group", "trainer",
@@ -336,3 +336,9 @@ def schedule(seed: int, faults: int, only: list[str]) -> list[Draw]:
         for place, card in zip(rng.sample(range(faults), faults), LONG_CUTS, strict=False):
             draws[place] = replace(card, moment=rng.choice(moments), seconds=LONG_CUT_S)
     return draws[:faults]
+
+
+def aimed_at_backward(draws: list[Draw], seed: int) -> list[Draw]:
+    """A third of them strike while a trainer stands between two layers, with part of its gradient sent."""
+    rng = random.Random(f"backward {seed}")
+    return [replace(draw, moment=BACKWARD) if rng.random() < 1 / 3 else draw for draw in draws]

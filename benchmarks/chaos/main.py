@@ -5,6 +5,8 @@ crash everything, launcher included, and resume. The seed fixes the schedule, no
 need a few runs to come back. The run directory is kept if anything was violated or a target was missed.
 Seeds above 10 also vary the sizes of step and model and the wire's dtype, and always include the long cuts.
 Seeds from 100 also vary the ways in: whole meshes and pairs, ranks on the C library, and a held-out share.
+With --layered, gradients stream during the backward pass, some nodes have two trainers, and the trainers
+differ in how they make a gradient and how they step: see observer/layered.py.
 """
 
 import argparse
@@ -20,7 +22,7 @@ from pathlib import Path
 
 import psutil
 
-from benchmarks.chaos.faults import PLAIN_SEEDS, Draw, schedule
+from benchmarks.chaos.faults import PLAIN_SEEDS, Draw, aimed_at_backward, schedule
 from benchmarks.chaos.site import PRIVATE, Site, works
 from benchmarks.chaos.stage import Kill, Stage
 from observer import native, records
@@ -34,6 +36,7 @@ HEALED_GOODPUT = 0.8
 LARGE_STEPS = {"side": 96, "step_s": 1.0, "giant": 1800, "ring_mb": 32, "unseen_mb": 12}  # sent in one hop
 LARGE_MODEL = {"witnesses": 250_000}  # 4 MB, which is summed in slices
 SIZES = {"small": {}, "steps": LARGE_STEPS, "model": LARGE_MODEL, "both": LARGE_STEPS | LARGE_MODEL}
+LAYERED = {"layers": 6, "witnesses": 330_000, "compute_s": 0.2}  # 8 MB, whose slices are summed on threads
 WAYS = ("meshes", "c", "held-out")
 WAYS_FROM_SEED = 100  # earlier seeds keep the workloads that are on record for them
 
@@ -44,7 +47,8 @@ def parse(argv: list[str]) -> argparse.Namespace:
     parser.add_argument("--faults", type=int, default=28)
     parser.add_argument("--only", action="append", default=[], metavar="FAULT", help="draw only from these")
     parser.add_argument("--calm", type=float, default=8.0, help="seconds over which goodput is measured")
-    parser.add_argument("--trainers", type=int, default=6, help="each on a node of its own")
+    parser.add_argument("--trainers", type=int, default=6, help="on a node each, unless --layered")
+    parser.add_argument("--layered", action="store_true", help="a model whose gradients appear one by one")
     parser.add_argument("--ranks", type=int, default=4, help="an even number, on two nodes")
     parser.add_argument("--env", action="append", default=[], metavar="NAME=VALUE", help="for every process")
     parser.add_argument("--directory", type=Path, help="a new run directory, kept whatever happens")
@@ -101,7 +105,9 @@ class Chaos:
 
     def __init__(self, args: argparse.Namespace, directory: Path, private: bool) -> None:
         self.args = args
-        counts = {"keeper": 3, "feeder": 2, "stager": args.trainers}
+        stagers = -(-2 * args.trainers // 3) if args.layered else args.trainers
+        sizes = SIZES[args.size] | (LAYERED | {"first_habit": args.seed} if args.layered else {})
+        counts = {"keeper": 3, "feeder": 2, "stager": stagers}
         self.site = Site(directory, [f"{role}-{i}" for role, n in counts.items() for i in range(n)], private)
         self.run = ObservedRun(
             directory,
@@ -110,11 +116,11 @@ class Chaos:
                 trainers=args.trainers,
                 seconds=args.seconds,
                 wire_dtype=args.wire,
-                **SIZES[args.size],
+                **sizes,
                 **ways_in(args, self.site),
             ),
-            stagers=args.trainers,
-            group_size=min(2 + args.seed % 2, max(1, args.trainers // 2)),
+            stagers=stagers,
+            group_size=min(2 + args.seed % 2, max(1, stagers // 2)),
             env=dict(pair.split("=", 1) for pair in args.env),
         )
         if "network" not in self.site.lacks:
@@ -146,7 +152,8 @@ class Chaos:
         crashed = False
         with self.run.launched():
             self._measure()
-            for draw in schedule(self.args.seed, self.args.faults, self.args.only):
+            draws = schedule(self.args.seed, self.args.faults, self.args.only)
+            for draw in aimed_at_backward(draws, self.args.seed) if self.args.layered else draws:
                 self._try(draw)
             self.stage.retire(list(self.stage.guests))
             self._measure()
@@ -233,6 +240,7 @@ class Chaos:
         return {
             "seed": self.args.seed,
             "size": self.args.size,
+            "layered": self.args.layered,
             "wire": self.args.wire,
             "ways": [way for way in self.args.ways if way != "c" or self.run.workload.c_ranks],
             "faults_fired": len(landed),

@@ -19,6 +19,7 @@ from observer.watch import alive
 
 ANNOUNCED = {"put": "rank", "staged": "rank", "offered": "trainer", "applied": "trainer", "commit": "trainer"}
 MOMENTS = [*ANNOUNCED, "transfer", "checkpoint", "recovery", "loaded"]
+BACKWARD = "backward"  # announced by layered trainers only, so it is not among the moments of every run
 MOMENT_PATIENCE_S = 6.0
 
 
@@ -181,7 +182,7 @@ class Stage:
     def at(self, moment: str, victims: list[str]) -> Iterator[None]:
         """Enter the block at that moment. If it does not come, enter all the same, and call it "any"."""
         with contextlib.ExitStack() as during:
-            if moment in ANNOUNCED:
+            if moment in ANNOUNCED or moment == BACKWARD:
                 came = self._announced(moment, victims, during)
             elif moment == "loaded":  # a trainer has its snapshot, and has yet to train
                 self.add_trainer()

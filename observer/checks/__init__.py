@@ -78,6 +78,7 @@ def judge(history: History, claims: Claims) -> Verdict:
 def _figures(history: History, claims: Claims, truth: Truth) -> dict:
     blocks = [block for _, block in history.of(records.Blocked)]
     usages = [usage for _, usage in history.of(records.Usage)]
+    applied = [history.offers[key] for keys in truth.members.values() for key in keys & history.offers.keys()]
     return {
         "closed": claims.closed,
         "unaccounted_samples": len(p2_samples.unaccounted(history, claims)),
@@ -95,5 +96,6 @@ def _figures(history: History, claims: Claims, truth: Truth) -> dict:
         "restores": sum(v.restores is not None for v in claims.versions),
         "commits": len(claims.commits),
         "contributions": len(history.offers),
+        "applied_by_habit": Counter(offer.offered.habit for offer in applied if offer.offered.habit),
         "peak_sockets": max((u.sockets for u in usages), default=None),
     }

@@ -132,7 +132,27 @@ def an_owner_adds_a_bundle_twice():
     attempt.add = add
 
 
+def a_changed_gradient_is_not_sent_again():
+    from headrace.trainer.streaming import GradientStream
+
+    @around(GradientStream, "stands")
+    def stands(original, self):
+        original(self)  # which is also how the stream learns that it may stream
+        return True
+
+
+def a_shadow_is_stepped_with_half_the_mean():
+    """Only while the round is open, so that the constructor's trial passes."""
+    from headrace.trainer.ahead import StepAhead
+
+    @around(StepAhead, "mean_ready")
+    def mean_ready(original, self, token, vector, ranges):
+        return original(self, token, vector / 2, ranges)
+
+
 INSIDE = {
+    "stale gradient": ("observer.training", a_changed_gradient_is_not_sent_again),
+    "wrong shadow": ("observer.training", a_shadow_is_stepped_with_half_the_mean),
     "wrong meshes": ("observer.simulation", a_c_put_ignores_strides),
     "waiting put": ("observer.simulation", a_put_that_waits),
     "used stays unseen": ("stager", used_samples_stay_unseen),
