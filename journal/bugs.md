@@ -459,3 +459,9 @@ versions. Its learning rate never decayed. Now it does.
   blocks to have no overhead, and so took the step to fit. It now remembers the last share that it saw. The simulator had hidden this: scaling down `dealer.MB` also shrank
   the window for handovers a thousandfold, so its buffers never ran empty. Once the window came from the buffer's own capacity, the test of a step
   that is too large failed on 8 seeds of 8. With the fix it passes on all 8, and it is unchanged.
+
+## A restarted feeder's demand counted twice
+
+A dead feeder's last report stayed in the keeper's sum until it was declared lost, beside its successor's report of the same ranks. For five seconds the
+demand was too high, three times so after two restarts, and the keep rate too low. Full buffers hid it. Once the stock was limited in time, it
+made a light load in `tests/meshes` look like an overload. A report now counts only until another feeder of its name is first heard.

@@ -27,8 +27,8 @@ ROOM_FOR_A_STEP = 0.5  # of a consumer's free space; the rest allows for stale r
 LEAST_INTAKE = 0.02  # of the mean, so that no wait is endless
 LEAST_LEVEL_S, LEAST_LEVEL_BATCHES = 0.5, 2  # a shorter wait is not worth a handover
 LOW, LOW_FOR_S = 1 / 3, 0.3  # of the level; and for this long, since a step does not reach all at once
-# Periods by which a wait can differ from the mean, and still change an appetite. An empty stager is better
-# stocked by handovers, which bring it the whole mix, than by far more than its share of whatever comes next.
+# How far a wait can be from the mean, over `even_in_s`, and still change an appetite. An empty stager is
+# better stocked by handovers, which bring it the whole mix, than by far more than its share of the next puts.
 LEAST_LEAD, MOST_LEAD = -0.3, 2.0
 
 
@@ -55,19 +55,19 @@ class Stocks:
 
 
 def appetites(
-    statuses: dict[int, Status], stocks: Stocks, step_fill: float, period_s: float
+    statuses: dict[int, Status], stocks: Stocks, step_fill: float, even_in_s: float
 ) -> dict[int, float]:
     """Each stager's share of new samples, in any unit. `step_fill` is one step's size, in whole buffers.
 
     Nearly everything goes to the consumers, unless a step would overflow them. Then the others take the
-    excess, but never more than in proportion to their free space. An uneven wait is evened in `period_s`.
+    excess, but never more than in proportion to their free space. An uneven wait is evened in `even_in_s`.
     """
     wanted = {stager: status.appetite for stager, status in statuses.items()}
     free = {stager: max(0.0, 1 - status.fill) for stager, status in statuses.items()}
     usual = fmean(stocks.intakes.values() or [1.0])
     for stager, intake in stocks.intakes.items():
         if stager in statuses:
-            lead = min(MOST_LEAD, max(LEAST_LEAD, (stocks.waits_s[stager] - stocks.mean_wait_s) / period_s))
+            lead = min(MOST_LEAD, max(LEAST_LEAD, (stocks.waits_s[stager] - stocks.mean_wait_s) / even_in_s))
             wanted[stager] = appetite(intake / usual * exp(-lead), free[stager])
     consumers = [stager for stager, status in statuses.items() if status.active]
     spare = [stager for stager, status in statuses.items() if not status.active]

@@ -75,7 +75,9 @@ class Feeders:
         return sum(report.open_ranks for report in self.reports.values())
 
     def appetites(self, statuses: dict[int, Status]) -> dict[int, float]:
-        return balance.appetites(statuses, self.stocks, self._step_fill, self._horizon.period_s)
+        # A stock cannot be corrected faster than steps arrive.
+        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2)
+        return balance.appetites(statuses, self.stocks, self._step_fill, even_in_s)
 
     def stocking(self, members: list[int]) -> Stocking:
         intakes, running = self.stocks.intakes, self._scribe.head.phase is Phase.RUNNING
