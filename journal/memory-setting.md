@@ -17,7 +17,8 @@ the table. Each stager divides its own node, and reports its buffer's capacity i
 - **Warming follows the load.** A stager used to touch four steps' worth at once, which small buffers had kept in check. It now stays one step ahead of what it holds.
 
 **Measured.** `tests/system/test_memory_setting.py` floods a stager that has 320 MB and reads its memory from the kernel, and checks that
-a light load touches under 32 MB of shared memory with the defaults.
+a light load touches under 32 MB of shared memory with the defaults. The demo passes on two cores with 1 GB for each node.
+[planning.md](planning.md) holds the allowances for the model against a measured run.
 
 **Not enforced.** The counts of copies are allowances, read from the code. No allocation fails for exceeding them. Trainers' copies of their batches are
 covered only by the fifth that is held back, so batches that are very large beside the buffers can exceed the setting.

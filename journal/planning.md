@@ -24,4 +24,14 @@ Eight trainers on one machine, which was shared with other work. The constants w
 | `general_100m`, with 14 | 2,355 | 3,445 | -32% | -75% |
 
 The model takes every process to have the cores that it wants, and the last three rows show what happens otherwise.
-It has not been checked on separate machines.
+None of those was used in the fit.
+It has not been checked on an idle machine at 100 M, nor on separate machines.
+
+Memory, against `memory_25m`: eight nodes, two versions after a commit, one of them newly joined. Nothing was fitted to it.
+
+| | Predicted | The median node | The least, and the most |
+|---|---|---|---|
+| Copies beside the plain loop's and the log | 3, and up to 15 around a checkpoint | 3.4 | 1.8, 9.5 |
+| The node, MB | 1,191 | 1,330 (error -10%) | 1,170, 1,948 (error -39%) |
+
+A further trainer added 4.6 copies, where 8 are set aside. Memory with `step_ahead=True` has not been measured.

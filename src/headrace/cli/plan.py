@@ -74,6 +74,7 @@ class Prediction(Struct):
     sockets: dict[str, int]
     memory_mb: dict[str, int]
     model_copies: float
+    peak_model_copies: float
     round_ms: float
     cycle_ms: float
     goodput_mb_s: float
@@ -127,6 +128,7 @@ def predict(config: Config, job: Job, network: Network) -> Prediction:
             config, job, models, budget, min(ring, max(MIN_CAPACITY_BYTES, STEPS_OF_ROOM * kept / ranks))
         ),
         model_copies=round(_calm_bytes(models) / (4 * job.parameters), 1),
+        peak_model_copies=round(models.nbytes / (4 * job.parameters), 1),
         round_ms=round(1000 * round_s, 1),
         cycle_ms=round(1000 * cycle_s, 1),
         goodput_mb_s=round(kept / job.step_s / 1e6, 1),
@@ -148,7 +150,8 @@ def describe(prediction: Prediction) -> str:
         "layout": f"{p.groups} group(s) of up to {p.width}; {p.slices} slice(s)",
         "sockets": ", ".join(f"{role} {count}" for role, count in p.sockets.items()),
         "memory": ", ".join(f"{node} node {mb:,} MB" for node, mb in p.memory_mb.items()),
-        "model": f"{p.model_copies:g} copies on a trainer node, beside the plain loop's and the log",
+        "model": f"{p.model_copies:g} copies on a trainer node beside the plain loop's and the log; "
+        f"up to {p.peak_model_copies:g} around a checkpoint",
         "round": f"{p.round_ms:,.0f} ms after the backward pass, so a version every {p.cycle_ms:,.0f} ms",
         "goodput": f"{p.goodput_mb_s:,.0f} MB/s, set by {p.limit}",
         "dropped": f"{p.drop_rate:.1%}",
