@@ -22,8 +22,10 @@ Eight trainers on one machine, which was shared with other work. The constants w
 | `general_1m`, with 23 cores taken by other work | 69.6 | 142 | -51% | -79% |
 | `general_25m`, with 18 | 607 | 810 | -25% | -65% |
 | `general_100m`, with 14 | 2,355 | 3,445 | -32% | -75% |
+| `general_1m`, under a load average of 165 | 69.6 | 253 | -72% | -90% |
+| `general_25m`, likewise | 607 | 1,863 | -67% | -92% |
 
-The model takes every process to have the cores that it wants, and the last three rows show what happens otherwise.
+The model takes every process to have the cores that it wants, and the last five rows show what happens otherwise.
 None of those was used in the fit.
 It has not been checked on an idle machine at 100 M, nor on separate machines.
 

@@ -22,7 +22,7 @@ SMALL = WORKLOADS / "small.toml"
 
 def test_the_command_ends_with_its_figures(tmp_path):
     command = [sys.executable, "-m", "benchmarks", "goodput", "--workload", SMALL, "--no-peer"]
-    command += ["--under", tmp_path, "--watched"]
+    command += ["--under", tmp_path, "--watched", "--trace"]
     done = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     result = json.loads(done.stdout.splitlines()[-1])
     assert result["failures"] == []
@@ -36,7 +36,8 @@ def test_the_command_ends_with_its_figures(tmp_path):
     assert result["max_version_gap_ms"] > 0
     assert result["max_sockets"] >= 3
     assert result["peak_memory_mb"] > 100
-    assert list(tmp_path.iterdir()) == []
+    assert "next Begin" in done.stdout
+    assert [path.name for path in tmp_path.iterdir()] == ["goodput.json"]
 
 
 def lose_a_drop(evidence):
