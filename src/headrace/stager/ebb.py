@@ -9,7 +9,7 @@ from headrace.core.host import IDLE_AGES
 from headrace.stager.view import View
 
 IDLE_S, IDLE_VERSIONS, IDLE_CHECKPOINTS = 10.0, 8, 2.5
-TRIM_S, TRIM_VERSIONS = 3.0, 3  # a vector that only a pause or a join needed is too large to wait that long
+TRIM_S, TRIM_VERSIONS = 1.5, 2  # a vector that only a pause or a join needed is too large to wait that long
 RARE_CHECKPOINTS_S = 60.0
 
 
