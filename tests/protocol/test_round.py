@@ -72,3 +72,13 @@ def test_a_late_newcomer_is_added_only_if_it_is_worth_the_wasted_sums_or_has_jus
         leader.at(0.45, *(computing(stager, 0.05, progress=0.9) for stager in others))
         leader.at(0.46, sealed(32))  # far sooner than it was expected
         assert leader.at(0.5, *map(sealed, others)) == ("SUMMING", others + [32] * added)
+
+
+def test_a_trainer_that_has_missed_twice_and_began_in_time_is_awaited_for_as_long_as_any():
+    """Its offer may only be held up on its way, and a third miss would break I11."""
+    for misses, due_in_s, phase in (1, 0.5, "SUMMING"), (2, 0.5, "COLLECTING"), (2, 0.7, "SUMMING"):
+        leader, others = Leader(32), [*range(1, 32)]
+        leader.at(0.0, *(computing(stager, 0.5) for stager in others), computing(32, due_in_s, misses=misses))
+        leader.at(0.5, *map(sealed, others))
+        assert leader.at(1.0)[0] == phase
+        assert leader.at(1.2) == ("SUMMING", others)

@@ -25,6 +25,7 @@ from headrace.protocol.vote import Vote
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
 EXTENSION_EVERY_VERSIONS = 12
+MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
 STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
 
@@ -306,6 +307,8 @@ class Round:
         if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
             least_s = self._grace_s
         earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
+        if any(map(self._must_not_miss, awaited)):
+            earliest_at = latest_at
         if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
             return until
         if now < earliest_at or now >= latest_at:
@@ -327,6 +330,12 @@ class Round:
         if self._history.lateness.is_worth_waiting(stragglers, self._offered, round_s, redo_s, step_s):
             return min(now + step_s / 2, latest_at)
         return now
+
+    def _must_not_miss(self, announced: Announcement) -> bool:
+        """I11. One that is expected well after the rest is slow or began late, and a plea is its remedy."""
+        due_at, usual_at = self._due_at.get(announced.id), self._usual_due_at
+        in_time = due_at is not None and usual_at is not None and due_at <= usual_at + self._grace_s
+        return in_time and announced.misses >= MOST_MISSES_IN_A_ROW
 
     def _is_time_to_plan(self, candidates: _Candidates, wanted: set[int], now: float) -> bool:
         """Trainers start at nearly the same time, and a plan for each would flood a large grid."""

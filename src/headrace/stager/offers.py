@@ -189,7 +189,7 @@ class Offers:
 
     def _miss(self, pending: Pending) -> None:
         seat = pending.seat
-        seat.link.send(Verdict(pending.offer.number, 0))
+        seat.link.send(Verdict(pending.offer.number, 0, self._view.version))
         seat.note_miss()
         if seat.too_slow and seat.misses == 2 * PLEA_AFTER_MISSES:  # smaller batches have had their chance
             self._view.diary.write(TrainerEvent(seat.trainer, seat.name, "cannot_fit", seat.version))

@@ -335,7 +335,7 @@ class Follower(Generic[BatchT]):
             case MeanArrived(base, token, offset, ranges) if base == self.version and self._sound:
                 self._replica.mean_ready(token, self._vector(offset), ranges)
             case StartBy():
-                self._start_by = message
+                self._start_by, self._newest = message, max(self._newest, message.version)
             case Deal():
                 self._asked = self.exhausted = False
                 if self._is_within_limits(message):
@@ -347,7 +347,8 @@ class Follower(Generic[BatchT]):
                         self._begin_draft(self._offering[0], self._compute_s)
             case Exhausted():
                 self._asked, self.exhausted = False, True
-            case Verdict(number, version) if number == self._offers and self._outcome is None:
+            case Verdict(number, version, newest) if number == self._offers and self._outcome is None:
+                self._newest = max(self._newest, newest)  # I11: a gradient on an older one would miss too
                 self._outcome = Outcome("applied" if version else "missed", number, version or None)
                 if version:
                     self._loads = tuple(load for load in self._loads if load not in self._offered_loads)
@@ -405,7 +406,7 @@ class Follower(Generic[BatchT]):
         except StateChanged:
             self._mid_update = False
             return self._note_change(self._replica.digest(), answers=True)
-        self._newest = update.newest
+        self._newest = max(self._newest, update.newest)
         # An offer that counts hears so before its update; one that has not heard yet came too late.
         in_step = self._outcome is not None and self._outcome.version == decision.version
         self._arrive(decision.version, self._replica.digest(), "update")

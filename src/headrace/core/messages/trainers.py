@@ -127,6 +127,7 @@ class Score(Message):
 class Verdict(Message):
     number: int
     version: int  # the version that the offer is in, or 0 for none
+    newest: int = -1  # with a miss: the latest version, whose update may still be on its way to the stager
 
 
 class Update(Message):
