@@ -31,6 +31,7 @@ def main() -> int:
             for _, sentence in result.violations:
                 print(f"seed {result.seed}: {sentence}", flush=True)
     figures = {"max_recovery_s": round(recovery_s, 1), "wall_s": round(time.monotonic() - began, 1)}
+    figures["share_of_rounds_with_a_miss"] = round(counts["rounds_with_a_miss"] / max(1, counts["rounds"]), 3)
     print(
         json.dumps({"seeds": len(seeds), "failed": sorted(failed), **figures, **dict(sorted(counts.items()))})
     )

@@ -12,6 +12,7 @@ from random import Random
 from headrace.core import messages
 from headrace.core.records import Head
 from tests.simulator.network import End
+from tests.simulator.phases import PHASES
 from tests.simulator.site import Post, Site
 from tests.simulator.storage import Platter
 from tests.simulator.world import Action
@@ -36,6 +37,10 @@ class Faults:
         self._site, self._world, self._network = site, site.world, site.network
         self._random = random = Random(f"faults {seed}")
         self._kinds = random.sample(KINDS, random.choice((2, 4, 8, len(KINDS))))
+        if site.scenario.late_share:
+            others = self._kinds[: random.choice((0, 2, 4, 8))]
+            self._kinds = others + [Faults.aim_at_phases] * max(1, len(others))
+        self._aims: dict[str, None] = {}  # the phases at which a strike is waiting
         self._victim = random.randrange(len(site.platters))
         self._backups: list[tuple[dict, Head | None]] = [({}, None)]
         self._endings: dict[Action, None] = {}
@@ -50,6 +55,7 @@ class Faults:
     def heal(self) -> None:
         self._healed, self._network.lossy = True, False
         self._network.ambushes.clear()
+        self._aims.clear()
         self._site.truth.ruined_until = min(self._site.truth.ruined_until, self._world.now + 2)
         while self._endings:
             self._endings.popitem()[0]()
@@ -111,6 +117,32 @@ class Faults:
                 self._world.after(0, lambda: self._healed or self._strike([self._site.posts[name]]))
 
         self._network.ambushes[getattr(messages, self._random.choice(WORST_MOMENTS))] = spring
+
+    def aim_at_phases(self) -> None:
+        """Slices are fetched only if their spread has stopped, so that aim brings the other with it."""
+        phase = self._random.choice(PHASES)
+        self._aims |= dict.fromkeys((phase, "spreading") if phase == "fetching" else (phase,))
+
+    def in_phase(self, phase: str) -> None:
+        """Pause or crash the process that is in it, the leader, a stager, a trainer or a whole node."""
+        random, site = self._random, self._site
+        if phase not in self._aims or random.random() < 0.5:  # so not always at the phase's first event
+            return
+        del self._aims[phase]
+        here, leader = site.posts[self._world.running.name], site.posts[f"keeper-{site.truth.head.keeper}"]
+        node = here.machine if here.role == "stager" else random.choice(site.of("stager") or [here]).machine
+        there = [post for post in site.of("stager", "trainer") if post.machine == node]
+        trainer = [post for post in there if post.role == "trainer"][-1:]
+        victims = random.choice(([here], [leader], self._alive("stager"), trainer, there))
+        how, blow = random.choice((("crash", self._kill), ("pause", self._freeze)))
+
+        def strike() -> None:
+            if not self._healed and any(post.alive and post.process.awake for post in victims):
+                self._world.say(f"{how} while {phase}")
+                site.truth.counts[f"{how}_while_{phase}"] += 1
+                blow(victims)
+
+        self._world.after(0, strike)
 
     @fault
     def skew_clock(self) -> None:

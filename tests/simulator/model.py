@@ -56,7 +56,7 @@ class Replica:
         self._sink: GradientSink | None = None
         self._pattern: Vector | None = None  # the gradient, once any of it has been written
         self._written_from = self.spec.elements  # as in a backward pass, the end comes first
-        self._changed = False
+        self._changed = self._discarded = False
         self._early_mean: tuple[int, Vector, list[tuple[int, int]]] = (0, self.state[0].copy(), [])
         truth.initial.add(self.digest())
 
@@ -67,21 +67,22 @@ class Replica:
 
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._sink, self._pattern, self._written_from, self._changed = sink, None, self.spec.elements, False
+        self._discarded = False
 
     def backward(self, share: float) -> None:
         """The hooks of that share of the layers have fired."""
         sink, lo, hi = self._sink, round(self.spec.elements * (1 - share)), self._written_from
-        if sink and lo < hi and (slot := sink.slot()):
+        if sink and not self._discarded and lo < hi and (slot := sink.slot()):
             self._write(*slot, lo)
             sink.written([(lo, hi)])
 
     def change_gradient(self) -> None:
         """As clipping by hand does, after the backward pass."""
-        if self._pattern is not None:
+        if self._pattern is not None and not self._discarded:
             self._changed = self._truth.gradients[self._trainer, self.batch[0]].superseded = True
 
     def write_gradient(self, vector: Vector, samples: int) -> bool:
-        if self.non_finite and not self._changed:
+        if self.non_finite and self.gradient_stands():
             self.non_finite, vector[: self._written_from] = False, np.nan
             self._truth.excuse("non_finite", self.batch[1])
             return False
@@ -89,7 +90,7 @@ class Replica:
         return True
 
     def gradient_stands(self) -> bool:
-        return not self._changed
+        return not (self._changed or self._discarded)
 
     def mean_ready(self, token: int, vector: Vector, ranges: list[tuple[int, int]]) -> None:
         if token != self._early_mean[0]:
@@ -108,7 +109,8 @@ class Replica:
         self._written_from = lo
 
     def discard(self) -> None:
-        """A forward pass leaves nothing behind here."""
+        """As in `GradientStream`, a draft that hooks have written to is of no use to the next gradient."""
+        self._discarded = self._pattern is not None
 
     def apply(self, vector: Vector, loss: float, token: int = 0) -> None:
         early_token, early, known = self._early_mean

@@ -31,6 +31,7 @@ BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
+MISSING_FROM = 3_000_000  # and from here on, most rounds have a miss, and faults are aimed at their phases
 
 
 @dataclass(frozen=True)
@@ -62,6 +63,8 @@ class Scenario:
     layers: int = 0  # in which the backward pass hands a gradient over; with 0 it all goes at the step
     rewrite_share: float = 0.0  # of the gradients: these change after their hooks
     threads: bool = False  # sums are done on other threads
+    late_share: float = 0.0  # of the gradients: these take about three times as long. See uneven_training.py
+    fetch_ahead_share: float = 0.0  # of the trainers
 
     @property
     def witnesses(self) -> int:
@@ -102,6 +105,9 @@ def draw(seed: int) -> Scenario:
     else:
         stagers = pick((1, 2, 2, 3, 3, 4, 4, 5, 6, 8))
         trainers = pick((1, 2, stagers, stagers, stagers, stagers + 2, 2 * stagers))
+    if seed >= MISSING_FROM and stagers <= 8:  # a round with fewer trainers waits for them all
+        stagers = pick((2, 3, 4, 4, 6))
+        trainers = max(5, stagers * pick((1, 2, 2, 3)))
     large = stagers > 8
     spread = large or random.random() < 0.7
     homes = tuple(n % stagers if spread else random.randrange(stagers) for n in range(trainers))
@@ -109,7 +115,7 @@ def draw(seed: int) -> Scenario:
     ranks = nodes + pick((0, 0, 1, 2))
     batch, replay_share = pick((4, 8, 16)), pick((0.0, 0.5, 0.5, 0.5))
     compute_s, step_s = pick((0.2, 0.4) if large else (0.03, 0.08, 0.15, 0.3)), pick((0.2, 0.5, 1.0))
-    load = 0.3 if calm else pick((0.5, 1.0, 3.0))
+    load = 0.3 if calm else pick((1.0, 1.5, 3.0) if seed >= MISSING_FROM else (0.5, 1.0, 3.0))
     intake = trainers * batch * (1 - replay_share) / (compute_s + 0.03)
     ending = pick(("stop", "finish") if calm else ("stop", "stop", "finish", "finish", "amid_faults"))
     weighted = not calm and random.random() < 0.2
@@ -169,8 +175,24 @@ def draw(seed: int) -> Scenario:
         rewrite_share=streaming((0.0, 0.0, 0.05, 0.5)),
         threads=streaming((False, True)),
     )
-    if seed < CUTTING_FROM:
+    if seed >= MISSING_FROM:
+        scenario = _with_misses(scenario, Random(f"missing {seed}"))
+        if calm:  # a lot has at least 2 samples, and misses halve the intake: the load must be light even so
+            light_s = scenario.lot_samples * ranks / (load * intake / 2)
+            scenario = dataclasses.replace(scenario, step_s=max(step_s, light_s))
+    if seed < CUTTING_FROM or (seed >= MISSING_FROM and seed % 4):  # ready-made samples are the ragged ones
         return scenario
     # A mesh goes in whole or not at all, so the ring must have room for a few.
     ring_bytes = max(scenario.ring_bytes, 64 * scenario.lot_samples)
     return dataclasses.replace(scenario, target_after=pick((0, 1, 1, 3)), ring_bytes=ring_bytes)
+
+
+def _with_misses(scenario: Scenario, random: Random) -> Scenario:
+    pick = random.choice
+    return dataclasses.replace(
+        scenario,
+        late_share=min(0.4, pick((2.5, 3.5)) / len(scenario.homes)),
+        fetch_ahead_share=pick((0.0, 0.3, 0.3, 1.0)),
+        layers=pick((2, 3, 5)),
+        slices=pick((2, 3, 7, 16)),
+    )

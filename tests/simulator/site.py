@@ -24,6 +24,7 @@ from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
 from tests.simulator.training import TrainingLoop
 from tests.simulator.truth import Truth
+from tests.simulator.uneven_training import UnevenLoop
 from tests.simulator.world import Process, World
 
 ASK_EVERY_S = 0.5
@@ -167,7 +168,8 @@ class Site:
         def find() -> tuple[str, Bytes] | None:
             return self._doors[post.machine] if post.process and post.process.awake else None
 
-        return TrainingLoop(process, self.scenario, self.truth, name, find)
+        loop = UnevenLoop if self.scenario.late_share else TrainingLoop
+        return loop(process, self.scenario, self.truth, name, find)
 
 
 class Client(Receiver):

@@ -5,7 +5,7 @@ import logging
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -13,6 +13,7 @@ from headrace.core.records import Phase
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End
+from tests.simulator.phases import watch_phases
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
@@ -43,7 +44,8 @@ def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | Non
             world.say(f"<- {end.peer.process.name} {message}")
 
     site.network.show = show if messages else None
-    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+    phases = watch_phases(site.truth, faults.in_phase) if scenario.late_share else nullcontext()
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world), phases:
         try:
             _play(site, faults, result)
             if scenario.resumed:
@@ -65,16 +67,19 @@ def simulate(seed: int, trace: bool = False, messages: tuple[float, float] | Non
     restores = sum(version.decision.restores is not None for version in truth.decided.values())
     result.counts.update(faults=faults.fired.total(), versions=len(truth.decided), restores=restores)
     result.counts.update(terms=truth.head.term, seconds=round(world.now), events=world.events)
+    missed = sum(version - 1 in truth.missed_on for version in truth.updates)
+    result.counts.update(truth.counts, rounds=len(truth.updates), rounds_with_a_miss=missed)
     return result
 
 
-def check_seeds(seeds: range, must_see: tuple[str, ...]) -> None:
+def check_seeds(seeds: range, must_see: tuple[str, ...]) -> Counter[str]:
     """Every promise holds in each, and between them they have some of every count in `must_see`."""
     results = [simulate(seed) for seed in seeds]
     broken = {result.seed: result.violations for result in results if result.violations}
     assert not broken, broken
     unseen = [key for key in must_see if not sum(result.counts[key] for result in results)]
     assert not unseen, f"these seeds have no {unseen}"
+    return sum((result.counts for result in results), Counter())
 
 
 def _play(site: Site, faults: Faults, result: Result) -> None:

@@ -13,7 +13,7 @@ from headrace.core.messages import Deal, MeanArrived, Message, Part, Slot
 from headrace.core.records import Phase
 from headrace.stager.trainers import NO_VERDICT
 from headrace.trainer.examiner import Examiner
-from headrace.trainer.follower import Follower
+from headrace.trainer.follower import Follower, Outcome
 from tests.simulator.model import Replica
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Exam, Truth
@@ -43,7 +43,10 @@ class TrainingLoop(Receiver):
         self._link: Link | None = None
         self._inbox: deque[tuple[Message, Bytes] | None] = deque()
         self._waiting: Callable[[], bool] | None = None  # tried after each message, until it gets on
+        self._read_up = False  # whether all that has come is read before each try
+        self.outcomes: list[Outcome] = []
         self._version, self._offers, self._wake_at = -1, 0, 0.0
+        self._began_on = -1  # the version that the present gradient is computed on
         self._meddled = False
         self.contributed_at = -1.0
         self.slowness = 1.0
@@ -59,14 +62,14 @@ class TrainingLoop(Receiver):
         self._inbox.append(None)
         self._read()
 
-    def _wait(self, until: Callable[[], bool]) -> None:
-        self._waiting = until
+    def _wait(self, until: Callable[[], bool], read_up: bool = False) -> None:
+        self._waiting, self._read_up = until, read_up
         self._read()
 
     def _read(self) -> None:
         """Before a batch everything that has come is read; in a step, only until the outcome is known."""
         while (until := self._waiting) and self._process.alive:
-            if not (self._inbox and until == self._try_to_begin):
+            if not (self._inbox and self._read_up):
                 self._waiting = None
                 if until():
                     return
@@ -117,13 +120,17 @@ class TrainingLoop(Receiver):
         if self.leaving:
             return self._leave()
         self.follower.want(self._scenario.batch)
-        self._wait(self._try_to_begin)
+        self._wait(self._try_to_begin, read_up=True)
+
+    def _exit_if_dismissed(self) -> bool:
+        if self.follower.dismissed:
+            self._process.finished = True
+            self._process.exit()
+        return self.follower.dismissed
 
     def _try_to_begin(self) -> bool:
         process, follower = self._process, self.follower
-        if follower.dismissed:
-            process.finished = True
-            process.exit()
+        if self._exit_if_dismissed():
             return True
         if (parts := follower.begin()) is None:
             return False
@@ -136,6 +143,8 @@ class TrainingLoop(Receiver):
     def _layer(self, parts: list[Part], work_s: float, number: int) -> None:
         """The last layer's gradient is left for the step to write."""
         layers = self._scenario.layers or 1
+        if number == 1:
+            self._began_on = self._version
 
         def done() -> None:
             if number == layers:
@@ -166,7 +175,7 @@ class TrainingLoop(Receiver):
             self.skipping = False
             self._truth.excuse("skipped", parts)
             self.follower.abandon(parts, "skipped")
-            return self._next_batch()
+            return self._stepped(None)
         self._offers += 1
         if self._process.random.random() < self._scenario.rewrite_share:
             self.replica.change_gradient()
@@ -186,10 +195,19 @@ class TrainingLoop(Receiver):
         if outcome.applied:
             self.contributed_at = self._process.now()
             self._truth.applied.append((self._process.world.now, self._process.name, self.replica.batch[1]))
+        else:
+            self._truth.missed_on.add(self._began_on)
+        self.outcomes.append(outcome)
+        self._stepped(outcome)
+        return True
+
+    def _stepped(self, outcome: Outcome | None) -> None:
+        """With no outcome, the batch was skipped."""
+        if outcome is None:
+            return self._next_batch()
         self.follower.user_code_ran()
         self._meddle("after")
         self._process.after(self._process.random.choice((0, 0, 0.002)), self._next_batch)
-        return True
 
     def _meddle(self, when: str) -> None:
         if self.meddling == when:

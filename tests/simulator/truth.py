@@ -3,7 +3,7 @@
 Whatever is wrong at the moment that it happens is raised from here. checks.py has the rest.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -59,6 +59,8 @@ class Truth:
         self.excuses: defaultdict[tuple[str, Lot], set[int]] = defaultdict(set)  # tickets, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
         self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
+        self.missed_on: set[int] = set()  # versions on which some gradient was computed in vain
+        self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.exams: list[Exam] = []
         self.initial: set[int] = set()
         self.steps: dict[int, Step] = {}  # by the state that resulted
