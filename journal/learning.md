@@ -57,3 +57,18 @@ perfect sampler at 600 steps (1.60 and 1.04, against 1.59 and 1.03 for that seed
 **Tied shards alone are a weak control.** When each shard keeps its own first third, every region is still seen, and
 the edge is only 1.2 times worse: past the limit of 1.15, but short of the 1.3 asked of a control. The one that we use
 never sees the edge, so it shows that the check can fail, not how fine it is. The row with no replay shows more of that.
+
+## A slow simulation
+
+The benchmark's second run offers a fifth of what the trainers could take: 30 steps for about 2,000 rounds, with the same stalls and the default
+[limit on reuse](slow-simulations.md), and no training on. Offline gets the same samples, shuffled anew for each epoch, with all eight batches in every round.
+It has as many rounds as the trainers had time for, so trainers that idle cannot shorten it.
+
+Before the system ran, a perfect online sampler in one process, with batches of 416, gave these ratios to offline over three seeds:
+
+| | Worst region | Largest of any region |
+|---|---|---|
+| Batches filled from the reservoir | 1.045, 1.028, 1.032 | 1.75, 1.66, 1.72 |
+| Trainers wait for fresh samples | 1.34, 1.40, 1.31 | 3.96, 5.65, 4.69 |
+
+So the limit of 1.15 can be met, and is not met without replay.

@@ -40,3 +40,12 @@ and a loop that fetches ahead needs `Exhausted` to step its last batches.
 Training on is the last part of `draining`, and not a phase of its own, so nothing that reads the ledger had to change. It is counted from the end of the
 drain, and its start is in the keeper's durable state. Batches are filled during such a drain too, or a loop that fetches ahead would be told that the stream is over.
 The deadline of a plain `stop` holds against the settings. A `stop` that itself asks to train on has that deadline only for the drain.
+
+## Results
+
+With a fifth of the load, trainers in the simulator compute for 0.925 of the time, against 0.20 with `max_replays = 0`.
+
+**`starved_busy_share` missed its target of 0.8 in its one run so far: 0.51**, over 30 s. Other work took 828 of the machine's 960 core-seconds
+in that window, at a load of about 100 on 32 cores. The time did not go in waiting for batches, which took 18 ms on average and 1 ms at the median, against 299 ms of computing.
+It went in `step`, 270 ms on average. Every sample was used, 99% of them within 1.4 steps, and 80% of what was trained on was replayed.
+The figure needs a run on a quiet machine before any other design is worth trying.

@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from benchmarks.learning.main import train_online, worst_ratio
+from benchmarks.learning.main import compare_slow, train_online, worst_ratio
 from benchmarks.learning.offline import TILES, Stream, fit, shuffled, tied_to_space
-from benchmarks.learning.roles import Experiment
+from benchmarks.learning.roles import Experiment, slowed
 from headrace.examples.turbulence.evaluate import score
 from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP, Plasma
 
@@ -49,3 +49,11 @@ def test_the_benchmark_overloads_the_real_system(tmp_path):
     _, conditions = train_online(experiment, tmp_path / "run")
     assert conditions["promises_held"]
     assert conditions["overload"] > 1.5
+
+
+def test_the_benchmarks_slow_simulation_loses_nothing_and_is_made_up_for_by_replay(tmp_path):
+    experiment = slowed(Experiment(steps=60, ranks=2, trainers=4, batch=256))
+    figures = compare_slow(experiment, tmp_path / "run")
+    assert figures["slow_promises_held"] and figures["slow_used_share"] == 1
+    uses = figures["slow_rounds"] * figures["slow_mean_batch"] / experiment.offered
+    assert uses > 3  # it is 2 if trainers wait for fresh samples
