@@ -5,6 +5,7 @@ a hundred numbers is summed in many slices, and five feeders make a relay tree w
 """
 
 import dataclasses
+import math
 from contextlib import ExitStack
 from dataclasses import dataclass
 from random import Random
@@ -178,8 +179,8 @@ def draw(seed: int) -> Scenario:
     if seed >= MISSING_FROM:
         scenario = _with_misses(scenario, Random(f"missing {seed}"))
         if calm:  # a lot has at least 2 samples, and misses halve the intake: the load must be light even so
-            light_s = scenario.lot_samples * ranks / (load * intake / 2)
-            scenario = dataclasses.replace(scenario, step_s=max(step_s, light_s))
+            excess = scenario.lot_samples * ranks / step_s / (load * intake / 2)
+            scenario = dataclasses.replace(scenario, batch=math.ceil(batch * excess))
     if seed < CUTTING_FROM or (seed >= MISSING_FROM and seed % 4):  # ready-made samples are the ragged ones
         return scenario
     # A mesh goes in whole or not at all, so the ring must have room for a few.

@@ -103,6 +103,18 @@ def a_replica_is_not_checked_after_user_code(patch):
     patch.setattr(Follower, "_check", lambda self, to_save=False: self._sound)
 
 
+@plant("P5", "weighted mean", first_seed=13)
+def a_replica_is_not_checked_before_its_offer(patch):
+    """Its hooks may have sent the gradient by then, so this check is all that keeps that out of a version."""
+
+    def finish_offer(original, self):
+        self._unchecked, unchecked = False, self._unchecked
+        original(self)
+        self._unchecked |= unchecked
+
+    wrap(patch, Follower, "_finish_offer", finish_offer)
+
+
 @plant("P3", "not decided")
 def a_swap_that_timed_out_is_taken_for_done(patch):
     def on_answer(original, self, revision):
