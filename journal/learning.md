@@ -72,3 +72,19 @@ Before the system ran, a perfect online sampler in one process, with batches of 
 | Trainers wait for fresh samples | 1.34, 1.40, 1.31 | 3.96, 5.65, 4.69 |
 
 So the limit of 1.15 can be met, and is not met without replay.
+
+**The real system missed it in its one run so far: 1.31** (seed 0, at a load of about 90 on 32 cores). It had 1,701 rounds, a load of 0.205, and used every sample.
+The overloaded run just before gave 1.149, with 15 for the control. Rounds were slow, so a stall missed fewer of them, batches were fuller,
+and the stream ended 300 rounds before the schedule did. We traced that with the sampler in one process (the edge's loss x1000; offline has 51.7):
+
+| | |
+|---|---|
+| The real run | 67.6 |
+| The sampler, ending near round 1,700 | 53.8 |
+| The same, and then 12 rounds of one trainer's batch alone | 65.1 |
+| Those 12 rounds after a finished schedule | 54.3 |
+| Those 12 rounds near round 1,700, and then 299 of training on | 52.6 |
+
+Our first guess, that the unfinished schedule was enough, was wrong. The likely cause is the drain's tail: only the trainers that stalled still have samples,
+so the last updates come from small batches, while the learning rate is still high. The real run's tail was not inspected.
+Two remedies are open: `train_on_versions`, as in the last row, and filling batches during a plain drain too. Neither has been run in this benchmark.
