@@ -57,3 +57,6 @@ A trainer that missed tends to miss again, since it starts the next round late, 
 time. So it sits out the rest of a round that is well under way, and starts the next one on time. One that starts on
 time and still misses, twice in a row, gets smaller batches. If that does not help either, because its cost does not depend on the
 batch, the keeper waits for it once in twelve rounds, so that it still contributes.
+
+The plan now comes before the gradients, and sitting out and shrinking work otherwise: see [streamed-round.md](streamed-round.md) and
+[finishing-together.md](finishing-together.md).
