@@ -9,6 +9,7 @@ import dataclasses
 import json
 import math
 import tempfile
+import zipfile
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -73,7 +74,11 @@ class Machine:
         return replace(record, **{name: getattr(record, name) - self.report.opens_at for name in moments})
 
 
-def read_claims(path: Path) -> Claims:
+def read_claims(records: Path) -> Claims:
+    """Those of the first keeper that had the whole ledger and the last checkpoint."""
+    whole = (path for path in sorted(records.glob("keeper-*.zip")) if zipfile.Path(path, "claims").exists())
+    if (path := next(whole, None)) is None:
+        raise SystemExit(f"No keeper in {records} could read the run: see the logs in their archives.")
     with ZipFile(path) as archive, archive.open("claims.npz") as arrays:
         claims = msgspec.msgpack.decode(archive.read("claims")) | dict(np.load(arrays))
     claims["reasons"] = Counter(claims["reasons"])
@@ -209,7 +214,7 @@ def judge(records: Path, destroyed: int) -> dict[str, Any]:
         sweeps=[sweep for machine in everyone for sweep in machine.sweeps],
         pss_bytes=0,
         starts={name: count for machine in everyone for name, count in machine.report.starts.items()},
-        claims=read_claims(records / "keeper-0.zip"),
+        claims=read_claims(records),
     )
     failed = list(absences(machines, workload, destroyed))
     if destroyed:

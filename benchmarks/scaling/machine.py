@@ -1,8 +1,8 @@
 """One machine of a scaling run: it starts its own processes, watches them, and packs up what they wrote.
 
 It has a desk and a run directory of its own, and hears from no other machine. The first keeper's machine
-also follows the run's status, and at the end reads the ledger, so that the ledger itself need not travel.
-Every machine draws the same victims for the workload's pauses, and pauses those that are its own.
+also follows the run's status. At the end every keeper's reads the ledger, so that the ledger itself need not
+travel. Every machine draws the same victims for the workload's pauses, and pauses those that are its own.
 """
 
 import argparse
@@ -27,6 +27,7 @@ from benchmarks.harness.watcher import Watcher
 from benchmarks.harness.workload import Workload
 from benchmarks.scaling import peer
 from benchmarks.scaling.peer import Command
+from headrace.ledger.source import MissingFile
 
 ROOT = Path(__file__).parents[2]
 ROLES = ("keeper", "simulation", "training")
@@ -177,7 +178,7 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
     closes_at, statuses, late = opens_at + workload.seconds, [], []
     if ours:
         write_settings(workload, desk.run, options.keepers)
-    if reads_ledger := (options.role, options.index) == ("keeper", 0):
+    if (options.role, options.index) == ("keeper", 0):
         threading.Thread(target=follow_status, args=(desk.run, opens_at, statuses), daemon=True).start()
         if workload.training.layers:
             threading.Thread(target=stop_early, args=(desk.run, closes_at), daemon=True).start()
@@ -211,6 +212,7 @@ def run_machine(workload: Workload, options: argparse.Namespace) -> dict[str, An
             archive.write(path, path.relative_to(desk.directory))
         for path in logs.iterdir():
             archive.writestr(f"logs/{path.name}", path.read_bytes()[-LOG_TAIL_BYTES:])
-        if reads_ledger:
-            pack_claims(archive, desk, workload)
+        if options.role == "keeper":
+            with suppress(MissingFile):  # only two of three keepers need have the last checkpoint
+                pack_claims(archive, desk, workload)
     return {"error": error}
