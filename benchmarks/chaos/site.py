@@ -164,12 +164,16 @@ class Site:
             argv = ["unshare", "--time", "--monotonic", str(7919 * self.nodes.index(node)), *argv]
         return argv if "network" in self.lacks else [*self.enter(node), *argv]
 
-    def cut(self, flows: Iterable[tuple[list[str], list[str]]]) -> str:
-        """Lose whatever the first nodes of each pair send to the second. Returns a name for `mend`."""
+    def cut(self, flows: Iterable[tuple[list[str], list[str]]], percent: int = 100) -> str:
+        """Lose so much of what the first nodes of each pair send to the second. Returns a name for `mend`."""
+        some = f"numgen random mod 100 < {percent}" if percent < 100 else ""
+        return self._add_rules(flows, f"{some} counter drop")
+
+    def _add_rules(self, flows: Iterable[tuple[list[str], list[str]]], action: str) -> str:
         self._cuts += 1
         name = f"cut{self._cuts}"
         rules = "".join(
-            f"ip saddr {self._set(senders)} ip daddr {self._set(receivers)} counter drop;"
+            f"ip saddr {self._set(senders)} ip daddr {self._set(receivers)} {action};"
             for senders, receivers in flows
         )
         sh(
@@ -201,6 +205,19 @@ class Site:
         finally:
             if slowed:
                 sh(*tc, "del", "dev", "eth0", "root")
+
+    @contextlib.contextmanager
+    def thinned(self, nodes: list[str], mbit_s: int) -> Iterator[None]:
+        """Cap these nodes' links both ways. Each end has one deep queue, which knows no priorities."""
+        bucket = ["root", "tbf", "rate", f"{mbit_s}mbit", "burst", "128kb", "latency", "750ms"]
+        ends = [end for node in nodes for end in ((self.enter(node), "eth0"), ([], node))]
+        for inside, device in ends:
+            sh(*inside, "tc", "qdisc", "add", "dev", device, *bucket)
+        try:
+            yield
+        finally:
+            for inside, device in ends:
+                sh(*inside, "tc", "qdisc", "del", "dev", device, "root")
 
     def skew(self, node: str, seconds: int) -> int:
         """Move a node's wall clock. Returns how often it has been read while wrong."""
