@@ -14,12 +14,14 @@ import numpy as np
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.host import NOTHING, Receiver
-from headrace.core.messages import Cargo, Message, all_messages
+from headrace.core.messages import Block, Cargo, Message, all_messages
 from tests.simulator.world import Broken, Process, World
 
 OPEN_S = 5.0
 KERNEL_BYTES = 16 << 10
 LOCAL_S = 5e-5
+RETRANSMIT_S, RESEND_SYN_S = 0.2, 1.0  # Linux's least timeouts
+TRICKLE_S = 0.05
 
 encode = msgspec.msgpack.Encoder().encode
 decode = msgspec.msgpack.Decoder(Union[tuple(all_messages())]).decode  # noqa: UP007
@@ -41,6 +43,8 @@ class Network:
         self.lossy = False  # whether closing a link may lose what it was given
         self.cuts: list[Cut] = []
         self.slow: dict[str, float] = {}  # by machine: the most that is added to each message
+        self.loss = 0.0  # the share of packets between machines that must be sent again
+        self.bytes_per_s: dict[str, float] = {}  # by machine: of each link that carries gradients or weights
         self.ambushes: dict[type[Message], Callable[[End], None]] = {}  # each sprung once, by a delivery
         self.show: Callable[[End, Message], None] | None = None
         self.stalled: list[End] = []
@@ -70,8 +74,22 @@ class Network:
             else:
                 near.go_down()
 
-        process.after(4 * self.delay_s(process.machine, machine), connect)
+        lost_s = self.retransmit_s(process.machine, machine, 2, RESEND_SYN_S)
+        process.after(4 * self.delay_s(process.machine, machine) + lost_s, connect)
         return near
+
+    def retransmit_s(self, source: str, target: str, packets: int, timeout_s: float) -> float:
+        """The time lost to so many packets that only a timeout recovers. It doubles with each in a row."""
+        lost_s = 0.0
+        for _ in range(packets if self.loss and source != target else 0):
+            wait_s = timeout_s
+            while self.world.random.random() < self.loss:
+                lost_s, wait_s = lost_s + wait_s, 2 * wait_s
+        return lost_s
+
+    def carry_s(self, source: str, target: str, nbytes: int) -> float:
+        rates = [self.bytes_per_s[end] for end in (source, target) if end in self.bytes_per_s]
+        return nbytes / min(rates) if rates and source != target else 0.0
 
     def delay_s(self, source: str, target: str) -> float:
         draw = self.world.random.random()
@@ -110,6 +128,7 @@ class End:
         self._held, self._held_turns, self.received = False, 0, 0
         self._placed: tuple[Cargo, Bytes] | None = None
         self._listener: Listener | None = None
+        self._trickles_until = self._stalls_until = 0.0  # of the payload that is arriving
 
     @property
     def backlog(self) -> int:
@@ -188,7 +207,11 @@ class End:
         network = self._network
         world, source, process = network.world, self.peer.process.machine, self.process
         for _ in range(turns):
-            self.due_at = max(self.due_at, world.now + network.delay_s(source, process.machine))
+            delay_s = network.delay_s(source, process.machine)
+            if network.loss:  # mostly, a later message shows the loss before the timeout does
+                timeout_s = RETRANSMIT_S * world.random.uniform(0.2, 1)
+                delay_s += network.retransmit_s(source, process.machine, 1, timeout_s)
+            self.due_at = max(self.due_at, world.now + delay_s)
             world.at(self.due_at, process, self.arrive)
 
     def arrive(self) -> None:
@@ -203,6 +226,9 @@ class End:
                 network.stalled.append(self)
             self.missed_turns += 1
             return
+        if (now := network.world.now) < self._stalls_until:
+            self.received += now < self._trickles_until
+            return network.world.at(min(self._stalls_until, now + TRICKLE_S), self.process, self.arrive)
         if (frame := self.frames[0]) is None:
             return self.go_down()
         body, parts, nbytes = frame
@@ -216,6 +242,10 @@ class End:
         elif isinstance(message := decode(body), Cargo):
             place = self.receiver.place(self, message, nbytes - len(body))
             self._placed = None if self.closed else (message, place)
+            if not isinstance(message, Block):
+                ends = self.peer.process.machine, self.process.machine
+                self._trickles_until = now + network.carry_s(*ends, len(place))
+                self._stalls_until = self._trickles_until + network.retransmit_s(*ends, 4, RETRANSMIT_S)
             return
         self.frames.popleft()
         self._nbytes -= nbytes

@@ -24,7 +24,10 @@ class Link(Protocol):
     """An authenticated connection: messages arrive intact and in order until it goes down."""
 
     receiver: "Receiver"  # may be replaced at any time; the next message goes to the new one
-    received: int  # grows as bytes arrive, also in the middle of a payload
+
+    @property
+    def received(self) -> int:
+        """Grows as bytes arrive, also in the middle of a payload."""
 
     @property
     def backlog(self) -> int:

@@ -20,6 +20,9 @@ log = logging.getLogger(__name__)
 
 SILENCE_S = 0.22
 STAGGER_S = 0.08
+# A busy machine delays a pulse by up to the first. Any more was the network, and may be several times longer
+# next time, since TCP doubles its timeout with each loss in a row.
+USUAL_DELAY_S, DELAY_MARGIN = 0.1, 8
 # An active keeper swaps the head at least twice in this time, so etcd shows that it is alive even to
 # a standby that cannot hear it.
 UNHEARD_SILENCE_S = 2.0
@@ -58,7 +61,9 @@ class Election:
         """Call often while standing by."""
         peers, now = self._peers, self._peers.clock()
         turn = (peers.index - peers.head.keeper - 1) % (len(peers.others) + 1)
-        silence_s = min(max(SILENCE_S, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S) + turn * STAGGER_S
+        network_s = DELAY_MARGIN * max(0.0, peers.longest_delay_s - USUAL_DELAY_S)
+        silence_s = min(max(SILENCE_S + network_s, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S)
+        silence_s += turn * STAGGER_S
         wanted = now - peers.active_heard_at > silence_s or self._better_placed
         if wanted and not self._busy and now - self._read_at > READ_EVERY_S:
             self._busy, self._read_at = True, now

@@ -10,6 +10,8 @@ from headrace.keeper.interfaces import Disk
 
 PULSE_S = 0.05
 FRESH_S = 1.0
+LONGEST_DELAY_S = 1.5  # a pulse that is later than this met a cut, which says nothing of the network's speed
+DELAY_HALF_LIFE_S = 30.0
 MAX_BACKLOG_BYTES = 64 << 10
 
 
@@ -26,6 +28,8 @@ class Peers(Receiver):
         self.confirmed = False  # it came from etcd or an active keeper, and not just from a disk
         self.active_heard_at = float("-inf")  # from the keeper that made that head
         self.longest_gap_s = 0.0  # between its pulses, of late
+        self.longest_delay_s = 0.0  # that the network has lately added to any keeper's pulse
+        self._last_pulses: dict[int, tuple[Link, float]] = {}  # how each came, and when it was sent
         self._heard_at: dict[int, float] = {}
         self._noted_by: dict[int, int] = {}
         self._resuming: dict[int, bool] = {}
@@ -60,6 +64,7 @@ class Peers(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if not isinstance(message, Pulse) or message.keeper not in self.others:
             return link.close()
+        self._time(link, message)
         now = self._heard_at[message.keeper] = self.clock()
         self._noted_by[message.keeper], self._resuming[message.keeper] = message.noted, message.resume
         if message.head.serial >= self.head.serial:
@@ -73,9 +78,19 @@ class Peers(Receiver):
     def on_down(self, link: Link) -> None:
         self._links = {peer: other for peer, other in self._links.items() if other is not link}
 
+    def _time(self, link: Link, pulse: Pulse) -> None:
+        """Neither the sender's pauses nor ours count, or each would make the next one cost more."""
+        last_link, sent_at = self._last_pulses.get(pulse.keeper, (None, 0.0))
+        self._last_pulses[pulse.keeper] = link, pulse.sent_at
+        if link is last_link:
+            awake_s = self.clock() - self._heard_at[pulse.keeper]
+            if (delay_s := awake_s - (pulse.sent_at - sent_at)) < LONGEST_DELAY_S:
+                self.longest_delay_s = max(self.longest_delay_s, delay_s)
+
     def _tick(self) -> None:
         self._host.after(PULSE_S, self._tick)
         self.clock()
+        self.longest_delay_s *= 0.5 ** (PULSE_S / DELAY_HALF_LIFE_S)
         for peer, address in self.others.items():
             if peer not in self._links:
                 self._links[peer] = self._host.dial(address, self)
@@ -83,7 +98,8 @@ class Peers(Receiver):
         self._pulse()
 
     def _pulse(self) -> None:
-        pulse = Pulse(self.index, self.active, self.head, _segments(self.noted), self.deaf, self.resume)
+        noted = _segments(self.noted)
+        pulse = Pulse(self.index, self.active, self.head, noted, self.deaf, self.resume, self._host.now())
         for link in self._links.values():
             if link.backlog < MAX_BACKLOG_BYTES:
                 link.send(pulse)

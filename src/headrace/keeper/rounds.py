@@ -19,6 +19,7 @@ from headrace.keeper.outcasts import Outcasts
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Scribe
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, Wake
+from headrace.protocol.majority import Majority
 from headrace.protocol.pacing import choose_batch_s
 from headrace.protocol.round import (
     Event,
@@ -31,10 +32,10 @@ from headrace.protocol.round import (
     Round,
     Surveyed,
 )
+from headrace.protocol.stalls import Stalls, gaps_in
 
 log = logging.getLogger(__name__)
 
-MIN_STUCK_S = 0.5
 LONGEST_BATCH_S = 1e6
 
 
@@ -62,9 +63,7 @@ class Rounds:
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._outcasts = Outcasts(host.random)
         self._history = History(scribe.head.term)
-        self._failures = 0
-        self._progress: tuple[int, int] = (0, 0)  # an attempt, and the slices that stagers had received
-        self._progress_at = 0.0
+        self._stalls = Stalls()
         self._wake_at = float("inf")
         self._recording = False
         self._open()
@@ -113,7 +112,7 @@ class Rounds:
             return False
         changed, planned = False, self._round.planned
         if planned and (self.frozen or self._is_doomed(planned)):
-            self._failures += 1
+            self._stalls.note_failure()
             changed = self._step(PlanFailed(), "frozen" if self.frozen else "a stager or a link failed")
         if self._round.can_be_rerouted(self._clock()) and self._refresh():
             self._step(PlanFailed(), "the routes changed")
@@ -138,6 +137,7 @@ class Rounds:
     def _open(self) -> None:
         grace_s, lost_after_s = self._config.training.grace_ms / 1000, self._config.run.lost_after_s
         self._round, self._recording = Round(self.version, self._history, grace_s, lost_after_s), False
+        self._majority = Majority()
         self.recorder.enter(self._round.phase.name)
 
     def _step(self, event: Event, why: str = "it lost a partial sum") -> bool:
@@ -180,6 +180,8 @@ class Rounds:
             return False
         if self._round.base != self.version:  # version 0 is made by its commit, and not by a round
             self._open()
+        if self._round.planned is None and self._majority.is_behind(roster.answering(), now):
+            return False
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = roster.silent()
         survey = Surveyed(
@@ -234,17 +236,11 @@ class Rounds:
         if self._round.phase is not Phase.SUMMING:  # until then, it may only be waiting for backward passes
             return False
         statuses, now = self.statuses(), self._clock()
-        if (progress := (planned.attempt, sum(status.pieces for status in statuses))) != self._progress:
-            self._progress, self._progress_at = progress, now
         patience_s = self._roster.patience_s + self._roster.beat_s
-        if now - self._progress_at < max(MIN_STUCK_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4):
+        if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
             return False
-        # Everybody answers, yet nothing moves: some link is cut. Later stages only wait for the first.
-        waiting = [s for s in statuses if s.attempt == planned.attempt and s.waiting[1]]
-        stage = min((status.waiting[0] for status in waiting), default=0)
-        gaps = [
-            (p, s.stager) for s in waiting if s.waiting[0] == stage for p in s.waiting[1] if p != s.stager
-        ]
+        # Everybody answers, yet nothing moves: some link is cut.
+        gaps = gaps_in(planned.attempt, statuses)
         shunned = self._outcasts.blame(gaps, set(planned.partials.values()), self.version, now)
         names = [seen.member.name for stager, seen in self._roster.seen.items() if stager in shunned]
         log.warning("Slices are not arriving; trying again without %s", ", ".join(names[:8]) or "anybody")
@@ -261,7 +257,8 @@ class Rounds:
         def decided() -> None:
             self.recorder.mark("swapped", base=decision.version - 1)
             self._pace(self._clock() - self.decided_at)
-            self.deciding, self.decided_at, self._failures = False, self._clock(), 0
+            self.deciding, self.decided_at = False, self._clock()
+            self._stalls.note_decision()
             self._open()
             self._refresh()
             done()

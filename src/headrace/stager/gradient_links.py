@@ -47,6 +47,10 @@ class GradientLinks(Receiver):
         for link in self._peers:
             link.cancel(keep)
 
+    def peer_of(self, link: Link) -> int:
+        """0 once it has gone."""
+        return self._peers.get(link, 0)
+
     def fence(self, link: Link) -> None:
         """Break a link, even in the middle of a frame. Both ends then send again what it may have lost."""
         if link in self._peers:
@@ -71,6 +75,7 @@ class GradientLinks(Receiver):
         self._quiet_since = {stager: self._quiet_since.get(stager, view.clock()) for stager in quiet}
         stale = {stager for stager, since in self._quiet_since.items() if view.clock() - since > STALE_S}
         for link, peer in list(self._peers.items()):
+            view.slices_from.look(link, peer)
             if (
                 link.backlog > limit
                 or peer in stale

@@ -76,6 +76,18 @@ class Reducer:
         """The latest attempt's, decided or not."""
         return self._results[max(self._results)] if self._results else None
 
+    def expects_update(self) -> bool:
+        """Whether the decided mean is still arriving, if only within a slice, so that a fetch would be waste."""
+        view = self._view
+        if self.machine.expects_update(view.clock()):
+            return True
+        decision = view.order.decision if view.order else None
+        if (result := self._results.get(decision.attempt) if decision else None) is None:
+            return False
+        stored = {lo for lo, _ in result.stored}
+        begun = [link for lo, (link, _) in list(result.placed.items()) if link and lo not in stored]
+        return any(self.links.peer_of(link) in view.slices_from.recent() for link in begun)
+
     def on_order(self) -> None:
         view = self._view
         assert view.order is not None

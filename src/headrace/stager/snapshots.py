@@ -118,6 +118,8 @@ class Joiner(Receiver):
         view, order = self._view, self._view.order
         if order is None:
             return
+        if self._link:
+            view.catch_up_from.look(self._link, self._donor)
         gone = self._donor in order.quiet and order.snapshot_donors.get(view.me) != self._donor
         if self._link and (gone or self._standstill.too_long()):
             self._timeout_s = min(2 * self._timeout_s, 600)  # the donor's steps may really be that long

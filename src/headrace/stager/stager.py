@@ -181,7 +181,7 @@ class Stager(Receiver):
     def _lacks(self) -> int:
         """The newest update is not lacking while its slices are still arriving."""
         lacks = self.trainers.lacks()
-        arriving = lacks == self.view.version and self._reducer.machine.expects_update(self.view.clock())
+        arriving = lacks == self.view.version and self._reducer.expects_update()
         return 0 if arriving else lacks
 
     def _changed(self) -> None:
@@ -199,6 +199,7 @@ class Stager(Receiver):
         self._peak_fill = max(self._peak_fill, fill)
         allreduce = self._reducer.machine
         attempt, update, share = allreduce.holding()
+        waiting = allreduce.waiting(view.clock())
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -223,7 +224,9 @@ class Stager(Receiver):
             update=update,
             share=share,
             pieces=allreduce.received,
-            waiting=allreduce.waiting(view.clock()),
+            waiting=waiting,
+            arriving=tuple(view.slices_from.recent()) if waiting[1] else (),
+            catching_up=bool(view.catch_up_from.recent()),
             log=self._log.newest_run,
             older=self._log.older,
             lacks=self._lacks(),

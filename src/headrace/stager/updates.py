@@ -83,6 +83,8 @@ class UpdateLog(Receiver):
         view, order, model = self._view, self._view.order, self._view.layout.model
         if order is None or model is None:
             return
+        if self._fetch:
+            view.catch_up_from.look(self._fetch, self._donor)
         # A donor that is only shunned is quiet too, but the keeper goes on naming it.
         gone = self._donor in order.quiet and order.update_donors.get(view.me) != self._donor
         if self._fetch and (gone or self._standstill.too_long()):
@@ -105,6 +107,7 @@ class UpdateLog(Receiver):
         model = self._view.layout.model
         if isinstance(message, LoggedUpdate) and model and len(payload) == model.nbytes:
             self._retry_at = 0.0
+            self._view.catch_up_from.note(self._donor)
             self.add(message.decision, payload.view(model.dtype))
         else:
             self._end_fetch()

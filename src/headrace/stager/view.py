@@ -10,6 +10,7 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer
 from headrace.core.messages import Hello, Lane, Order
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
+from headrace.stager.arrivals import Arrivals
 
 TICK_S = 0.1
 THREADS_FROM_BYTES = 512 << 10  # a smaller slice is sent or summed in less time than waking a thread takes
@@ -28,6 +29,8 @@ class View:
         self.host, self.memory, self.config, self.me = host, memory, config, me
         self.changed = changed  # call it when the keeper should hear of something before the next beat
         self.clock = AwakeClock(host, 2 * TICK_S)
+        self.slices_from = Arrivals(self.clock, 3 * TICK_S)
+        self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
         self.diary = Diary(me)
         self._node_bytes, self._models = node_bytes, Models()
         self.budget = divide_trainer_node(config, node_bytes, self._models)

@@ -26,6 +26,7 @@ from headrace.wire.handshake import MAX_SIGNED_BYTES, Handshake, Refused
 from headrace.wire.link_threads import LinkThreads
 from headrace.wire.logs import Complaints, log
 from headrace.wire.loop import Loop
+from headrace.wire.rate_caps import BULK_BYTES, Flow, RateCaps
 from headrace.wire.tls import Contexts, Stream
 
 TICK_S = 0.25
@@ -48,6 +49,10 @@ class Network:
     lost_after_s: float
     complain: Complaints = field(default_factory=Complaints)
     links: set["SocketLink"] = field(default_factory=set)
+    rate_caps: RateCaps = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.rate_caps = RateCaps(self.loop)
 
 
 class SocketLink:
@@ -58,7 +63,8 @@ class SocketLink:
         self.receiver = receiver
         self.peer = peer
         self.proved = self.closed = False
-        self.received = 0
+        self._received = 0
+        self._flow = Flow()
         self._network, self._loop = network, network.loop
         self._dials_with_tls = tls
         self._sock: Stream | None = None  # the socket itself, until a handshake has put it under TLS
@@ -85,11 +91,22 @@ class SocketLink:
     def backlog(self) -> int:
         return self._threads.backlog if self._threads else self._outbox.nbytes
 
+    @property
+    def received(self) -> int:
+        """A reading thread takes a whole payload in one system call, so only the kernel knows how far it is."""
+        if self._threads:
+            with suppress(OSError):
+                self._received = max(self._received, sockets.tcp_info(self._threads.sock).bytes_received)
+        return self._received
+
     def send(self, message: Message, *payload: Any) -> None:
         if self._sending and self._threads:
             self._threads.send(message, payload)
+            self._watch_rate()
         elif self._sending:
             self._outbox.add(message, payload)
+            if self._outbox.nbytes >= BULK_BYTES:
+                self._watch_rate()
             if not self.proved:
                 self._needs_secrecy |= not isinstance(message, NEED_NO_SECRECY)
             elif not self._awaits_room:
@@ -247,6 +264,8 @@ class SocketLink:
             self._inbox = Inbox()
         if self._tell_listener:
             self._tell_listener(self)
+        if self._outbox.nbytes >= BULK_BYTES:
+            self._watch_rate()
         if self._outbox.nbytes:
             self._write()
         self._read_on_soon()
@@ -269,6 +288,11 @@ class SocketLink:
             self._go_down("timed out")
 
     # Carrying frames.
+
+    def _watch_rate(self) -> None:
+        sock = self._threads.sock if self._threads else self._sock
+        if self.proved and sock is not None and sock.family != socket.AF_UNIX:
+            self._network.rate_caps.watch(sock, self._flow)
 
     def _write(self) -> None:
         if (sock := self._sock) is None:
@@ -318,7 +342,7 @@ class SocketLink:
                 return self._go_down(error)
             if not count:
                 return self._go_down("the peer hung up")
-            self.received += count
+            self._received += count
             self._deliver()
             allowance -= count
             if allowance <= 0:
@@ -364,7 +388,7 @@ class SocketLink:
 
     def _on_frame(self, message: Message, payload: Bytes) -> None:
         if not self.closed and not self._finishing:
-            self.received += 1 + len(payload)
+            self._received += 1 + len(payload)
             self.receiver.on_message(self, message, payload)
 
     def _on_threads_ended(self, failure: Exception | None) -> None:

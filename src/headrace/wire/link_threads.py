@@ -39,7 +39,7 @@ class LinkThreads:
         deliver: Callable[[Message, Bytes], None],
         ended: Callable[[Exception | None], None],
     ) -> None:
-        self._loop, self._sock, self._outbox = loop, sock, outbox
+        self._loop, self.sock, self._outbox = loop, sock, outbox
         self._place, self._deliver, self._ended = place, deliver, ended
         self._changed = threading.Condition(threading.Lock())
         self._queue: deque[tuple[Message, tuple[Any, ...], int]] = deque()
@@ -82,7 +82,7 @@ class LinkThreads:
             self._changed.notify()
             if self._running:
                 with suppress(OSError):
-                    self._sock.shutdown(socket.SHUT_RDWR)
+                    self.sock.shutdown(socket.SHUT_RDWR)
 
     def _run(self, work: Callable[[], None]) -> None:
         try:
@@ -91,7 +91,7 @@ class LinkThreads:
             with self._changed:
                 self._running -= 1
                 if not self._running:
-                    self._sock.close()
+                    self.sock.close()
 
     def _read(self, inbox: Inbox) -> None:
         failure: Exception | None = None
@@ -101,7 +101,7 @@ class LinkThreads:
                     self._room.acquire()
                     self._loop.post(partial(self._hand_on, *arrived))
                     del arrived  # so that its memory can take another payload
-                if self._stopped or not inbox.read(self._sock):
+                if self._stopped or not inbox.read(self.sock):
                     break
         except Exception as error:
             failure = error.with_traceback(None)  # the traceback would keep a payload's memory alive
@@ -115,13 +115,13 @@ class LinkThreads:
         outbox = self._outbox
         try:
             while outbox.nbytes or self._take_next():
-                outbox.write(self._sock)
-            self._sock.shutdown(socket.SHUT_WR)
+                outbox.write(self.sock)
+            self.sock.shutdown(socket.SHUT_WR)
         except OSError:
             outbox.clear()
             with self._changed, suppress(OSError):
                 self._queue, self._queued_bytes = deque(), 0
-                self._sock.shutdown(socket.SHUT_RDWR)  # the reader then finds the link down, and says so
+                self.sock.shutdown(socket.SHUT_RDWR)  # the reader then finds the link down, and says so
 
     def _take_next(self) -> bool:
         with self._changed:

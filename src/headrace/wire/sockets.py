@@ -14,6 +14,18 @@ from headrace.wire.tls import Stream
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
 LOCAL_BUFFER_BYTES = 4 << 20  # and this to net.core.wmem_max
 _LAST_DATA_SENT = struct.Struct("44xI")  # in struct tcp_info
+_TCP_INFO = struct.Struct("16xI4xI40xI48xQQ8xII")  # snd_mss, unacked, rtt, bytes_*, notsent_bytes, min_rtt
+# From Linux 6.15. By default a lost packet with none behind it is sent again only after 0.2 s.
+TCP_RTO_MIN_US, LEAST_RETRANSMIT_US = 45, 20_000
+
+
+class TcpInfo(NamedTuple):
+    in_flight: int  # bytes, about
+    unsent: int
+    bytes_acked: int
+    bytes_received: int
+    rtt_s: float
+    least_rtt_s: float
 
 
 class Endpoint(NamedTuple):
@@ -107,6 +119,8 @@ def tune(sock: socket.socket, lost_after_s: float) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, probe_s)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(give_up_s * 1000))
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, LEAST_RETRANSMIT_US)
     # BBR paces a link at the rate that it last saw, and ours are idle between bursts: it would now and then
     # spread a slice over 100 ms. Any user may choose Reno; Cubic may be barred.
     if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
@@ -119,6 +133,13 @@ def unanswered_s(sock: Stream) -> float:
     """The age of a TCP connection that we never wrote to, with its time in the listener's queue."""
     info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_SENT.size)
     return float(_LAST_DATA_SENT.unpack(info)[0] / 1000)
+
+
+def tcp_info(sock: Stream) -> TcpInfo:
+    """Raises OSError if the socket is closed, or is not TCP. What an old kernel does not tell is 0."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size).ljust(_TCP_INFO.size, b"\0")
+    segment, segments, rtt_us, acked, received, unsent, least_us = _TCP_INFO.unpack(info)
+    return TcpInfo(segment * segments, unsent, acked, received, rtt_us / 1e6, least_us / 1e6)
 
 
 def _new(family: socket.AddressFamily) -> socket.socket:

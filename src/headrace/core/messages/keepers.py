@@ -15,6 +15,7 @@ class Pulse(Message):
     noted: int  # the number of the last segment that the head on its disk names
     deaf: bool = False  # it is active, and has heard from no stager with a trainer for a while
     resume: bool = False  # it was told to open a closed run, and has not seen the run open yet
+    sent_at: float = 0.0  # by its own clock: tells a pulse that the network held up from one sent late
 
 
 class FileChunk(Cargo):

@@ -137,6 +137,9 @@ class Status(Message):
     stock: Amount = 0.0  # bytes of unseen samples that can be dealt
     intake: Amount = 0.0  # see stager/intake.py
     capacity: Amount = 0.0  # the bytes of a fill of 1, since nodes may differ in memory
+    # What is reaching it slowly.
+    arriving: tuple[int, ...] = ()  # while it is `waiting`: the peers whose slices are coming in all the same
+    catching_up: bool = False  # bytes of an update or a snapshot that it asked for have just arrived
 
 
 class Pages(Message):

@@ -1,0 +1,86 @@
+"""Tells a slow network from a cut one, so that the leader gives up an attempt only if waiting cannot help.
+
+An attempt *stands still* while no stager receives a whole slice. That is no proof of a cut. On a thin link a
+slice takes long, and on a lossy one TCP waits 0.2 s before it sends a packet again, then 0.4 s, and so on.
+So the limit is a multiple of the standstills that have lately ended by themselves, and it does not apply
+while bytes are arriving across the grid. Whatever one stager could have caused alone does not raise it: a
+single slow node is better left out than waited for, and a pause must not make the next one cost more.
+"""
+
+from collections import Counter, deque
+from typing import NamedTuple
+
+from headrace.core.messages import Status
+
+LEAST_LIMIT_S, LONGEST_LIMIT_S = 0.5, 4.0
+LONGEST_TRICKLE_S = 30.0  # a standstill ends here, even if bytes go on arriving
+MARGIN = 4  # the sum of TCP's timeouts grows at most threefold with one more loss in a row
+REMEMBERED_VERSIONS, MOST_REMEMBERED = 32, 64
+
+
+class _Standstill(NamedTuple):
+    seconds: float
+    suspects: set[int]  # each of these is at one end of every link that it waited for
+    version: int
+
+
+class Stalls:
+    def __init__(self) -> None:
+        self._progress = (0, 0)  # an attempt, and the slices that stagers had received
+        self._slice_at = self._moved_at = 0.0  # the last whole slice; and that, or the last bytes that count
+        self._gaps: list[tuple[int, int]] = []  # what the present standstill waits for
+        self._ended: deque[_Standstill] = deque(maxlen=MOST_REMEMBERED)  # by themselves
+        self._usual_s = 0.0  # the longest of those that no one stager explains
+        self._versions = 0
+        self._failures = 0  # in this round
+
+    def note_failure(self) -> None:
+        self._failures += 1
+
+    def note_decision(self) -> None:
+        self._failures, self._versions = 0, self._versions + 1
+        while self._ended and self._ended[0].version < self._versions - REMEMBERED_VERSIONS:
+            self._ended.popleft()
+            self._usual_s = _longest_unexplained_s(self._ended)
+
+    def is_stuck(self, attempt: int, statuses: list[Status], patience_s: float, now: float) -> bool:
+        """Ask often, while the attempt waits for nothing but the network."""
+        if (progress := (attempt, sum(status.pieces for status in statuses))) != self._progress:
+            if (
+                attempt == self._progress[0]
+                and self._gaps
+                and MARGIN * (now - self._slice_at) > LEAST_LIMIT_S
+            ):
+                suspects = set(self._gaps[0]).intersection(*self._gaps)
+                self._ended.append(_Standstill(now - self._slice_at, suspects, self._versions))
+                self._usual_s = _longest_unexplained_s(self._ended)
+            self._progress, self._slice_at, self._moved_at = progress, now, now
+        self._gaps = gaps_in(attempt, statuses)
+        if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(attempt, statuses):
+            self._moved_at = now
+        limit_s = max(LEAST_LIMIT_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4)
+        return now - self._moved_at >= max(limit_s, min(MARGIN * self._usual_s, LONGEST_LIMIT_S))
+
+
+def gaps_in(attempt: int, statuses: list[Status]) -> list[tuple[int, int]]:
+    """Who owes slices to whom, at the earliest stage that lacks any. Later stages only wait for that one."""
+    waiting = [status for status in statuses if status.attempt == attempt and status.waiting[1]]
+    stage = min((status.waiting[0] for status in waiting), default=0)
+    return [(p, s.stager) for s in waiting if s.waiting[0] == stage for p in s.waiting[1] if p != s.stager]
+
+
+def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
+    if not ended:
+        return 0.0
+    longest = max(ended, key=lambda each: each.seconds)
+    without = (max((e.seconds for e in ended if s not in e.suspects), default=0.0) for s in longest.suspects)
+    return min(without, default=longest.seconds)
+
+
+def _is_slow_everywhere(attempt: int, statuses: list[Status]) -> bool:
+    """Whether bytes are trickling on more links than those of a few slow stagers, who are better left out."""
+    links = [(peer, s.stager) for s in statuses if s.attempt == attempt for peer in s.arriving]
+    few = max(1, len(statuses) // 4) if len(statuses) > 2 else 0
+    for end, _ in Counter(end for link in links for end in link).most_common(few):
+        links = [link for link in links if end not in link]
+    return bool(links)
