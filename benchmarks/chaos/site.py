@@ -169,6 +169,10 @@ class Site:
         some = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         return self._add_rules(flows, f"{some} counter drop")
 
+    def count(self, flows: Iterable[tuple[list[str], list[str]]]) -> str:
+        """Have the router count what the first nodes of each pair send to the second, for `counted`."""
+        return self._add_rules(flows, "counter")
+
     def _add_rules(self, flows: Iterable[tuple[list[str], list[str]]], action: str) -> str:
         self._cuts += 1
         name = f"cut{self._cuts}"
@@ -189,10 +193,14 @@ class Site:
 
     def mend(self, name: str) -> int:
         """Returns how many packets were lost."""
-        items = json.loads(sh("nft", "-j", "list", "table", "ip", name))["nftables"]
+        lost = self.counted(name, "packets")
         sh("nft", "delete", "table", "ip", name)
+        return lost
+
+    def counted(self, name: str, unit: str) -> int:
+        items = json.loads(sh("nft", "-j", "list", "table", "ip", name))["nftables"]
         parts = [part for item in items for part in item.get("rule", {}).get("expr", [])]
-        return sum(part["counter"]["packets"] for part in parts if "counter" in part)
+        return sum(part["counter"][unit] for part in parts if "counter" in part)
 
     @contextlib.contextmanager
     def throttled(self, node: str) -> Iterator[None]:

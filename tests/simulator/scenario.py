@@ -66,6 +66,7 @@ class Scenario:
     threads: bool = False  # sums are done on other threads
     late_share: float = 0.0  # of the gradients: these take about three times as long. See uneven_training.py
     fetch_ahead_share: float = 0.0  # of the trainers
+    racks: int = 0  # node-N is in rack N modulo this; with 0, none is known
 
     @property
     def witnesses(self) -> int:

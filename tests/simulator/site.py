@@ -136,7 +136,9 @@ class Site:
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data
-        stager.start(process.machine, listen(stager, 512), listen(stager, 24))
+        racks = self.scenario.racks
+        rack = f"rack-{int(process.machine.removeprefix('node-')) % racks}" if racks else ""
+        stager.start(process.machine, listen(stager, 512), listen(stager, 24), rack)
         return stager
 
     def _feeder(self, process: Process) -> Feeder:

@@ -56,17 +56,17 @@ def test_one_thin_link_does_not_set_the_pace():
 
 
 def test_a_trainer_that_was_left_alone_waits_for_the_rest_to_catch_up():
-    """Alone it makes a dozen versions a second, and each link carries only two."""
+    """Alone it makes several versions a second, and a link carries an update in two seconds."""
     with training_on_six_nodes(0) as site:
         cuts = [(frozenset([node]), frozenset(NODES)) for node in NODES]
         site.network.cuts += cuts
-        site.world.run(10)
+        site.world.run(6)
         assert contributors(site, site.world.now - 1) == 1
-        site.network.bytes_per_s = dict.fromkeys(NODES, 2 * site.truth.spec.nbytes)
+        site.network.bytes_per_s = dict.fromkeys(NODES, site.truth.spec.nbytes / 2)
         for cut in cuts:
             site.network.mend(cut)
-        site.world.run(SECONDS)
-        assert contributors(site, site.world.now - SECONDS / 2) > 3
+        site.world.run(20)
+        assert contributors(site, site.world.now - 10) == 6
 
 
 def test_a_keeper_whose_pulses_are_held_up_is_not_replaced_again_and_again():

@@ -7,17 +7,21 @@ node sends about twice the model's size.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
+from operator import attrgetter
 from typing import Literal
 
 from msgspec import Struct
 
 from headrace.core.bounds import Name, Process
+from headrace.core.racks import gather_racks
 
 MIN_SLICE_BYTES = 128 << 10  # below this, a message costs more than its bytes
 MAX_SLICE_BYTES = 4 << 20  # above this, the stages of the sum no longer overlap
 GROWTH = 4  # of a large model's slices, from one turn of the grid to the next
+MOST_MOVED = 2  # of the other members, for each one that joins or is lost, unless a row comes or goes
 
 
 class Member(Struct, frozen=True, array_like=True, gc=False):
@@ -25,6 +29,7 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     name: Name
     address: Name  # for keepers and other stagers
     intake: Name  # for feeders; apart, so that their number can be capped
+    rack: Name = ""  # empty if it is not known
 
 
 class ModelSpec(Struct, frozen=True, array_like=True):
@@ -52,10 +57,28 @@ class Layout(Struct, frozen=True, array_like=True):
 def arrange(
     before: tuple[tuple[Member, ...], ...], members: Iterable[Member], group_size: int = 0
 ) -> tuple[tuple[Member, ...], ...]:
-    """Groups of nearly equal size, in which as many members as possible keep their place."""
+    """Groups of nearly equal size, in which as many members as possible keep their place.
+
+    As far as those sizes allow, a group is in one rack: see racks.py.
+    """
+    rows = _fill_rows(before, members, group_size)
+    racks = Counter(member.rack for row in rows for member in row)
+    if len(racks) > 1:
+        places = {member: (g, c) for g, row in enumerate(before) for c, member in enumerate(row)}
+        moving = {m for g, row in enumerate(rows) for c, m in enumerate(row) if places.get(m) != (g, c)}
+        racks.subtract(member.rack for member in places)  # a replacement in the same rack changes nothing
+        moved = len(moving.intersection(places)) if len(rows) == len(before) else 0
+        allowed = MOST_MOVED * sum(map(abs, racks.values()))
+        gather_racks(rows, attrgetter("rack"), moving, max(0, allowed - moved))
+    return tuple(map(tuple, rows))
+
+
+def _fill_rows(
+    before: tuple[tuple[Member, ...], ...], members: Iterable[Member], group_size: int
+) -> list[list[Member]]:
     present = {member.id: member for member in members}
     if not present:
-        return ()
+        return []
     size = group_size or max(4, round(math.sqrt(len(present) / 2)))
     count = -(-len(present) // size)
     rows = [list(row) for row in before]
@@ -72,8 +95,8 @@ def arrange(
         row += [None] * (length - len(row))
         overhang = [member for member in rows[g][length:] if member.id in present]
         places[g] = [kept or (present.pop(overhang.pop().id) if overhang else None) for kept in row]
-    movers = iter(present.values())
-    return tuple(tuple(kept or next(movers) for kept in row) for row in places)
+    movers = iter(sorted(present.values(), key=attrgetter("rack")))
+    return [[kept or next(movers) for kept in row] for row in places]
 
 
 @lru_cache(maxsize=4)

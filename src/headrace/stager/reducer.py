@@ -77,7 +77,7 @@ class Reducer:
         return self._results[max(self._results)] if self._results else None
 
     def expects_update(self) -> bool:
-        """Whether the decided mean is still arriving, if only within a slice, so that a fetch would be waste."""
+        """Whether the decided mean is still arriving, if only within a slice, and need not be fetched."""
         view = self._view
         if self.machine.expects_update(view.clock()):
             return True

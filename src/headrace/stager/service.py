@@ -11,7 +11,7 @@ from headrace.wire.host import RealHost, own_address
 from headrace.wire.logs import start_logging
 from headrace.wire.machine import node_bytes
 from headrace.wire.memory import Arena
-from headrace.wire.run import Run, node_name
+from headrace.wire.run import Run, node_name, rack_name
 from headrace.wire.settled import check_settled
 
 log = logging.getLogger(__name__)
@@ -43,7 +43,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
     address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)
     intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)
-    stager.start(node_name(node), address, intake)
+    stager.start(node_name(node), address, intake, rack_name())
     last_order = stager.view.order
 
     def in_touch() -> bool:

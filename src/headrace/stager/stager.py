@@ -70,9 +70,9 @@ class Stager(Receiver):
         self._page_at = 0.0
         self._peak_fill = self._overflow = 0.0
 
-    def start(self, name: str, address: str, intake: str) -> None:
+    def start(self, name: str, address: str, intake: str, rack: str = "") -> None:
         self._uplink: Uplink = Uplink(
-            self.view, Member(self.view.me, name, address, intake), self._obey, self._end
+            self.view, Member(self.view.me, name, address, intake, rack), self._obey, self._end
         )
         self._tick()
 

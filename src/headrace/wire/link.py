@@ -93,7 +93,7 @@ class SocketLink:
 
     @property
     def received(self) -> int:
-        """A reading thread takes a whole payload in one system call, so only the kernel knows how far it is."""
+        """A reading thread takes a whole payload in one system call, so the kernel is asked instead."""
         if self._threads:
             with suppress(OSError):
                 self._received = max(self._received, sockets.tcp_info(self._threads.sock).bytes_received)

@@ -74,6 +74,16 @@ def node_name(node: str | None = None) -> str:
     return node or os.environ.get("HEADRACE_NODE") or socket.gethostname()
 
 
+def rack_name() -> str:
+    """HEADRACE_RACK, or else the switches above this node in Slurm's topology. Empty if neither says."""
+    if (rack := os.environ.get("HEADRACE_RACK")) is None:
+        # Such as "core.leaf3.node17" and "switch.switch.node". A node's own name may have dots in it.
+        path = os.environ.get("SLURM_TOPOLOGY_ADDR", "").split(".")
+        pattern = os.environ.get("SLURM_TOPOLOGY_ADDR_PATTERN")
+        rack = ".".join(path[: pattern.count(".") if pattern else -1])
+    return rack[-200:]
+
+
 def create_secret(directory: Path) -> None:
     """Leaves an existing secret alone."""
     try:
