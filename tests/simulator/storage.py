@@ -21,6 +21,7 @@ class Consensus:
         self.network, self._size, self._on_swap = network, size, on_swap
         self.members: dict[str, Process] = {}
         self.troubles: list[float] = []  # for each spell of trouble, the share of calls that go wrong
+        self.sync_s = 0.0  # what its disks add to a swap
         self.revision = 0
         self.keys: dict[str, bytes] = {}
 
@@ -58,9 +59,9 @@ class Store:
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
     ) -> None:
-        self._call(lambda: self._consensus.swap(revision, puts, deletes), done)
+        self._call(lambda: self._consensus.swap(revision, puts, deletes), done, self._consensus.sync_s)
 
-    def _call(self, request: Callable[[], Any], done: Callable[[Any], None]) -> None:
+    def _call(self, request: Callable[[], Any], done: Callable[[Any], None], sync_s: float = 0.0) -> None:
         consensus, process, world = self._consensus, self._process, self._process.world
         random = world.random
 
@@ -78,7 +79,7 @@ class Store:
                 world.after(random.choice((0, random.uniform(0, 1), random.uniform(0, 5))), request)
             process.after(DEADLINE_S, lambda: done(None))
 
-        world.after(one_way_s(), arrive)
+        world.after(one_way_s() + sync_s, arrive)
 
 
 class Platter:

@@ -87,6 +87,7 @@ def test_a_run_that_cannot_learn_or_has_nobody_to_train_is_critical(tmp_path):
 
 
 CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})
+SHEDDING = replace(CALM, counts={"offered": 100, "used": 50, "dropped/keep_rate": 50, "versions": 50})
 
 
 @pytest.mark.parametrize(
@@ -101,6 +102,9 @@ CALM = Stretch(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchangi
             "ok",
             "the simulation: nothing shed and trainers idle 0% of the time, and replaying",
         ),
+        ({"lately": SHEDDING, "swap_s": 0.11, "sync_s": 0.1}, "warning", "the keepers' disk"),
+        ({"lately": SHEDDING, "swap_s": 0.11, "sync_s": 0.001}, "ok", "the bottleneck is training"),
+        ({"lately": SHEDDING, "swap_s": 0.02, "sync_s": 0.02}, "ok", "the bottleneck is training"),
         ({"commit_age_s": 200.0}, "warning", "checkpoint overdue"),
         (
             {"lately": replace(CALM, counts=CALM.counts | {"dropped/rolled_back": 9})},

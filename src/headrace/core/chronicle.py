@@ -166,6 +166,8 @@ class Scene(Struct):
     commit_age_s: float = 0.0
     congested: bool = False  # see Scribe
     sockets: dict[str, tuple[int, int]] = field(default_factory=dict)  # a role's busiest: now, and ever
+    swap_s: float = 0.0  # what etcd usually takes to decide a version
+    sync_s: float = 0.0  # and the active keeper's disk for one sync
 
 
 class SinceOpened(Struct, array_like=True):

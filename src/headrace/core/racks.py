@@ -1,8 +1,8 @@
 """Keeps rows within racks, since rows carry most of the gradients' bytes and nearly all dealt samples.
 
-The rows keep the lengths that they would have had anyway, so no stager has more to sum or more sockets. Members
-only exchange places, to make as many row-mates as possible share a rack. What is left of a rack once its whole
-rows are full shares a row with other such remainders, and nodes whose rack is unknown count as one rack.
+The rows keep the lengths that they would have had anyway, so no stager has more to sum or more sockets.
+Members only exchange places, to make as many row-mates as possible share a rack. What is left of a rack once
+its whole rows are full shares a row with other such remainders. Nodes of unknown rack count as one rack.
 """
 
 from collections import Counter

@@ -140,6 +140,7 @@ class Monitor:
             self._saved_at = now
         scene.commit_age_s = min(now - self._saved_at, scene.time - commit.time) if commit else 0.0
         scene.version_age_s, scene.congested = now - self._rounds.decided_at, self._scribe.congested
+        scene.swap_s, scene.sync_s = self._scribe.timing.swap_s, self._scribe.sync_s
         scene.model_bytes = books.layout.model.nbytes if books.layout.model else 0
         for role, count in {
             "keeper": self._host.sockets(),

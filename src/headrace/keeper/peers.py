@@ -1,6 +1,8 @@
 """Keepers keep each other posted: who is active, the newest head, and who has that head on disk."""
 
+from collections import deque
 from collections.abc import Callable
+from statistics import median
 
 from headrace.core.columns import Bytes
 from headrace.core.host import AwakeClock, Host, Link, Receiver
@@ -36,7 +38,13 @@ class Peers(Receiver):
         self._links: dict[int, Link] = {}
         self._waiting: list[tuple[int, Callable[[], None]]] = []
         self._noting = False
+        self._notes_s: deque[float] = deque(maxlen=9)
         self._tick()
+
+    @property
+    def sync_s(self) -> float:
+        """Noting a head takes two syncs: of the file, and of its directory."""
+        return median(self._notes_s or [0.0]) / 2
 
     def fresh(self) -> dict[int, str]:
         """The peers that are worth sending to."""
@@ -108,12 +116,13 @@ class Peers(Receiver):
         news = _segments(self.head) > _segments(self.noted) or self.head.archive != self.noted.archive
         if self._noting or not news:
             return
-        self._noting, head = True, self.head
+        self._noting, head, began = True, self.head, self._host.now()
 
         def written(ok: bool) -> None:
             self._noting = False
             if ok:
                 self.noted = head
+                self._notes_s.append(self._host.now() - began)
                 self._pulse()
                 self._release()
                 self._note()

@@ -38,6 +38,7 @@ from headrace.core.records import (
 )
 from headrace.keeper.interfaces import HEAD_KEY, Contents, Store
 from headrace.keeper.peers import Peers
+from headrace.keeper.swap_timing import SwapTiming
 from headrace.keeper.vault import Vault
 
 log = logging.getLogger(__name__)
@@ -85,6 +86,7 @@ class Scribe:
         self.published: Published | None = None
         self.swapped_at = host.now()
         self.stopped = False
+        self.timing = SwapTiming()
         self.filed_bytes = 0  # of this term's segments
         self.news: list[Entry] = []  # entered, and not yet taken by the monitor
         self._entries: list[Entry] = []
@@ -96,7 +98,7 @@ class Scribe:
         self._receipts_in = 0  # the segment that takes the last of them
         self._verdict: Change | None = None  # a version that waits for that segment
         self._changes: list[Change] = []
-        self._swapping = self._file_again = False
+        self._swapping = self._file_again = self._will_look_again = False
         self._filing = True
         self._publish(self._snapshot())
         for key in sorted(key for key in keys if key.startswith(VERSION_PREFIX)):
@@ -106,6 +108,11 @@ class Scribe:
     def congested(self) -> bool:
         """Segments are not getting written, so nothing more should pile up in etcd."""
         return self._unarchived >= MAX_UNARCHIVED_VERSIONS
+
+    @property
+    def sync_s(self) -> float:
+        """What one sync takes on this keeper's disk, which its etcd member shares."""
+        return self._peers.sync_s
 
     def enter(self, entry: Entry) -> None:
         self._entries.append(entry)
@@ -143,10 +150,12 @@ class Scribe:
             version = replace(version, bundles=[replace(bundle, receipt=b"") for bundle in version.bundles])
 
         def decided() -> None:
+            self.timing.note_decision(self._host.now())
             self._receipts_filed = set()
             self._archive(version)
             done()
 
+        self.timing.note_proposal(self._host.now())
         edit = partial(replace, decision=version.decision, state=state)
         self._verdict = Change(edit, decided, {_version_key(version): encode(version)})
         self._swap()
@@ -231,6 +240,15 @@ class Scribe:
         self._changes.append(change)
         self._swap()
 
+    def _look_again(self, delay_s: float) -> None:
+        def look() -> None:
+            self._will_look_again = False
+            self._swap()
+
+        if not self._will_look_again:
+            self._will_look_again = True
+            self._host.after(delay_s, look)
+
     def _swap(self) -> None:
         if self._verdict and self._stored >= self._receipts_in:
             # First in its swap: no other change's callback may announce a version that the books do not have.
@@ -238,6 +256,9 @@ class Scribe:
             self._verdict = None
         if self._swapping or not self._changes or self.stopped:
             return
+        began = self._host.now()
+        if wait_s := self.timing.wait_s(began):
+            return self._look_again(wait_s)
         self._swapping, changes, self._changes = True, self._changes, []
         head = replace(self.head, serial=self.head.serial + 1)
         for change in changes:
@@ -253,6 +274,7 @@ class Scribe:
             if not revision:
                 return self._resign()
             self.head, self._revision, self.swapped_at = head, revision, self._host.now()
+            self.timing.note_swap(self.swapped_at - began)
             self._peers.learn(head)
             for change in changes:
                 change.done()

@@ -16,10 +16,11 @@ HUNGRY = 0.25  # of the trainers' time
 MOSTLY = 0.6  # of the trainers' time
 STRAGGLER = 1.5  # times the median batch
 HEAVY_MODEL_BYTES = MB  # below this a round is all latency, and fewer bytes gain nothing
+SLOW_SYNC_S = 0.01  # a local SSD takes about a millisecond
 LEAST_EVIDENCE_S, LEAST_STEPS = 2.0, 2.0
 
 # With these the run loses samples that its trainers have time for.
-WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler")
+WASTEFUL = ("copying", "ring", "network", "buffers", "max_age", "straggler", "disk")
 
 
 def bottleneck(run: Situation) -> Finding | None:
@@ -114,6 +115,8 @@ def _why_starved(run: Situation, shed: float) -> Finding:
 def _why_busy(run: Situation, taken: float, evidence: str) -> Finding:
     shares, timed = run.time_shares, [cell for cell in run.trainers if cell["compute_ms"]]
     waiting = f"{evidence}, and trainers waiting for rounds {shares['exchanging']:.0%} of the time"
+    if disk := _slow_disk(run, evidence):
+        return disk
     # One that misses rounds holds nobody up. It is the slowest of those that are waited for that does.
     if shares["exchanging"] > HUNGRY and (punctual := [cell for cell in timed if cell["state"] != "late"]):
         slowest = max(punctual, key=lambda cell: cell["compute_ms"])
@@ -136,6 +139,20 @@ def _why_busy(run: Situation, taken: float, evidence: str) -> Finding:
         "training",
         f"{evidence}, and trainers computing {shares['computing']:.0%} of the time",
         f"add about {plural(more, 'trainer')} to use them all, or go on with a fair sample",
+    )
+
+
+def _slow_disk(run: Situation, evidence: str) -> Finding | None:
+    """Every version waits for a swap in etcd. The disk is blamed only if its own syncs account for that."""
+    scene = run.scene
+    share = min(1.0, run.count("versions") * scene.swap_s / (scene.lately.seconds or math.inf))
+    if run.finished or share <= HUNGRY or scene.sync_s < max(SLOW_SYNC_S, scene.swap_s / 4):
+        return None
+    return Finding(
+        "disk",
+        "the keepers' disk",
+        f"{evidence}, a sync taking {1000 * scene.sync_s:.0f} ms, and etcd {share:.0%} of each round",
+        "put the run directory on a disk that syncs faster, or use larger batches",
     )
 
 

@@ -2,7 +2,10 @@
 
 import json
 import os
+import tempfile
+import time
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -38,6 +41,36 @@ SETTINGS = {
     "PeerTLSInfo": {"SkipClientSANVerify": True},
 }
 
+SLOW_SYNC_S = 0.01
+
+
+def slow_disk_settings(sync_s: float) -> dict[str, object]:
+    """For a disk such as a shared file system's. No sync that makes a swap durable is left out.
+
+    A swap is durable once it is in etcd's log. The database is written later, by default ten times a second
+    and at each compaction, and that takes two more syncs during which no swap is applied. A leader also sends
+    no heartbeat while it syncs its log, so the others must wait longer before they replace it.
+    """
+    if sync_s < SLOW_SYNC_S:
+        return {}
+    return {
+        "backend-batch-interval": 5 * 10**9,  # ns
+        "auto-compaction-retention": "10s",
+        "election-timeout": min(max(200, round(10_000 * sync_s)), 2000),  # ms
+    }
+
+
+def time_a_sync(directory: Path) -> float:
+    """The least of a few, so that a busy moment does not count. 0 if the disk cannot be written."""
+    times_s = []
+    with suppress(OSError), tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+        for _ in range(3):
+            file.write(b"\0")
+            began = time.monotonic()
+            os.fdatasync(file)
+            times_s.append(time.monotonic() - began)
+    return min(times_s, default=0.0)
+
 
 def data_directory(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "etcd"
@@ -54,6 +87,7 @@ def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequ
     }
     settings = {
         **SETTINGS,
+        **slow_disk_settings(time_a_sync(run.keeper_directory(index))),
         **_places(run, index, joining, aliases),
         "client-transport-security": security,
         "peer-transport-security": security | {"skip-client-san-verification": True},  # its name from 3.6 on

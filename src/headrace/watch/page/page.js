@@ -4,7 +4,7 @@ const POLL_MS = 1000, CUT_OFF_MS = 5000, GIVE_UP_MS = 60000;
 const MOST_TILES = 16, MOST_NAMED = 4;
 const STAGES = [
   ["Simulation", "simulation"], ["Copying", "copying", "ring"], ["Network", "network"],
-  ["Buffers", "buffers", "max_age"], ["Training", "training", "straggler"], ["Gradient exchange", "exchange"],
+  ["Buffers", "buffers", "max_age"], ["Training", "training", "straggler"], ["Gradient exchange", "exchange", "disk"],
 ];
 const MARKS = { training: "", waiting: "", late: "!", catching_up: "↑", gone: "×", finished: "" };
 const REASONS = {
