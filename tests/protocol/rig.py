@@ -54,6 +54,7 @@ class Leader:
             follow=lambda _: None,
             quiet=lambda: set(self.silent),
             silent=lambda: set(self.silent),
+            answering=lambda: self.rounds.statuses(),
             patience_s=0.08,
             answer_s=0.001,
             beat_s=0.04,
