@@ -17,7 +17,7 @@ class Grid:
                 stager=n,
                 attempt=1,
                 pieces=self.pieces,
-                waiting=(0, [gap[0]] * (n == gap[1])),
+                waiting=(0, [peer for peer, to in (arriving or dict([gap])).items() if to == n]),
                 arriving=[peer for peer, to in (arriving or {}).items() if to == n],
             )
             for n in STAGERS

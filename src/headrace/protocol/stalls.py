@@ -56,7 +56,7 @@ class Stalls:
                 self._usual_s = _longest_unexplained_s(self._ended)
             self._progress, self._slice_at, self._moved_at = progress, now, now
         self._gaps = gaps_in(attempt, statuses)
-        if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(attempt, statuses):
+        if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(self._gaps, statuses):
             self._moved_at = now
         limit_s = max(LEAST_LIMIT_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4)
         return now - self._moved_at >= max(limit_s, min(MARGIN * self._usual_s, LONGEST_LIMIT_S))
@@ -77,9 +77,11 @@ def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
     return min(without, default=longest.seconds)
 
 
-def _is_slow_everywhere(attempt: int, statuses: list[Status]) -> bool:
-    """Whether bytes are trickling on more links than those of a few slow stagers, who are better left out."""
-    links = [(peer, s.stager) for s in statuses if s.attempt == attempt for peer in s.arriving]
+def _is_slow_everywhere(gaps: list[tuple[int, int]], statuses: list[Status]) -> bool:
+    """Whether bytes are trickling across more gaps than those of a few slow stagers, who can be left out."""
+    links = sorted(
+        {(peer, status.stager) for status in statuses for peer in status.arriving}.intersection(gaps)
+    )
     few = max(1, len(statuses) // 4) if len(statuses) > 2 else 0
     for end, _ in Counter(end for link in links for end in link).most_common(few):
         links = [link for link in links if end not in link]
