@@ -31,11 +31,12 @@ class Stalls:
         self._gaps: list[tuple[int, int]] = []  # what the present standstill waits for
         self._ended: deque[_Standstill] = deque(maxlen=MOST_REMEMBERED)  # by themselves
         self._usual_s = 0.0  # the longest of those that no one stager explains
+        self._one_slow_since = float("inf")
         self._versions = 0
         self._failures = 0  # in this round
 
     def note_failure(self) -> None:
-        self._failures += 1
+        self._failures, self._one_slow_since = self._failures + 1, float("inf")
 
     def note_decision(self) -> None:
         self._failures, self._versions = 0, self._versions + 1
@@ -56,7 +57,15 @@ class Stalls:
                 self._usual_s = _longest_unexplained_s(self._ended)
             self._progress, self._slice_at, self._moved_at = progress, now, now
         self._gaps = gaps_in(attempt, statuses)
-        if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(self._gaps, statuses):
+        trickling = _trickling(self._gaps, statuses)
+        if self._failures and not self._usual_s and _have_one_end(trickling):
+            # Leaving out one end of a slow link did not help, and the other is slow to several peers.
+            self._one_slow_since = min(self._one_slow_since, now)
+            if now - self._one_slow_since >= patience_s:
+                return True
+        else:
+            self._one_slow_since = float("inf")
+        if now - self._slice_at < LONGEST_TRICKLE_S and _is_slow_everywhere(trickling, len(statuses)):
             self._moved_at = now
         limit_s = max(LEAST_LIMIT_S, 3 * patience_s) * (1 + min(self._failures, 16) / 4)
         return now - self._moved_at >= max(limit_s, min(MARGIN * self._usual_s, LONGEST_LIMIT_S))
@@ -77,12 +86,19 @@ def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
     return min(without, default=longest.seconds)
 
 
-def _is_slow_everywhere(gaps: list[tuple[int, int]], statuses: list[Status]) -> bool:
-    """Whether bytes are trickling across more gaps than those of a few slow stagers, who can be left out."""
-    links = sorted(
-        {(peer, status.stager) for status in statuses for peer in status.arriving}.intersection(gaps)
-    )
-    few = max(1, len(statuses) // 4) if len(statuses) > 2 else 0
+def _trickling(gaps: list[tuple[int, int]], statuses: list[Status]) -> list[tuple[int, int]]:
+    """The gaps across which bytes are arriving."""
+    arriving = {(peer, status.stager) for status in statuses for peer in status.arriving}
+    return [gap for gap in gaps if gap in arriving]
+
+
+def _have_one_end(links: list[tuple[int, int]]) -> bool:
+    return bool(links) and len(set(links[0]).intersection(*links)) == 1
+
+
+def _is_slow_everywhere(links: list[tuple[int, int]], stagers: int) -> bool:
+    """Whether these slow links are more than those of a few stagers, who are better left out."""
+    few = max(1, stagers // 4) if stagers > 2 else 0
     for end, _ in Counter(end for link in links for end in link).most_common(few):
         links = [link for link in links if end not in link]
     return bool(links)
