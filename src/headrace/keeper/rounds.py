@@ -64,6 +64,8 @@ class Rounds:
         self._outcasts = Outcasts(host.random)
         self._history = History(scribe.head.term)
         self._stalls = Stalls()
+        self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
+        self._summing_since = 0.0
         self._wake_at = float("inf")
         self._recording = False
         self._open()
@@ -137,13 +139,16 @@ class Rounds:
     def _open(self) -> None:
         grace_s, lost_after_s = self._config.training.grace_ms / 1000, self._config.run.lost_after_s
         self._round, self._recording = Round(self.version, self._history, grace_s, lost_after_s), False
-        self._majority = Majority()
+        self._majority = Majority(min(self._summings_s))
         self.recorder.enter(self._round.phase.name)
 
     def _step(self, event: Event, why: str = "it lost a partial sum") -> bool:
         """True if the stagers must be told something at once. `why` is for the trace, if the plan goes."""
         broadcast, before = False, self._round.planned
-        effects = self._round.step(event, self._clock())
+        now = self._clock()
+        if self._round.phase is not Phase.SUMMING:
+            self._summing_since = now
+        effects = self._round.step(event, now)
         if self.recorder.on:
             self._trace(before, why)
         for effect in effects:
@@ -157,6 +162,7 @@ class Rounds:
                 case FileReceipts(partials):
                     self._file_receipts_soon(partials)
                 case Propose(decision, partials):
+                    self._summings_s.append(now - self._summing_since)
                     self._decide(decision, partials, 0, lambda: None)
         return broadcast
 
