@@ -67,4 +67,4 @@ therefore ended a put at 224 ms. That is kept, since a second such stall would o
 - Where a gap has two equal ends, the sound one may be shunned first. With 10% loss at one stager that made a gap of 4.9 s.
 - An owner whose slices keep trickling in is not shunned, so it sets the pace.
 - With 5% loss on every link, slices stall as if cut, and one trainer ended up training alone, before these changes and after.
-  The rest were back within 3 s of the loss ending, and no check failed.
+  The rest were back within 3 s of the loss ending, and no check failed. [slow-networks](slow-networks.md) takes this up.
