@@ -26,3 +26,5 @@ The mean has risen, though. While 32 nodes join, each moves 1.0 others where it 
 
 **Failure.** A lost rack now takes whole rows and leaves the others whole. I9 counts nodes: the two rows that hold a mean may share a rack. Requiring two
 racks would make every round wait for more than the quickest two rows, and losing the only holders undoes just one version ([bad-links](bad-links.md)). So I9 is unchanged.
+
+The ratio has been counted only from `Routes`. `python -m benchmarks networks --racks 4 --trainers 32 --conditions` takes it from the kernel, and has yet to be run at that size.

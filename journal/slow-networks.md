@@ -56,3 +56,4 @@ Real sockets behind that router's queue, on a busy machine, without and with lin
 - The first long delay still looks like a pause, so one takeover can happen. A transfer's first burst comes before its cap.
 - etcd's own sockets keep the 0.2 s timeout, and its election timeout is 0.2 s.
 - With loss, the usual version holds only about four of six trainers.
+- The whole-run figures above are simulated. `benchmarks networks` has run only at its smallest size, and what these changes do to a pause's cost has not been measured.
