@@ -22,6 +22,10 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
+- **On an overloaded machine such a cut stopped training for all of its 16 s:** see [chaos seed 14001](outside-checks.md#chaos-with-a-layered-model).
+- **If every trainer's loop fetches ahead, the last samples can be stranded.** The loops end before their last gradients' verdicts, and one that misses gives its samples back to
+  nobody. The run stays `draining` until a stop's patience ends. See [the simulator's finding](outside-checks.md#what-the-simulator-found).
+- **Over slow links, a node that was paused is now and then in no version until 4 or 5 rounds after it caught up,** against 3. See [the lock-out check](outside-checks.md#what-the-simulator-found).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 
 ## Finding a fixed one

@@ -41,6 +41,8 @@ mix over short windows, wrong arguments, and the refusal of an optimizer that is
 - **A periodic witness.** Keeping a few thousand coordinates of each version would cost about 12 KB a version and trainer,
   and would miss a fault in the others. Instead 120,000 coordinates repeat a pattern of 251: the trainer checks that the
   mean is still periodic, and records one period (1 KB), plus the worst one if it is not. One wrong coordinate shows.
+- **Updates without a hook.** A step hook would keep a trainer from reading the mean in place and from stepping ahead. In `observer/layered.py` the witnesses'
+  first beta is 0, so Adam's first moment is exactly the last gradient, and every trainer is a witness. Those that do have a hook confirm it at each step.
 - **No clocks in the checks.** "Resumes from the latest commit" seems to need an order between processes. It does not: a
   commit that was skipped is missing from the surviving history. So records from skewed machines can simply be pooled.
 - **Intent, then result.** A put or a step with no result may have happened or not. A version that every trainer died

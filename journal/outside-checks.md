@@ -875,3 +875,75 @@ The crashes say little about the trace. The bystander got a [needless range](#ne
 Of 178 puts whose sample was a list of 0.5 to 30 million numbers, in 16 forms, the longest took 408 ms. Of their 224 samples 186 were used, with exact bytes, dtype and shape,
 and 38 were dropped as `deadline`, in receipt and ledger alike. Another 25 steps had many fields, up to 1,500 kinds, or up to 20 million short samples. The longest took 474 ms;
 only their times and totals were checked. A flat list, such as `[1.0, 2.0, 3.0]`, raises `ValueError`, although api.md said that lists of numbers work. It now says that a sample may be one.
+
+## The thirteenth round: the streamed round, at commit b8ffa76
+
+By somebody who had written none of the changes since 283ceb9, but who did read `src/`. The machine was shared and overloaded: 60 to 140 runnable
+processes on the 18 cores that these runs had. No soak was run, and nothing on separate machines. To repeat it:
+
+```
+python -m tests.simulator --seeds 3000000:3002000 --jobs 28
+python -m benchmarks chaos --layered --seed N
+pytest -rx tests/simulator/test_lockout.py tests/simulator/test_misses.py tests/observer/test_layered.py
+```
+
+### The simulator, with a miss in most rounds
+
+In seeds 0 to 47 only 5% of rounds had a miss, and no loop fetched ahead. From seed 3,000,000 a run has at least five trainers, often several to a node. Each put's samples
+have a cost of their own, some gradients take three times as long or start late, and half the trainers have a limit in bytes. Some loops hold up to four batches,
+step them out of order, and fetch between the backward pass and the step. Half or more of the faults wait for a phase of the round, and then pause or crash the
+process that is in it, the leader, a stager, a trainer or a node. A round *has a miss* if some gradient that was computed on its base version was not applied.
+
+1,928 seeds of the first 2,000 were run at b8ffa76, before time ran out. They had 30,366 faults and 104,642 rounds, of which 60% had a miss.
+209,719 gradients were computed with other batches outstanding, and 11,900 were overtaken by an update.
+Failed: 3000080, 3001820. Seed 3000080 is explained below, and all 100 calm seeds of the range passed after its cure.
+
+| Strikes while | forming | streaming | collecting | cutting off | summing | deciding | spreading | fetching |
+|---|---|---|---|---|---|---|---|---|
+| Pauses | 759 | 776 | 674 | 454 | 698 | 627 | 474 | 241 |
+| Crashes | 728 | 757 | 709 | 390 | 641 | 642 | 493 | 253 |
+
+### What the simulator found
+
+`test_lockout.py` pauses one trainer, or its node, for 0.4 to 4.3 rounds from five points of a round, with an exchange shorter than the compute and one that is longer.
+No trainer may miss more than twice in a row, and each must be in a version within 3 rounds of catching up. **At first the long exchange gave 21 violations in 80 pauses, with streaks of 5.**
+
+| Finding | What came of it |
+|---|---|
+| A trainer that was told of a miss began again at once, on a version that its stager knew to be outdated but had no update for yet. Each such gradient made it late for the next. | Mended: the verdict names the newest version. |
+| So did one that was sent a `StartBy` for a later version than it held | Mended: it waits for that version. |
+| A node whose offer was held up on its way to the leader was left out three times running | Mended: after two misses it is awaited as long as any round waits, if it began in time. |
+| **With 20 ms links, a node that was paused can be in no version until 4 or 5 rounds after it caught up:** in 3 pauses of 160. The round that is under way as it wakes has left it out, so it must fetch that update, and in the trace it began nothing for two more rounds. | **Open.** The test reports it as an expected failure, for those two cases and that bound alone. |
+| **If every loop fetches ahead, the run does not drain** (3 of the first 32 seeds). Such a loop ends before its last verdicts, so a gradient that misses gives its samples back to nobody. They are reported as `run_ended` once a stop's patience is over. | **Open.** The simulated loop now enters `batches` again, and [api.md](../docs/api.md#in-the-training-loop) advises that. |
+
+Two calm seeds failed because the new scenarios were wrong, and the scenarios were changed; no check was. In 3000380 the load was not light: the least size of a put already exceeded
+what the trainers could take. The first cure, longer steps, left 3000080 with four held-out steps and too few samples for a version in 12 s. Calm runs now get larger batches instead, and no limit in bytes.
+
+### Chaos with a layered model
+
+`--layered` has 8 MB in six layers, so slices average 550 KB or more and are summed on threads. Six trainers are on four nodes. They step with a hook, with the mean in place, or ahead;
+and they make a gradient plainly, in two or three passes, or with wrong values that they correct after `backward`. A third of the faults are aimed between two layers of a backward pass.
+`tests/observer/test_layered.py` plants a stale gradient and a wrongly stepped shadow, and both are found. The first three seeds ran together, on d1034a1, at a load of 120 to 140.
+
+| Seed | Wire | Faults | Versions | P1 to P5 | Longest block, ms (raw) | Longest recovery, s |
+|---|---|---|---|---|---|---|
+| 14001 | float32 | 28 | 474 | held | 19 (2,023) | **17.2** |
+| 14003 | float32 | 14 | 259 | held, but **the run was given up as stuck** | 34 (289) | **21.0** |
+| 14005 | bfloat16 | 28 | 481 | held | 23 (230) | 9.2 |
+| 14007, on b8ffa76, at a load of 60 to 100 | float32 | 28 | 613 | held | 37 (219) | **12.8** |
+
+- **14003** waited 90 s for six new trainers to contribute. They took 23 to 79 s to import PyTorch and build their models, and had a snapshot 8 to 13 s after that. Versions kept coming. The 21 s followed a kill of everything, as did 14007's 12.8.
+- **14001 made no version while half the stagers could not send to the rest.** The leader's first guesses at whom to leave out mixed the two sides, and each guess took about 5 s, since its patience grows with the load. In 14007 the same cut cost 2.5 s.
+
+### The tests changed since 283ceb9, read by somebody else
+
+| Change | Finding |
+|---|---|
+| The soak's rule for etcd counts what Go holds (9068631) | As strict. The allowance is the same, resident memory is still a floor, and the planted leak was found again. If a member stops answering for its metrics, its last figure stands, and a leak shows only once resident memory passes that. No whole soak has run under it. |
+| The replay and bit-flip tests switch off the binding to addresses (2b14d31) | As strict, and needed: the proxy would otherwise be refused before anything was tried. With constant nonces planted, the replay test fails for both kinds of link. Every bit is still flipped on a plain link; under TLS, every ninth byte of a payload. |
+| etcd's doorman is gone (7fa716b, 65944cb) | **Weaker, as the system is.** Nothing now bounds the connections that strangers hold to etcd, so that assertion is gone, and the tests ask only for a warning and for swaps to go on beside 200. It is under [what is not promised](../docs/guarantees.md#what-is-not-promised). |
+| An open range for any rank (8836dcc) | Stricter for a rank that was never heard of, which lost its excuse. A run with undeclared ranks now always has that range, even with no fault, so the tests accept it there; with declared ranks they refuse it. An open sample still needs a cause. |
+| A stop in `test_verbs`, and a Slurm job with no samples now fails (7b09866) | As strict. Both follow from the new exits, and the Slurm test still asserts that the simulation finished, and started once. |
+| `LOCAL_RANK` in the Slurm test (caa31be) | As strict, of another contract: each trainer now sees every GPU and must pick its own. One that does not gets GPU 0 and a warning. |
+| The simulator's streamed gradients (fbc9082) | As strict: a superseded gradient in any update is a violation. A gradient's state is now taken at its first write, so a plant was added that skips only the check before the offer, and it is found. The model did not void a draft whose gradient was discarded, as the real one does; it now does. |
+| `test_cuts` tries up to eight seeds for its moment | As strict where the cut hits, and it fails if none does. |

@@ -6,7 +6,8 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 ## The present state
 
 At 432a5b3, in [the twelfth round](outside-checks.md#the-twelfth-round-at-commit-432a5b3), **P2 to P5 held in every run of the observer, and every gauge was flat in its two soaks. P1's bound failed in two runs of fifteen.**
-These are left open:
+The round has since been rewritten. [The thirteenth check](outside-checks.md#the-thirteenth-round-the-streamed-round-at-commit-b8ffa76) found no violation of P1 to P5 in it, on an overloaded machine and with no soak.
+It did find [lock-outs and stranded samples](outside-checks.md#what-the-simulator-found), and [slow recoveries](outside-checks.md#chaos-with-a-layered-model). From before, these are left open:
 
 | What | Seen |
 |---|---|
@@ -94,6 +95,25 @@ that ignores strides in a real run. It plants twelve more defects in a real run'
 | It lasts: restarts, the end of a job, status and a fate cost the same after a day | Not checked | The `ledger` benchmark, at one minute and ten; [compaction](compaction.md) |
 | It recovers with restarts alone | New versions after each fault, and every trainer contributes in the end | chaos, soak, machines |
 | Every connection proves the secret; nothing is unpickled | Not checked | Tests: `hostile/` |
+| Closed to strangers: no relay or borrowed port gives a model, a sample or a command; `tls = "all"` covers packets | Not checked | Tests: `hostile/test_relay`, `hostile/test_other_user`, `wire/test_hostile`. Strangers can still [use up etcd's descriptors](outside-checks.md#the-tests-changed-since-283ceb9-read-by-somebody-else). |
+| Honest success: exit 0 needs a simulation that ended well and an applied gradient; a `step` with no gradient or an ambiguous batch raises; `stop` has a deadline | Not checked | Tests: `cli/test_endings`, `slurm/test_jobs`, `system/test_outstanding` |
+
+## The streamed round
+
+"Layered" is `python -m benchmarks chaos --layered`, and "seeds" the simulator's from 3,000,000: see [the thirteenth round](outside-checks.md#the-thirteenth-round-the-streamed-round-at-commit-b8ffa76).
+
+| Promise | Check | Evidence |
+|---|---|---|
+| What is summed is `.grad` as it stands at `step` | Loops accumulate, or give their hooks wrong values and correct them; only the final pattern may be in a version | layered, seeds. Shared or unused parameters, a scaler and `torch.compile`: tests only, `trainer/test_streaming` |
+| Stepping ahead, or with the mean in place, gives the same bits as a plain step | All three are in one run, and each trainer's weights, optimizer and update are hashed at every version | layered |
+| A node's trainers are summed there, and each is whole and rightly weighted | The witnesses, in every layer | layered, seeds |
+| I1 to I9 of [the protocol](../docs/protocol.md#invariants), through pauses and crashes in every phase | P2 to P5 | seeds, layered; tests: `model/` |
+| I10 Memory is not used again too soon | The simulator spoils freed memory | seeds; `simulator/test_late_copies`. Not on a GPU. |
+| I11 No lock-out: at most 2 misses in a row, and back within 3 rounds of catching up | Scripted pauses, with a short and a long exchange | `simulator/test_lockout`. [**The second bound is missed**](outside-checks.md#what-the-simulator-found) after 3 pauses of a node in 160, over slow links. |
+| Up to four batches may be outstanding, and a gradient that an update overtook misses | The weights at the forward pass against those at the step | seeds; tests: `system/test_outstanding`. [The last samples can be stranded.](outside-checks.md#what-the-simulator-found) |
+| A batch keeps to `max_bytes` | Every batch is measured | seeds |
+| `chance` is each sample's true probability; training on after the stream; the copies of the model on a node | Not checked | Tests and benchmarks: `stager/test_buffer`, `system/test_training_on`, `step` |
+| The ring uses release and acquire order on ARM | Not checked, and never run on such hardware | Tests, under qemu-user |
 
 ## The ways in and out
 
@@ -170,3 +190,4 @@ Each was made by somebody new, who had not read the code.
 | [Tenth](outside-checks.md#the-tenth-round-at-commit-3501414) | 3501414 | [Soak 9002](outside-checks.md#seed-9002-failed), on etcd's memory; [the `overload` benchmark](outside-checks.md#overload-failed) | [The memory](high-water-marks.md#the-cure) was mended, and [the first seconds](first-seconds.md) in part |
 | [Eleventh](outside-checks.md#the-eleventh-round-at-commit-c02ffbe) | c02ffbe | [`overload`](outside-checks.md#overload-missed-on-bias), on the trainers' bias; [two aimed kills](outside-checks.md#sixty-more-aimed-kills), in an excepted case; one chaos seed missed a target | Left open |
 | [Twelfth](outside-checks.md#the-twelfth-round-at-commit-432a5b3) | 432a5b3 | [Chaos seeds 12008 and 12009](outside-checks.md#seeds-12008-and-12009-failed), on P1's bound, as the machine was suspended | Left open |
+| [Thirteenth](outside-checks.md#the-thirteenth-round-the-streamed-round-at-commit-b8ffa76) | b8ffa76 | [Lock-outs, and a run that did not drain](outside-checks.md#what-the-simulator-found); [chaos seed 14003 was stuck, and 14001 slow to recover](outside-checks.md#chaos-with-a-layered-model) | Three causes of lock-out were mended; the rest is open |

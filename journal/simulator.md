@@ -17,6 +17,9 @@ within 10 s; every trainer must contribute, every rank be staged and a commit be
 stopped, must drain, close and leave no process behind. Some runs are stopped amid the faults, and some are resumed and
 go through it all again. Every 20th seed has a light load and no faults, every 50th up to 64 trainers, every 1,000th 512.
 
+Seeds from 3,000,000 are for the streamed round: see [outside-checks.md](outside-checks.md#the-simulator-with-a-miss-in-most-rounds). The last line
+of a run counts the pauses and crashes in each phase, and gives the share of rounds with a miss.
+
 | Option | Chosen | Why |
 |---|---|---|
 | Real sizes, or scaled constants | Scaled | A vector of 100 numbers is summed in up to 16 slices, and five feeders make a deep relay tree |
