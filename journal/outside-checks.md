@@ -897,6 +897,8 @@ process that is in it, the leader, a stager, a trainer or a node. A round *has a
 1,928 seeds of the first 2,000 were run at b8ffa76, before time ran out. They had 30,366 faults and 104,642 rounds, of which 60% had a miss.
 209,719 gradients were computed with other batches outstanding, and 11,900 were overtaken by an update.
 Failed: 3000080, 3001820. Seed 3000080 is explained below, and all 100 calm seeds of the range passed after its cure.
+**In 3001820** a slow trainer's score for the last version came after the close, and the run was then resumed. The guarantees allow that loss, but the check of held-out
+scores excuses only the last close's version. The check was left as it is, so it can raise this false alarm in a calm run that is resumed.
 
 | Strikes while | forming | streaming | collecting | cutting off | summing | deciding | spreading | fetching |
 |---|---|---|---|---|---|---|---|---|
