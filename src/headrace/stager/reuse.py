@@ -14,11 +14,16 @@ from headrace.stager.buffer import Draw, ReplayBuffer
 from headrace.stager.seat import Seat
 from headrace.stager.view import View
 
+# Without replays, the last versions of a drain would come from one or two trainers, and be noisier than the
+# rest. With no end to them, rounds of replays would outrun a slow trainer that holds the last fresh samples.
+DRAIN_VERSIONS = 24
+
 
 class Reuse:
     def __init__(self, view: View, buffer: ReplayBuffer, batcher: Batcher) -> None:
         self._view, self._buffer, self._batcher = view, buffer, batcher
         self._allowance = 0.0
+        self._had_fresh_at = 0  # the last version at which fresh samples were here, or could still come
         self._credited = 0  # the fresh samples that have added to it
 
     def may_fill(self, seat: Seat) -> bool:
@@ -31,9 +36,12 @@ class Reuse:
         order, buffer, size = self._view.order, self._buffer, self._batcher.usual_size(seat)
         if order is None or not buffer.seen or buffer.seen + buffer.ready < min(2, size):
             return False
-        if order.last_samples:
-            # In a plain drain, rounds of replays would only outrun the slow trainers that hold the rest.
-            return order.trains_on
+        if order.last_samples and order.trains_on:
+            return True
+        if not order.last_samples or buffer.ready:
+            self._had_fresh_at = self._view.version
+        elif self._view.version > self._had_fresh_at + DRAIN_VERSIONS:
+            return False
         return self._balance() >= min(size - buffer.ready, buffer.seen)
 
     def charge(self, draws: list[Draw]) -> None:
