@@ -36,3 +36,47 @@ its last bits can differ. A row with a number beyond 63 bits is now a flaw that 
 
 A launcher needs to know which ranks ended and which trainers trained. The keeper's books now keep that, and the closed head carries it.
 
+## Figures
+
+Single runs at commit 16208da, on 18 cores of an EPYC that other work had **oversubscribed, mostly about four times** (load 30 to 120).
+CPU-seconds are inflated by that too. The build of ten minutes was too slow there, so it was stopped at 400 s and that ledger closed.
+All of this should be measured again on a quiet machine.
+
+| | Target | 60 s | 400 s | |
+|---|---|---|---|---|
+| `audit_speed` | ≥ 4 | 1.8, with 45 CPU-s | 4.2, with 337 CPU-s | Met at 400 s; **missed** at 60 s, where it got 1.4 cores |
+| `audit_peak_gb` | ≤ 8, and within 1.5 times | 1.38 | 1.45 | Met |
+| `fate_s`, for the first, middle and last step | ≤ 2 | 3.5, 3.5, 4.8 | 2.4, 2.4, 2.3 | **Missed**, though it does not grow |
+| `restart_read_mb` | ≤ 100 | 17 | 17 | Met. With no mark, 168. |
+| `shrunk_gb_h` | ≤ 5 | 0.58 | Not measured | Met |
+| The archive with all detail, GB an hour | | 10 | 10 | The segments were 51 |
+| The export of spans | | 1.8 times real time, in 1.3 GB | Not measured | |
+
+- `restart_read_mb` is of the keeper's copy of the ledger alone, on a run that has closed. Nearly all of it is the scrubber's first 16 MB.
+  A live keeper also reads what was filed since its mark, and one that takes charge reads back about 10 s for the chronicle.
+- The benchmark's lots are used in order of ticket and none is dropped, which flatters `shrunk_gb_h`.
+- **`headroom` was not measured at the full size:** twice the 4,096 feeders could not all connect in 20 s under that load. At a quarter
+  of the size it was 2.16, for the decisions, and 3.9 for the keeper, with no round behind and every row read back.
+
+**Where a fate's time goes.** Into the 37 MB of segments that are not compacted yet: one thread inflates and decodes them, at about 30 ms a MB.
+With those compacted too, the same question took 1.1 s (at a lower load, about 30). So compacting the rest as a run closes would meet the target for
+closed runs, and decoding segments on several threads would for live ones. Neither is built. Tried on the way:
+
+| | Nanoseconds a row |
+|---|---|
+| The native decoder, numbering lots through a Python dictionary | 275 |
+| **With a table of its own in front, one cache line a lot** | 150 in a whole read, 67 alone |
+| Inflating with **zlib** | 100 |
+| with ISA-L, which is not worth a dependency | 70 |
+
+The wrong guess was that inflating would cost the most. It was cache misses, since a page's rows are spread over 32,768 lots.
+
+## What is left
+
+- **The compactor has little room at the target.** A part of 2.25 s took it 1.75 to 1.9 CPU-seconds, nearly all on one thread, and its headroom of 3.4 at a quarter
+  of the size would be 0.9 at the full size. If it falls behind, segments stay and nothing is lost, but the disk fills at 51 GB an hour and a fate takes longer.
+  Each compaction then also reads the whole backlog, to follow its chain. Parts could be decoded side by side.
+- The manifest lists every part, about 38,000 a day at the target unless they shrink. A keeper goes through it on its loop, more rarely the longer it is.
+  That has not been timed at such a size.
+- A compactor that hangs without dying is noticed only when the term ends.
+- `headrace run` and the Slurm job's first process still ask for the overview at the end, for the verdict. That reads at most a small ledger, or the last 10 s or so of a large one.
