@@ -22,6 +22,17 @@ timeouts, and links on which a payload takes time. It has no shared queues, and 
 | A socket that builds a standing queue is capped until that drains | `wire/rate_caps.py` |
 | TCP's least timeout is 20 ms, on Linux 6.15 and later | `wire/sockets.py` |
 
+Real processes: six stagers, a model of 4 MB, 15 s of each, one run, and no promise broken. The machine was shared: 37 to 68% busy before, and 85 to 90% after.
+
+| Before, after | Samples/s | Longest gap, s | Takeovers | Attempts given up as stalled |
+|---|---|---|---|---|
+| Calm | 590, 488 | 0.13, 0.18 | 0, 0 | 0, 0 |
+| 5% loss on every link | 12, 37 | 3.7, 2.3 | 3, 0 | 3, 0 |
+| Every link at 50 Mbit/s | 6, 19 | 3.2, 2.7 | 0, 0 | 0, 0 |
+| The keepers' links at 20 Mbit/s | 123, 280 | 4.7, 0.54 | 0, 0 | 0, 0 |
+
+In those 15 s, loss did not leave one trainer alone, and the takeovers came with loss and not with thin links. The calm figures were not taken under equal load.
+
 Simulated: six stagers, five seeds, 30 s each.
 
 | | Before | After |
@@ -56,4 +67,4 @@ Real sockets behind that router's queue, on a busy machine, without and with lin
 - The first long delay still looks like a pause, so one takeover can happen. A transfer's first burst comes before its cap.
 - etcd's own sockets keep the 0.2 s timeout, and its election timeout is 0.2 s.
 - With loss, the usual version holds only about four of six trainers.
-- The whole-run figures above are simulated. `benchmarks networks` has run only at its smallest size, and what these changes do to a pause's cost has not been measured.
+- What these changes do to a pause's cost has not been measured.
