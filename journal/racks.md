@@ -27,4 +27,6 @@ The mean has risen, though. While 32 nodes join, each moves 1.0 others where it 
 **Failure.** A lost rack now takes whole rows and leaves the others whole. I9 counts nodes: the two rows that hold a mean may share a rack. Requiring two
 racks would make every round wait for more than the quickest two rows, and losing the only holders undoes just one version ([bad-links](bad-links.md)). So I9 is unchanged.
 
-The ratio has been counted only from `Routes`. `python -m benchmarks networks --racks 4 --trainers 32 --conditions` takes it from the kernel, and has yet to be run at that size.
+On real processes, `python -m benchmarks networks --racks 4 --trainers 32 --conditions` counts at the router all that stagers send between racks. In one run of 8 s
+that was 94 MB a version, against 268 with racks ignored: 0.35. But the run with racks made only 1.9 versions a second, against 7.3. The machine was shared, and 81% busy
+against 62%. Whether that is the whole cause is not known: repeat it on a quiet one.
