@@ -27,8 +27,8 @@ from headrace.core.messages import (
     Knock,
     Lane,
     Offer,
+    Saved,
     Slice,
-    Snapshot,
     Stop,
     WantBatch,
     WantFile,
@@ -153,7 +153,7 @@ def misbehave_as_a_trainer(insider):
                 say(link, framed(Offer(deal.batch, 1, HUGE, 0, float("nan"), compute_s)))
                 break
             insider.target.see_it_train()
-    say_and_leave(insider.seat(), framed(Snapshot(checksum(b"junk"), HUGE, 1), b"junk"))
+    say_and_leave(insider.seat(), framed(Saved(HUGE, 1, 4, checksum(b"junk"))))
 
 
 def report_what_cannot_be_counted(insider):

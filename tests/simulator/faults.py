@@ -23,6 +23,7 @@ WORST_MOMENTS = (
     *("Snapshot", "WantSnapshot", "LoggedUpdate", "FileChunk", "Stored", "Pages", "NewLayout", "Knock"),
     *("Attach", "Keep", "Expelled", "GroupReport", "FeederReports"),
     *("Begin", "Slot", "Written", "Written", "MeanArrived", "StartBy", "Withdrawn", "WantSlices"),
+    *("Save", "Saved", "Load", "Collect", "WantChunk", "WantChunk"),
 )
 KINDS: list[Callable[["Faults"], None]] = []
 

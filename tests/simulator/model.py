@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from headrace.core.chunks import Share, ShareWriter
 from headrace.core.columns import Bytes, checksum
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
@@ -42,6 +43,26 @@ def model_spec(witnesses: int, dtype: Any) -> ModelSpec:
 
 def digest_of(data: Any) -> int:
     return checksum(data) or 1
+
+
+class Saving:
+    """Implements trainer.interfaces.Saving. It reads the state at the last moment, as a slow thread would."""
+
+    def __init__(self, replica: "Replica", share: Share, room: Bytes) -> None:
+        self._replica, self._share, self._room = replica, share, room
+        self.nbytes, self._state = replica.state.nbytes, replica.digest()
+        self._polls = 0
+
+    def done(self) -> bool:
+        self._polls += 1
+        return self._polls > 2
+
+    def wait(self) -> int | None:
+        if self._share.room(self.nbytes) > len(self._room) or self._replica.digest() != self._state:
+            return None
+        writer = ShareWriter(self._share, self.nbytes, self._room)
+        writer.add(np.frombuffer(self._replica.state.tobytes(), np.uint8))
+        return writer.checksum()
 
 
 class Replica:
@@ -124,8 +145,8 @@ class Replica:
         weights[0] += glitch
         self._truth.stepped(before, vector, self.digest(), glitch)
 
-    def save(self) -> bytes:
-        return self.state.tobytes()
+    def begin_save(self, share: Share, room: Bytes) -> "Saving":
+        return Saving(self, share, room)
 
     def load(self, data: Bytes) -> None:
         self.state = np.frombuffer(data, np.float64).reshape(self.state.shape).copy()

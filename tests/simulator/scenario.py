@@ -13,7 +13,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from headrace.core import files, layout
+from headrace.core import chunks, fetch, files, layout
 from headrace.core.config import (
     MB,
     Config,
@@ -24,9 +24,9 @@ from headrace.core.config import (
     TrainingSettings,
 )
 from headrace.feeder import custody, sender, shares, uplink
-from headrace.keeper import feeders, pace, scribe
+from headrace.keeper import checkpoints, feeders, pace, scribe
 from headrace.producer import rank
-from headrace.stager import dealer, view
+from headrace.stager import dealer, donor, view
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
@@ -79,6 +79,12 @@ class Scenario:
             (layout, "MAX_SLICE_BYTES", 2 * slice_bytes),
             (view, "THREADS_FROM_BYTES", 0 if self.threads else model_bytes + 1),
             (files, "CHUNK_BYTES", 4096),
+            (chunks, "LEAST_CHUNK_BYTES", max(16, model_bytes // 5 + 3)),
+            (fetch, "WINDOW", 4),
+            (checkpoints, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
+            (donor, "LARGE_MODEL_BYTES", 0 if self.threads else model_bytes + 1),
+            (donor, "HEADER_BYTES", 8),
+            (donor, "VECTORS_IN_A_STATE", 3 if self.same_start else 1),
             (custody, "MIN_BLOCK_BYTES", 1),
             (custody, "FEW_SAMPLES", self.block_samples),
             (shares, "START_BYTES", 64),

@@ -130,6 +130,21 @@ class Disk:
 
         self._queue(f"read {file.kind}", work, done)
 
+    def begin(self, file: FileRef) -> "Writer":
+        return Writer(self, file)
+
+    def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
+        self.read(file, lambda data: done(data is not None))
+
+    def read_chunk(
+        self, file: FileRef, offset: int, nbytes: int, done: Callable[[Bytes | None], None]
+    ) -> None:
+        def work() -> Bytes | None:
+            chunk = self._platter.files.get(file, b"")[offset : offset + nbytes]
+            return np.frombuffer(chunk, np.uint8) if len(chunk) == nbytes else None
+
+        self._queue("read chunks", work, done, nbytes / file.nbytes)
+
     def remove(self, file: FileRef) -> None:
         def work() -> None:
             if file in self._platter.files:
@@ -173,9 +188,12 @@ class Disk:
     def marked(self) -> Mark:
         return self._marked
 
-    def _queue(self, lane: str, work: Callable[[], Any], done: Callable[[Any], None]) -> None:
+    def _queue(
+        self, lane: str, work: Callable[[], Any], done: Callable[[Any], None], share: float = 1
+    ) -> None:
+        """`share` is how much of a file the work is."""
         process, world = self._process, self._process.world
-        takes_s = world.random.uniform(0.2, 1) * max(self._platter.slow, default=0.004)
+        takes_s = share * world.random.uniform(0.2, 1) * max(self._platter.slow, default=0.004)
         began = max(world.now, self._free_at.get(lane, 0.0))
         self._free_at[lane] = done_at = began + takes_s
 
@@ -184,3 +202,26 @@ class Disk:
             world.at(max(done_at, world.now), process, lambda: done(result))
 
         world.at(began + takes_s / 2, process, land)
+
+
+class Writer:
+    """A keeper.interfaces.Writer. What a crash leaves of it is litter, which nobody reads."""
+
+    def __init__(self, disk: Disk, file: FileRef) -> None:
+        self._disk, self._file = disk, file
+        self._chunks: list[Bytes] = []
+        self._failed = False
+
+    def add(self, chunk: Bytes, done: Callable[[bool], None]) -> None:
+        def work() -> bool:
+            self._failed |= bool(self._disk._platter.full)
+            return not self._failed
+
+        self._chunks.append(chunk)
+        self._disk._queue(self._file.kind, work, done, 0.1 * len(chunk) / self._file.nbytes)
+
+    def finish(self, done: Callable[[bool], None]) -> None:
+        self._disk.write(self._file, np.concatenate(self._chunks), lambda ok: done(ok and not self._failed))
+
+    def abandon(self) -> None:
+        self._chunks.clear()

@@ -133,6 +133,8 @@ class TrainingLoop(Receiver):
         if self._exit_if_dismissed():
             return True
         if (parts := follower.begin()) is None:
+            if follower._saving:  # the real loop always polls while it waits for a batch
+                self._wake(process.now() + RECONNECT_S)
             return False
         size = sum(len(part.span) for part in parts) / self._scenario.batch
         work_s = self._scenario.compute_s * (0.2 + 0.8 * size) * process.random.uniform(0.95, 1.05)

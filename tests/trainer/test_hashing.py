@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import torch
 
-from headrace.trainer import hashing
+from headrace.core import hashing
+from headrace.core.hashing import CHUNK_BYTES, hash_array, hash_arrays
 from headrace.trainer.digest import digest, hash_tensors
-from headrace.trainer.hashing import CHUNK_BYTES, hash_array, hash_arrays
 
 
 def noise(nbytes):
@@ -61,7 +61,7 @@ def test_a_helper_that_is_stuck_in_a_chunk_delays_nobody(monkeypatch):
 def test_hashing_works_in_a_forked_child_and_at_exit():
     script = """
 import atexit, os, threading, numpy as np
-from headrace.trainer import hashing
+from headrace.core import hashing
 hashing.usable_threads = lambda: 3
 array = np.arange(1 << 22)
 def report():

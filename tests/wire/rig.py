@@ -9,7 +9,8 @@ import numpy as np
 from headrace.core.columns import checksum
 from headrace.core.config import Config, RunSettings
 from headrace.core.host import Receiver
-from headrace.core.messages import Snapshot
+from headrace.core.messages import LoggedUpdate
+from headrace.core.records import Decision
 from headrace.wire.host import RealHost
 from headrace.wire.run import Run
 
@@ -42,7 +43,7 @@ class Echo(Receiver):
 
 def cargo(*parts):
     """Arguments for `send`."""
-    return Snapshot(checksum(*parts), 1, 2), *parts
+    return LoggedUpdate(checksum(*parts), Decision(1)), *parts
 
 
 def noise(nbytes: int):

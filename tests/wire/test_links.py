@@ -9,7 +9,8 @@ import pytest
 
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import Bye, Dismiss, Snapshot, Taken, WantBatch
+from headrace.core.messages import Bye, Dismiss, LoggedUpdate, Taken, WantBatch
+from headrace.core.records import Decision
 from headrace.wire.blocking import Connection
 from headrace.wire.frames import STAGING_BYTES
 from headrace.wire.host import RealHost, own_address
@@ -62,7 +63,7 @@ def test_scattered_buffers_of_any_dtype_arrive_joined(host):
     ]
     joined = b"".join(part if isinstance(part, bytes) else part.tobytes() for part in parts)
     link, _, server = pair(host)
-    link.send(Snapshot(checksum(joined), 0, 0), *parts)
+    link.send(LoggedUpdate(checksum(joined), Decision(0)), *parts)
     until(host, lambda: server.messages)
     assert bytes(server.payloads[0]) == joined
 

@@ -1,7 +1,8 @@
 """Committing checkpoints, and going back to the latest when no replica is left, or none can be trusted.
 
-A checkpoint is a snapshot from some trainer, stored on two keepers and then entered in the ledger behind
-its version. The first one is version 0. A restore is never begun while a commit is on its way into the
+This decides when to take one, and from whom; `protocol/checkpoint.py` gets it onto two keepers' disks. It is
+then entered in the ledger behind its version. The first one is version 0.
+A restore is never begun while a commit is on its way into the
 head, and a snapshot from before a restore is never committed, so neither can overtake the other.
 If trainers are left that can no longer be brought up to date, what they hold is committed first, so that
 going back undoes only the versions that they lack.
@@ -11,52 +12,63 @@ import logging
 from collections.abc import Callable
 from functools import partial
 
-from headrace.core.columns import Bytes
+from headrace.core.chunks import MOST_SHARES
 from headrace.core.config import Config
-from headrace.core.files import Standstill, transfer_time_s
-from headrace.core.host import Host, Link, Receiver
+from headrace.core.files import transfer_time_s
+from headrace.core.host import Host
 from headrace.core.layout import ModelSpec
-from headrace.core.messages import Hello, Message, Snapshot, Status, WantSnapshot
-from headrace.core.records import Commit, Decision, FileRef, Version
+from headrace.core.messages import Snapshot, Status
+from headrace.core.records import Commit, Decision, Version
+from headrace.keeper.checkpoint_files import CheckpointFiles
+from headrace.keeper.checkpoint_links import CheckpointLinks
+from headrace.keeper.peers import Peers
 from headrace.keeper.repair import Repair
 from headrace.keeper.roster import Roster
 from headrace.keeper.rounds import Rounds
 from headrace.keeper.scribe import Scribe
 from headrace.keeper.splits import Splits
-from headrace.keeper.vault import Vault
+from headrace.protocol.checkpoint import Enter, GiveUp, Phase, Surveyed
 
 log = logging.getLogger(__name__)
 
 FIRST_TIMEOUT_S = 1.0
 RETRY_S = 0.2
 NO_STATE_ANYWHERE_S = 1.0
+LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
 
 
-class Checkpoints(Receiver):
+class Checkpoints:
     def __init__(
         self,
         host: Host,
         scribe: Scribe,
         roster: Roster,
         rounds: Rounds,
-        vault: Vault,
+        files: CheckpointFiles,
+        peers: Peers,
         repair: Repair,
         config: Config,
         clock: Callable[[], float],
     ) -> None:
         self._host, self._scribe, self._roster, self._rounds = host, scribe, roster, rounds
-        self._vault, self._repair, self._config, self._clock = vault, repair, config, clock
+        self._files, self._peers, self._repair, self._config, self._clock = (
+            files,
+            peers,
+            repair,
+            config,
+            clock,
+        )
         self.error = ""  # with which trainers are dismissed
         self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
         self._splits = Splits(clock)
-        self._link: Link | None = None
-        self._donor: Status | None = None
+        self._attempt: CheckpointLinks | None = None
         self._timeout_s = FIRST_TIMEOUT_S
-        self._standstill: Standstill
-        self._asked_at = self._retry_at = self._slow_at = 0.0
-        self._slow = 0  # a donor that was given up as it trickled: one a commit, as all may be that slow
-        self._storing = self._restoring = False
+        self._asked_at = self._retry_at = 0.0
+        self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
+        self._suspects: list[int] = []  # the donors that the last failure was put down to
+        self._switched = False  # from donors that trickled: once a commit, as all may be that slow
+        self._restoring = False
         self._entered = scribe.head.commit  # it may not be in the head yet
         # The time of day only carries the interval across a change of keeper, and only ever shortens it.
         age_s = max(0.0, host.wall() - self._entered.time) if self._entered else 0.0
@@ -69,11 +81,15 @@ class Checkpoints(Receiver):
     def saved(self) -> bool:
         """The current version is a committed checkpoint's state, or there is no version."""
         head = self._scribe.head
-        if self._storing or self._entered != head.commit or self._rounds.deciding:
+        if self._phase is Phase.STORING or self._entered != head.commit or self._rounds.deciding:
             return False
         if head.decision is None or head.commit is None:
             return True
         return head.commit.file.number in (head.decision.version, head.decision.restores)
+
+    @property
+    def _phase(self) -> Phase:
+        return self._attempt.machine.phase if self._attempt else Phase.ENDED
 
     @property
     def _newest_saved(self) -> int:
@@ -92,8 +108,7 @@ class Checkpoints(Receiver):
         awaited = final and patient and any(status.trainers > status.active for status in statuses)
         if donors or awaited or not (final or any(status.active for status in statuses)):
             self._replica_seen_at = now
-        if self._link and self._donor:
-            self._watch(self._donor.stager, donors)
+        self._watch(donors)
 
         committed = head.commit.file.number if head.commit else -1
         due = (
@@ -103,9 +118,8 @@ class Checkpoints(Receiver):
             or any(s.leaving > committed for s in statuses)
         )
         if donors and ((due and not self.saved) or (head.decision is None and not self._rounds.frozen)):
-            others = [donor for donor in donors if donor.stager != self._slow]
-            self._ask(self._host.random.choice(others or donors), self._rounds.version)
-        if self._link or any(status.blank for status in statuses):
+            self._ask(donors, self._rounds.version)
+        if self._phase is Phase.ASKING or any(status.blank for status in statuses):
             self._rounds.record_state()
 
         gone = not donors and now - self._replica_seen_at > self._wait_for_replicas_s(statuses)
@@ -120,22 +134,31 @@ class Checkpoints(Receiver):
         if orphaned and not self.saved and not (gone and self._salvaging(statuses)):
             self._restore()
 
-    def _watch(self, asked: int, donors: list[Status]) -> None:
-        if self._standstill.too_long() or asked in self._roster.silent():
-            self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
-            self._hang_up()
-        elif self._clock() > self._slow_at and not self._slow and any(d.stager != asked for d in donors):
-            self._slow = asked
-            self._hang_up()
+    def _watch(self, donors: list[Status]) -> None:
+        if self._attempt is None or self._phase is Phase.ENDED:
+            return
+        machine = self._attempt.machine
+        stale = machine.snapshot is not None and not self._is_new(machine.snapshot)
+        if stale or (self._attempt.version > self._rounds.version and not self._is_moving(donors)):
+            return self.close()
+        could_switch = not self._switched and any(donor.stager not in machine.donors for donor in donors)
+        keepers = [self._peers.index, *self._peers.fresh()]
+        gone = set(machine.donors).difference(self._roster.seen)
+        self._attempt.step(Surveyed(self._roster.silent() | gone, keepers, could_switch))
+
+    def _is_moving(self, donors: list[Status]) -> bool:
+        """Whether another version is likely to be decided soon."""
+        round_s = 4 * max((donor.compute_s for donor in donors), default=0.0) + self._roster.patience_s
+        return not self._rounds.frozen and self._clock() - self._rounds.decided_at < round_s
 
     def _salvaging(self, statuses: list[Status]) -> bool:
         """Asks for the latest version that is left. True while a commit may come of that."""
         furthest = max(statuses, key=lambda status: status.lacks, default=None)
         if furthest and furthest.lacks - 1 > self._newest_saved and self._salvaged_at < self._rounds.version:
-            if self._ask(furthest, furthest.lacks - 1):
+            if self._ask([furthest], furthest.lacks - 1):
                 self._salvaged_at = self._rounds.version
             return True
-        return self._link is not None or self._storing
+        return self._phase is not Phase.ENDED
 
     def _donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
@@ -150,57 +173,66 @@ class Checkpoints(Receiver):
         )
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 
-    def _ask(self, donor: Status, version: int) -> bool:
-        if (
-            self._link
-            or self._storing
-            or self._entered != self._scribe.head.commit
-            or self._clock() < self._retry_at
-        ):
+    def _ask(self, donors: list[Status], version: int) -> bool:
+        """Begins an attempt with some of these donors, if it is time to."""
+        busy = self._phase is not Phase.ENDED or self._entered != self._scribe.head.commit
+        if busy or self._clock() < self._retry_at:
             return False
-        self._link, self._donor = self._host.dial(self._roster.seen[donor.stager].member.address, self), donor
-        self._link.send(Hello(0, donor.stager, "catch_up"))
-        self._link.send(WantSnapshot(version))
-        limit_s = self._timeout_s + 3 * donor.compute_s + 4 * self._roster.patience_s
-        self._standstill = Standstill(self._link, self._clock, limit_s)
-        self._asked_at, self._slow_at = self._host.now(), float("inf")
+        self.close()
+        model = self._rounds.layout.model or donors[0].model
+        nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
+        donors = [donor for donor in donors if donor.stager not in self._suspects] or donors
+        # Before version 0, trainers' states differ.
+        shares = (
+            1 if version < 0 else max(1, min(nbytes // LEAST_SHARE_BYTES, self._most_shares, len(donors)))
+        )
+        chosen = self._host.random.sample(donors, shares)
+        # All must save the same version. Asked for the next, each does so just after its update.
+        version += shares > 1 and self._is_moving(donors)
+        saving_s = transfer_time_s(nbytes) - transfer_time_s(0)
+        working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._roster.patience_s
+        self._asked_at, self._attempt = (
+            self._host.now(),
+            CheckpointLinks(
+                self._host,
+                self._files,
+                self._peers,
+                self._clock,
+                [self._roster.seen[donor.stager].member for donor in chosen],
+                version,
+                self._timeout_s + working_s + saving_s,
+                partial(self._on_end, chosen[0].model, shares),
+            ),
+        )
+        self._watch(donors)
         return True
 
-    def place(self, link: Link, message: Message, nbytes: int) -> Bytes:
-        self._standstill.limit_s = transfer_time_s(nbytes)
-        self._slow_at = self._clock() + self._standstill.limit_s
-        return super().place(link, message, nbytes)
-
-    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        model = self._donor.model if self._donor else None
-        self._hang_up()
-        if isinstance(message, Snapshot) and len(payload) and self._is_new(message):
-            self._storing, self._timeout_s = True, max(FIRST_TIMEOUT_S, self._timeout_s / 2)
-            self._slow = 0
-            file = FileRef("checkpoint", max(message.version, 0), message.check, len(payload))
-            self._vault.put(
-                file, payload, partial(self._commit, message, file, model), lambda: self._scribe.stopped
-            )
-
-    def on_down(self, link: Link) -> None:
-        self._hang_up()
+    def _on_end(self, model: ModelSpec | None, shares: int, ending: Enter | GiveUp) -> None:
+        self._retry_at = self._clock() + RETRY_S
+        if isinstance(ending, Enter):
+            self._timeout_s = max(FIRST_TIMEOUT_S, self._timeout_s / 2)
+            self._most_shares, self._suspects, self._switched = min(2 * shares, MOST_SHARES), [], False
+            return self._commit(ending.snapshot, model)
+        log.debug("Giving up a checkpoint from %d donors: %s", shares, ending)
+        self.close()
+        self._most_shares, self._suspects = max(1, shares // 2), ending.suspects
+        self._switched |= ending.slow
+        if ending.overdue:
+            self._timeout_s = min(2 * self._timeout_s, 600)  # a trainer answers only between its steps
 
     def close(self) -> None:
-        self._hang_up()
-
-    def _hang_up(self) -> None:
-        if self._link:
-            self._link.close()
-            self._link, self._retry_at = None, self._clock() + RETRY_S
+        if self._attempt:
+            self._attempt.close()
+            self._attempt = None
 
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
         return self._newest_saved < snapshot.version <= self._rounds.version and not self._restoring
 
-    def _commit(self, snapshot: Snapshot, file: FileRef, model: ModelSpec | None) -> None:
-        self._storing, scribe = False, self._scribe
-        if not self._is_new(snapshot) or scribe.books.closed:
+    def _commit(self, snapshot: Snapshot, model: ModelSpec | None) -> None:
+        scribe, file = self._scribe, snapshot.file
+        if not self._is_new(snapshot) or scribe.books.closed:  # C4: commits only move forward
             return
         log.info("Committing version %d", file.number)
         every_s = self._config.training.checkpoint_every_s
@@ -223,10 +255,10 @@ class Checkpoints(Receiver):
         def restored() -> None:
             self._restoring, self._replica_seen_at = False, self._clock()
 
-        def read(data: Bytes | None, denied: bool) -> None:
+        def read(found: bool, denied: bool) -> None:
             self._retry_at, rounds = self._clock() + RETRY_S, self._rounds
             revived = self._donors(self._roster.answering()) or rounds.version != version
-            if data is None or revived or rounds.deciding or self._scribe.stopped:
+            if not found or revived or rounds.deciding or self._scribe.stopped:
                 self._restoring = False
             else:
                 why = "Replicas are evenly split on" if rounds.disputed else "No trainer holds"
@@ -236,4 +268,4 @@ class Checkpoints(Receiver):
                 rounds.restore(restored)
 
         self._restoring = True
-        self._vault.get(commit.file, read)
+        self._files.find(commit.file, read)

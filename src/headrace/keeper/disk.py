@@ -7,6 +7,7 @@ so a segment never queues behind a checkpoint, nor a write behind a read.
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import re
@@ -14,10 +15,11 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, BinaryIO, Literal
 
 import msgspec
 import numpy as np
+import xxhash
 
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import FileRef, Head
@@ -107,6 +109,31 @@ class FileDisk:
 
         self._queues[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
 
+    def begin(self, file: FileRef) -> "FileWriter":
+        path = self._path(file)
+        return FileWriter(path, file, self._queues[file.kind], lambda: self._checkpoints.update({path: file}))
+
+    def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
+        path = self._path(file)
+
+        def looked(good: bool) -> None:
+            if good:
+                done(True)
+            else:  # as in `read`
+                self._queues[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
+
+        def checked(gone: bool) -> None:
+            if gone:
+                self._checkpoints.pop(path, None)
+            done(False)
+
+        self._queues[f"read {file.kind}"].add(lambda: _is_good(path, file), looked)
+
+    def read_chunk(
+        self, file: FileRef, offset: int, nbytes: int, done: Callable[[Bytes | None], None]
+    ) -> None:
+        self._queues["read chunks"].add(lambda: _load_chunk(self._path(file), offset, nbytes), done)
+
     def remove(self, file: FileRef) -> None:
         path = self._path(file)
 
@@ -166,6 +193,69 @@ class FileDisk:
         return self._directory / file.kind / file.name
 
 
+class FileWriter:
+    """Implements `interfaces.Writer`. The methods with an underscore run on the queue's thread."""
+
+    _numbers = itertools.count()  # two writers may be at work on one file
+
+    def __init__(self, path: Path, file: FileRef, queue: JobQueue, on_stored: Callable[[], None]) -> None:
+        self._path, self._file, self._queue, self._on_stored = path, file, queue, on_stored
+        self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
+        self._stream: BinaryIO | None = None
+        self._checksum, self._nbytes, self._unsynced, self._failed = xxhash.xxh3_64(), 0, 0, False
+
+    def add(self, chunk: Bytes, done: Callable[[bool], None]) -> None:
+        self._queue.add(lambda: self._try(self._append, chunk), done)
+
+    def finish(self, done: Callable[[bool], None]) -> None:
+        def finished(ok: bool) -> None:
+            if ok:
+                self._on_stored()
+            done(ok)
+
+        self._queue.add(lambda: self._try(self._rename), finished)
+
+    def abandon(self) -> None:
+        self._queue.add(self._discard, lambda _: None)
+
+    def _try(self, work: Callable[..., None], *arguments: Any) -> bool:
+        try:
+            if not self._failed:
+                work(*arguments)
+        except OSError as error:
+            log.error("Cannot write %s: %s", self._path, error.strerror)
+            self._discard()
+        return not self._failed
+
+    def _append(self, chunk: Bytes) -> None:
+        if self._stream is None:
+            _remake_directory(self._path.parent)
+            self._stream = self._temporary.open("wb")
+        if self._unsynced >= CHUNK_BYTES:
+            _sync_politely(self._stream)
+            self._unsynced = 0
+        self._stream.write(chunk.data)
+        self._stream.flush()
+        self._checksum.update(chunk.data)
+        self._nbytes, self._unsynced = self._nbytes + len(chunk), self._unsynced + len(chunk)
+
+    def _rename(self) -> None:
+        file = self._file
+        if not self._stream or (self._nbytes, self._checksum.intdigest()) != (file.nbytes, file.digest):
+            return self._discard()
+        os.fsync(self._stream)
+        self._stream.close()
+        self._temporary.replace(self._path)
+        _sync_directory(self._path.parent)
+
+    def _discard(self) -> None:
+        self._failed = True
+        if self._stream:
+            with contextlib.suppress(OSError):
+                self._stream.close()
+            _unlink(self._temporary)
+
+
 def list_files(directory: Path, kind: Kind) -> list[FileRef]:
     files = []
     with contextlib.suppress(OSError), os.scandir(directory / kind) as entries:
@@ -196,10 +286,14 @@ def _matches(file: FileRef, data: Bytes) -> bool:
 
 
 def _store(path: Path, file: FileRef, data: Bytes) -> bool:
-    with contextlib.suppress(OSError):  # it is there, unless somebody has deleted it under a running keeper
-        path.parent.mkdir()
-        _sync_directory(path.parent.parent)
+    _remake_directory(path.parent)
     return _matches(file, data) and replace_durably(path, data.data)
+
+
+def _remake_directory(directory: Path) -> None:
+    with contextlib.suppress(OSError):  # it is there, unless somebody has deleted it under a running keeper
+        directory.mkdir()
+        _sync_directory(directory.parent)
 
 
 def _load(path: Path, file: FileRef) -> Bytes | None:
@@ -210,10 +304,34 @@ def _load(path: Path, file: FileRef) -> Bytes | None:
     return data if _matches(file, data) else None
 
 
+def _load_chunk(path: Path, offset: int, nbytes: int) -> Bytes | None:
+    try:
+        with path.open("rb") as stream:
+            chunk = os.pread(stream.fileno(), nbytes, offset)
+    except (OSError, OverflowError):
+        return None
+    return np.frombuffer(chunk, np.uint8) if len(chunk) == nbytes else None
+
+
+def _checksum_of(path: Path) -> int:
+    running = xxhash.xxh3_64()
+    with path.open("rb") as stream:
+        while chunk := stream.read(1 << 20):
+            running.update(chunk)
+    return running.intdigest()
+
+
+def _is_good(path: Path, file: FileRef) -> bool:
+    try:
+        return path.stat().st_size == file.nbytes and _checksum_of(path) == file.digest
+    except OSError:
+        return False
+
+
 def _discard_if_damaged(path: Path, file: FileRef) -> bool:
     """Whether there is no usable copy now. One that merely could not be read stays on the disk."""
     try:
-        if checksum(path.read_bytes()) == file.digest:
+        if _checksum_of(path) == file.digest:
             return False
     except OSError as error:
         return error.errno in (errno.ENOENT, errno.EIO)
@@ -228,10 +346,7 @@ def replace_durably(path: Path, content: memoryview) -> bool:
         with temporary.open("wb") as file:
             for start in range(0, len(content), CHUNK_BYTES):
                 if start:
-                    # etcd's log shares this disk, and its sync would wait for all that we leave dirty.
-                    began = time.monotonic()
-                    os.fdatasync(file)
-                    time.sleep(min((time.monotonic() - began) / 4, 0.05))
+                    _sync_politely(file)
                 file.write(content[start : start + CHUNK_BYTES])
                 file.flush()
             os.fsync(file)
@@ -242,6 +357,13 @@ def replace_durably(path: Path, content: memoryview) -> bool:
         _unlink(temporary)
         return False
     return True
+
+
+def _sync_politely(stream: BinaryIO) -> None:
+    """Between chunks, as etcd's log shares this disk, and its sync would wait for all that we leave dirty."""
+    began = time.monotonic()
+    os.fdatasync(stream)
+    time.sleep(min((time.monotonic() - began) / 4, 0.05))
 
 
 def _sync_directory(directory: Path) -> None:

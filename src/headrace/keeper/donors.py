@@ -1,4 +1,8 @@
-"""Who helps whom to catch up. Each donor serves a few, so a crowd of joiners grows fivefold at each step."""
+"""Who helps whom to catch up.
+
+Each donor serves a few. Joiners pass a snapshot on while they are still receiving it, so a crowd forms a tree
+in which every link carries at most two copies, all at the same time.
+"""
 
 from collections import Counter, deque
 from collections.abc import Callable
@@ -6,7 +10,8 @@ from collections.abc import Callable
 from headrace.core.messages import Status
 from headrace.core.records import Head
 
-MAX_PER_DONOR = 4
+MOST_UPDATES, MOST_SNAPSHOTS = 4, 2  # that one donor serves at a time
+SAVED, PASSED_ON = 0, -1  # the two kinds of snapshot. An update goes by its version.
 
 
 class Donors:
@@ -14,8 +19,11 @@ class Donors:
 
     def __init__(self, statuses: dict[int, Status], head: Head) -> None:
         self._statuses, self._head = statuses, head
-        self._load: Counter[int] = Counter()
-        # Those who can give an update, or with 0 a snapshot, and have room; None if nobody can.
+        self._updates: Counter[int] = Counter()
+        self._snapshots = Counter(
+            s.snapshot_source for s in statuses.values() if s.snapshot_source is not None
+        )
+        # Those who can give an update or a snapshot, and have room; None if nobody can.
         self._free: dict[int, deque[int] | None] = {}
         self._oldest = min((status.version for status in statuses.values()), default=0)
 
@@ -26,15 +34,18 @@ class Donors:
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
+        if asker.snapshot_source == 0 or asker.snapshot_source in self._statuses:
+            return asker.snapshot_source
         decision, commit = self._head.decision, self._head.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
         version = decision.version if decision else -1
         donor = self._pick(
-            0, lambda s: s.replicas > 0 and s.version == version, [asker, *mates], 0 if saved else None
+            SAVED, lambda s: s.replicas > 0 and s.version == version, [asker, *mates], 0 if saved else None
         )
-        if donor == 0:
-            self._load[0] += 1
-        return None if donor == 0 and self._load[0] > MAX_PER_DONOR else donor
+        if donor == 0 and self._snapshots[0] < MOST_SNAPSHOTS:
+            self._snapshots[0] += 1
+            return 0
+        return donor or self._pick(PASSED_ON, lambda s: s.passes_on, mates, None)
 
     def _too_old(self, asker: Status) -> int | None:
         """The newest update may be held by stagers that have not had time to say so."""
@@ -49,11 +60,12 @@ class Donors:
             self._free[what] = deque(s.stager for s in self._statuses.values() if able(s)) or None
         if (free := self._free[what]) is None:
             return otherwise
-        while free and self._load[free[0]] >= MAX_PER_DONOR:
+        load, most = (self._updates, MOST_UPDATES) if what > 0 else (self._snapshots, MOST_SNAPSHOTS)
+        while free and load[free[0]] >= most:
             free.popleft()
-        mates = (s.stager for s in near if able(s) and self._load[s.stager] < MAX_PER_DONOR)
+        mates = (s.stager for s in near if able(s) and load[s.stager] < most)
         if donor := next(mates, free[0] if free else None):
-            self._load[donor] += 1
+            load[donor] += 1
         return donor
 
 

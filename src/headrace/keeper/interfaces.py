@@ -40,6 +40,18 @@ class Store(Protocol):
         """
 
 
+class Writer(Protocol):
+    """A file that is being written chunk by chunk. Nothing of it can be seen before it is finished."""
+
+    def add(self, chunk: Bytes, done: Callable[[bool], None]) -> None:
+        """False once the disk has failed."""
+
+    def finish(self, done: Callable[[bool], None]) -> None:
+        """True if the chunks match the file's digest, and it is now there and synced."""
+
+    def abandon(self) -> None: ...
+
+
 class Disk(Protocol):
     """One keeper's directory. A file is there whole and synced, or not at all."""
 
@@ -51,6 +63,17 @@ class Disk(Protocol):
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
         """None if it is missing or does not match its digest; a damaged copy leaves `files`."""
+
+    def begin(self, file: FileRef) -> Writer:
+        """This and the next two are for checkpoints, which are too large to hold."""
+
+    def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
+        """As `read`, but says only whether the copy is good."""
+
+    def read_chunk(
+        self, file: FileRef, offset: int, nbytes: int, done: Callable[[Bytes | None], None]
+    ) -> None:
+        """Unchecked. None if the file is missing or too short."""
 
     def remove(self, file: FileRef) -> None: ...
 

@@ -6,7 +6,19 @@ from collections.abc import Callable
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.host import Host, Link, Receiver
-from headrace.core.messages import Adopt, Ask, FileChunk, Knock, Message, Pulse, Stop, WantFile, WantTrace
+from headrace.core.messages import (
+    Adopt,
+    Ask,
+    Collect,
+    FileChunk,
+    Knock,
+    Message,
+    Pulse,
+    Stop,
+    WantChunk,
+    WantFile,
+    WantTrace,
+)
 from headrace.core.records import Head, Phase
 from headrace.keeper.election import Election
 from headrace.keeper.interfaces import Compactor, Contents, Disk, Store
@@ -64,6 +76,8 @@ class Keeper(Receiver):
                 self._peers.on_message(link, message, payload)
             case WantFile() | FileChunk():
                 self._vault.serve(link, message, payload)
+            case WantChunk() | Collect():
+                self._vault.checkpoints.serve(link, message, payload)
             case Knock() | Adopt() | Ask() | Stop() | WantTrace():
                 if self.term and not self.term.ended:
                     self.term.on_request(link, message)

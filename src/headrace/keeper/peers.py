@@ -20,6 +20,7 @@ MAX_BACKLOG_BYTES = 64 << 10
 class Peers(Receiver):
     def __init__(self, host: Host, disk: Disk, addresses: tuple[str, ...], index: int) -> None:
         self._host, self._disk, self.index = host, disk, index
+        self.addresses = addresses
         self.others = {peer: address for peer, address in enumerate(addresses) if peer != index}
         self.copies = min(2, len(addresses))
         self.clock = AwakeClock(host, 2 * PULSE_S)

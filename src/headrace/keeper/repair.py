@@ -41,21 +41,22 @@ class Repair:
             self._scrub(head.commit.file)
 
     def _scrub(self, file: FileRef) -> None:
-        def checked(data: Bytes | None, denied: bool) -> None:
+        def checked(found: bool, denied: bool) -> None:
             self._scrubbing = False
             # A later commit may have come while we looked, and keepers then delete the earlier checkpoint.
             latest = self._peers.head.commit
-            missing = data is None and latest is not None and latest.file == file
+            missing = not found and latest is not None and latest.file == file
             if missing and denied and self.ruined != file:
                 log.error("No keeper has a good copy of checkpoint %s", file.name)
             self.ruined = file if missing and (denied or self.ruined == file) else None
-            if data is not None:
+            if found:
                 self._scrubbed = file
                 self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
             self._remove_old_checkpoints()
 
-        self._scrubbing = True
-        self._vault.get(file, checked)
+        if not self._vault.checkpoints.is_collecting(file):
+            self._scrubbing = True
+            self._vault.checkpoints.find(file, checked)
 
     def _remove_old_checkpoints(self) -> None:
         """Only those behind the head on our own disk: a later one may be about to be committed."""

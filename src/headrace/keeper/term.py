@@ -94,7 +94,9 @@ class Term:
         self._feeders = Feeders(host, scribe, rounds, config, clock)
         self._monitor = Monitor(host, scribe, vault, roster, rounds, self._feeders, clock)
         self._orders = Orders(host, scribe, roster, rounds, clock, self._monitor.hear, self._tracer)
-        self._checkpoints = Checkpoints(host, scribe, roster, rounds, vault, repair, config, clock)
+        self._checkpoints = Checkpoints(
+            host, scribe, roster, rounds, vault.checkpoints, peers, repair, config, clock
+        )
         self._ending = Ending(
             host, scribe, roster, rounds, self._feeders, self._checkpoints, config, clock, held_open
         )

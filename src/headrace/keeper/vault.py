@@ -4,21 +4,23 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
+from headrace.core.chunks import MAX_FILE_BYTES
 from headrace.core.columns import Bytes
 from headrace.core.files import Assembly, Download, Transfer, send_file, transfer_time_s
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import FileChunk, Message, Stored, Unavailable, WantFile
 from headrace.core.records import FileRef
+from headrace.keeper.checkpoint_files import CheckpointFiles
 from headrace.keeper.interfaces import Disk
 from headrace.keeper.peers import Peers
 
 RETRY_S = 0.1
-MAX_FILE_BYTES = 1 << 37
 
 
 class Vault:
     def __init__(self, host: Host, disk: Disk, peers: Peers) -> None:
         self._host, self._disk, self._peers = host, disk, peers
+        self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
 
     def put(
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]

@@ -3,6 +3,7 @@
 from collections import deque
 from dataclasses import dataclass, field
 
+from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Memory
 from headrace.core.layout import ModelSpec
@@ -56,7 +57,8 @@ class Seat:
     state_bytes: int = 0
     steps_ahead: bool = False
     owed: deque[Vector | None] = field(default_factory=deque)  # an update, or None for a snapshot, unanswered
-    saving: bool = False
+    saving: tuple[Share, Bytes] | None = None  # what it has been asked for, and where it is writing that
+    loading: Bytes | None = None  # a snapshot that it may be reading
     leaving: int = -1
     dismissed: bool = False
 
@@ -85,7 +87,7 @@ class Seat:
 
     @property
     def obliged(self) -> bool:
-        return bool(self.owed) or self.saving or self.base >= 0
+        return bool(self.owed) or self.saving is not None or self.base >= 0
 
     @property
     def supplied(self) -> bool:

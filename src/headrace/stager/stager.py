@@ -11,13 +11,14 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Hello, Message, Order, Status, Trace, Tracing, appetite
 from headrace.core.records import Phase
 from headrace.stager.dealer import Dealer
+from headrace.stager.donor import Donor
 from headrace.stager.ebb import Ebb
 from headrace.stager.exams import Exams
 from headrace.stager.gauge import Gauge
 from headrace.stager.intake import IntakeMeter
+from headrace.stager.joiner import Joiner
 from headrace.stager.offers import Offers
 from headrace.stager.reducer import Reducer
-from headrace.stager.snapshots import Donor, Joiner
 from headrace.stager.trainers import Trainers
 from headrace.stager.updates import UpdateLog
 from headrace.stager.uplink import Uplink
@@ -58,12 +59,13 @@ class Stager(Receiver):
             self._offers,
             self._log,
             lambda *saved: self._donor.on_saved(*saved),
+            lambda: self._donor.serve(),
             lambda trace: self._uplink.send_trace(trace),
         )
         self._donor: Donor = Donor(view, self.trainers, self._log)
-        self._joiner = Joiner(view, self.trainers, self._log)
         self._gauge = Gauge(view, self._dealer.buffer, self._dealer.gate, self.trainers.batcher)
         self._intake = IntakeMeter()
+        self._joiner = Joiner(view, self.trainers, self._log, self._donor)
         self._ebb = Ebb(view)
         self._statuses = 0
         self._status_due = self._mean_due = self._ended = False
@@ -155,6 +157,7 @@ class Stager(Receiver):
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
         self._reducer.links.tick()
         self.trainers.tick()
+        self._donor.tick()
         if not view.closing:
             self._dealer.tick(idle=not self.trainers.active())
         self._intake.tick(view.clock(), len(self.trainers.active()), buffer.used_bytes, buffer.ready_bytes)
@@ -230,6 +233,8 @@ class Stager(Receiver):
             log=self._log.newest_run,
             older=self._log.older,
             lacks=self._lacks(),
+            snapshot_source=self._joiner.source,
+            passes_on=self._donor.passes_on,
             unseen=self._dealer.in_custody if order.phase is Phase.DRAINING else self._dealer.buffer.ready,
             fill=self._peak_fill + self._overflow,
             appetite=appetite(sum(seat.scale for seat in active), max(0.0, 1 - fill)),

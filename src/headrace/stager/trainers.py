@@ -8,6 +8,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 
+from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver
 from headrace.core.memory_budget import Models
@@ -21,10 +22,12 @@ from headrace.core.messages import (
     Exhausted,
     Keep,
     Leave,
+    Load,
     MeanArrived,
     Message,
     Offer,
     Reached,
+    Saved,
     Score,
     Snapshot,
     StartBy,
@@ -70,10 +73,12 @@ class Trainers(Receiver):
         exams: Exams,
         offers: Offers,
         log: UpdateLog,
-        on_saved: Callable[[Snapshot, Bytes], None],
+        on_saved: Callable[[Share, Bytes, Saved], None],
+        on_moved: Callable[[], None],
         on_trace: Callable[[Trace], None],
     ) -> None:
-        self._on_trace = on_trace
+        """`on_moved` is called each time that a trainer has been sent an update."""
+        self._on_trace, self._on_moved = on_trace, on_moved
         self._view, self._buffer, self._offers, self._log = view, buffer, offers, log
         self._gate, self._exams, self._on_saved = gate, exams, on_saved
         self.seats: dict[Link, Seat] = {}
@@ -128,7 +133,8 @@ class Trainers(Receiver):
     def load(self, snapshot: Snapshot, data: Bytes) -> None:
         for seat in self.wanting_snapshot():
             if snapshot.version > seat.sent and snapshot.version >= seat.furthest:
-                self._move(seat, snapshot.version, snapshot, data)
+                offset, seat.loading = self._view.memory.locate(data), data
+                self._move(seat, snapshot.version, Load(snapshot.version, snapshot.state, offset, len(data)))
                 self._write(seat, "loaded", snapshot.version, snapshot.state)
         self.send_updates()
 
@@ -189,6 +195,7 @@ class Trainers(Receiver):
                 seat.sent += 1
                 seat.owed.append(vector)
                 seat.link.send(Update(decision, view.memory.locate(vector), view.version, token))
+                self._on_moved()
 
     def tell_of_mean(self, result: Result) -> None:
         """A trainer that steps ahead hears of each slice of the newest mean, decided or not."""
@@ -287,9 +294,9 @@ class Trainers(Receiver):
                 return self._on_trace(message)
             case Reached():
                 self._on_reached(seat, message)
-            case Snapshot() if seat.saving:
-                seat.saving = False
-                self._on_saved(message, payload)
+            case Saved() if seat.saving:
+                (share, room), seat.saving = seat.saving, None
+                self._on_saved(share, room, message)
             case Leave() if seat.version < 0:  # it has nothing to save
                 self._dismiss(seat)
             case Leave():
@@ -400,6 +407,7 @@ class Trainers(Receiver):
     def _on_reached(self, seat: Seat, reached: Reached) -> None:
         if reached.answers and seat.owed:
             seat.owed.popleft()
+            seat.loading = None  # a Load is sent only when nothing is owed, so this answers it
         if reached.version < 0 <= seat.version:
             self._write(seat, "diverged", seat.version)
         if reached.version < 0 and all(update is not None for update in seat.owed):
@@ -435,11 +443,11 @@ class Trainers(Receiver):
         room = len(seat.owed) < self._view.budget.backlog_updates
         return room and 0 <= seat.sent < self._view.version and not seat.dismissed
 
-    def _move(self, seat: Seat, version: int, message: Message, *payload: Bytes) -> None:
+    def _move(self, seat: Seat, version: int, message: Message) -> None:
         self.oblige(seat)
         seat.sent = version
         seat.owed.append(None)
-        seat.link.send(message, *payload)
+        seat.link.send(message)
 
     def _revoke(self, seat: Seat) -> None:
         for dealt in seat.batches.values():

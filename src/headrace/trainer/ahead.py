@@ -30,10 +30,10 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 from torch.overrides import TorchFunctionMode
 
+from headrace.core.hashing import usable_threads
 from headrace.trainer import optimizing
 from headrace.trainer.digest import digest, hash_tensors
 from headrace.trainer.gradients import Gradients
-from headrace.trainer.hashing import usable_threads
 from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.shadow import (
     LARGE_BYTES,

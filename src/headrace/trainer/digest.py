@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.core.columns import checksum
-from headrace.trainer.hashing import hash_arrays
+from headrace.core.hashing import hash_arrays
 from headrace.wire import snapshot
 
 

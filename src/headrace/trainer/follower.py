@@ -1,6 +1,6 @@
 """The trainer's side of the protocol: a replica that follows its stager's messages, in order.
 
-It moves by one version for each Update, and otherwise only by a Snapshot or a Keep. Whenever user code
+It moves by one version for each Update, and otherwise only by a Load or a Keep. Whenever user code
 has run, it checks that the replica is still what it was before anything of it is offered, saved or
 built on. A replica that fails the check holds no version until it is given a snapshot.
 """
@@ -12,7 +12,7 @@ from typing import Any, Generic, Literal, TypeVar
 
 from numpy.typing import NDArray
 
-from headrace.core.columns import Bytes, checksum
+from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.messages import (
@@ -26,21 +26,22 @@ from headrace.core.messages import (
     Exhausted,
     Keep,
     Leave,
+    Load,
     MeanArrived,
     Message,
     Offer,
     Reached,
+    Save,
+    Saved,
     Slot,
-    Snapshot,
     StartBy,
     Update,
     Verdict,
     WantBatch,
-    WantSnapshot,
 )
 from headrace.trainer.draft import Draft
 from headrace.trainer.examiner import Examiner
-from headrace.trainer.interfaces import Replica, StateChanged
+from headrace.trainer.interfaces import Replica, Saving, StateChanged
 
 log = logging.getLogger(__name__)
 
@@ -108,6 +109,8 @@ class Follower(Generic[BatchT]):
         self._mid_update = False  # we are changing the replica ourselves, or were interrupted in that
         self._began_at = self._compute_s = 0.0
         self._offers = 0
+        self._saving: Saving | None = None
+        self._saves_at_once = False  # it is leaving, or its loop has changed the state under a save
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
         self._offered_loads: tuple[tuple[int, int], ...] = ()
         self._outcome: Outcome | None = None  # None while an offer awaits its verdict
@@ -141,6 +144,7 @@ class Follower(Generic[BatchT]):
         It may come in the middle of any other call, so the replica is not taken on trust either.
         """
         self._send, self._memory = lambda *_: None, NOTHING
+        self._finish_save()
         self._next, self._held, self._again, self._unchecked = None, [], [], True
         self._start_by = StartBy(-1, 0.0)
         self._end_draft()
@@ -170,6 +174,7 @@ class Follower(Generic[BatchT]):
 
     def begin(self) -> BatchT | None:
         """The next batch, if it is time to start on one."""
+        self._finish_save(wait=False)
         if not (self._again or self._next) or not self._may_compute():
             return None
         if self._again:  # copied afresh, as the loop may have changed the first copy
@@ -184,6 +189,7 @@ class Follower(Generic[BatchT]):
 
     def resume(self) -> bool:
         """Tell the stager that the loop is computing on this version. False if it is not time for that."""
+        self._finish_save(wait=False)
         if not self._may_compute():
             return False
         self._compute()
@@ -269,6 +275,7 @@ class Follower(Generic[BatchT]):
             Offer(deal.batch, self._offers, version, state, loss, compute_s, self._loads, draft.number)
         )
         replica.discard()
+        self._finish_save()
 
     def _forfeit(self, deal: Deal, why: Literal["non_finite", "unused"]) -> None:
         self._offering = None
@@ -319,6 +326,8 @@ class Follower(Generic[BatchT]):
         self._send(Begin(-1))
 
     def leave(self) -> None:
+        self._saves_at_once = True
+        self._finish_save()
         self.want(0)
         self._send(Leave())
 
@@ -326,7 +335,9 @@ class Follower(Generic[BatchT]):
         self._unchecked = True
 
     def on_message(self, message: Message, payload: Bytes) -> None:
-        if self._offering and isinstance(message, Update | Snapshot | Keep | Dismiss):
+        if self._saving and isinstance(message, Update | Load | Keep | Dismiss):
+            self._finish_save()
+        if self._offering and isinstance(message, Update | Load | Keep | Dismiss):
             self._forfeit(self._offering[0], "unused")  # the round has ended before its slot came
         match message:
             case Slot(number, offset) if self._draft and number == self._draft.number:
@@ -357,9 +368,9 @@ class Follower(Generic[BatchT]):
                     self._sit(message)
             case Update():
                 self._apply(message)
-            case Snapshot(_, version, state):
+            case Load(version, state, offset, nbytes):
                 self._mid_update = True
-                self._replica.load(payload)
+                self._replica.load(self._memory[offset : offset + nbytes])
                 if self._replica.digest() != state:
                     raise HeadraceError(
                         "A snapshot changed on being loaded: keep all of the model's, optimizer's and "
@@ -372,8 +383,8 @@ class Follower(Generic[BatchT]):
                     self._arrive(version, state, "load")
                 else:
                     self._give_way(outvoted=self._sound and version == self.version and reached != state)
-            case WantSnapshot(version):
-                self._save(untrained=version < 0)
+            case Save():
+                self._save(message)
             case Committed(version):
                 self._set_back &= version <= self.committed
                 self.committed = max(self.committed, version)
@@ -426,12 +437,24 @@ class Follower(Generic[BatchT]):
             self._unchecked = True
             self._on_version(version, how)
 
-    def _save(self, untrained: bool) -> None:
-        """Always answers, with no bytes if it has nothing fit to give."""
-        if untrained and not self._sound:
+    def _save(self, request: Save) -> None:
+        """The share is copied while the loop computes, if it is about to. A Save always gets an answer."""
+        if request.untrained and not self._sound:
             self._state = self._replica.digest()
-        data = self._replica.save() if (untrained and not self._sound) or self._check(to_save=True) else b""
-        self._send(Snapshot(checksum(data), self.version if self._sound else -1, self._state), data)
+        elif not self._check(to_save=True):  # C1: a changed replica is never saved
+            return self._send(Saved(-1, self._state, 0, None))
+        room = self._memory[request.offset : request.offset + request.room]
+        self._saving = self._replica.begin_save(request.share, room)
+        self._saved = Saved(self.version if self._sound else -1, self._state, self._saving.nbytes, None)
+        self._had_room = request.share.room(self._saving.nbytes) <= request.room
+        in_step = self._offers > 0 and self.outcome is None
+        self._finish_save(wait=in_step or self._saves_at_once or not self._sound)
+
+    def _finish_save(self, wait: bool = True) -> None:
+        if (saving := self._saving) and (wait or saving.done()):
+            self._saved.checksum, self._saving = saving.wait(), None
+            self._saves_at_once |= self._had_room and self._saved.checksum is None
+            self._send(self._saved)
 
     def _check(self, to_save: bool = False) -> bool:
         """I3: whether the replica is still what it was. Only the check before a save reads all of it."""

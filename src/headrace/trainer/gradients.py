@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 from torch import Tensor
 
 from headrace.core import sums
-from headrace.trainer.hashing import usable_threads
+from headrace.core.hashing import usable_threads
 
 NORM_CHUNK = 1 << 15
 ALIGNED_VALUES = 16  # PyTorch aligns a new tensor to 64 bytes

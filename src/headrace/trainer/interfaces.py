@@ -4,6 +4,7 @@ from typing import Any, Protocol
 
 from numpy.typing import NDArray
 
+from headrace.core.chunks import Share
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
@@ -30,6 +31,17 @@ class GradientSink(Protocol):
 
     def written(self, ranges: list[tuple[int, int]]) -> None:
         """These ranges of the vector's elements are final: they are not written again in this gradient."""
+
+
+class Saving(Protocol):
+    """A share of a state that is being copied out. Wait for it before the state moves on."""
+
+    nbytes: int  # of the whole file
+
+    def done(self) -> bool: ...
+
+    def wait(self) -> int | None:
+        """The whole file's checksum. None if there was too little room, or the state changed meanwhile."""
 
 
 class Replica(Protocol):
@@ -69,8 +81,8 @@ class Replica(Protocol):
     def apply(self, vector: NDArray[Any], loss: float, token: int = 0) -> None:
         """Discard, then move one version on with this mean, which must be left unchanged."""
 
-    def save(self) -> bytes:
-        """The state that `digest` describes, as safetensors."""
+    def begin_save(self, share: Share, room: Bytes) -> Saving:
+        """Copies a share of the state that `digest` describes, as safetensors. The loop may run meanwhile."""
 
     def load(self, data: Bytes) -> None:
         """Become a saved state. Raises ValueError if the data is not one of this model's."""

@@ -21,6 +21,7 @@ from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from headrace.core.chunks import Share
 from headrace.core.columns import Bytes, checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
@@ -31,6 +32,7 @@ from headrace.trainer.buffers import Buffer, persistent_buffers
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.saving import ShareCopy
 from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
 from headrace.wire import snapshot
@@ -217,6 +219,10 @@ class TorchReplica:
     def save(self) -> bytes:
         self._check_entries()
         return snapshot.dumps(self._state())
+
+    def begin_save(self, share: Share, room: Bytes) -> ShareCopy:
+        self._check_entries()
+        return ShareCopy(snapshot.image(self._state()), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
         self._load(data)

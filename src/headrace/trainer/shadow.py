@@ -16,8 +16,8 @@ import torch
 from torch import Tensor, nn
 from torch.optim import Optimizer
 
+from headrace.core import hashing
 from headrace.core.errors import HeadraceError
-from headrace.trainer import hashing
 from headrace.trainer.digest import as_array, hash_tensors
 from headrace.wire import snapshot
 

@@ -13,7 +13,7 @@ SPANS = {
     "mean_ready": "step ahead",
     "apply": "optimizer",
     "digest": "digest",
-    "save": "save a snapshot",
+    "begin_save": "save a snapshot",
     "load": "load a snapshot",
 }
 

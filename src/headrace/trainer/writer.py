@@ -13,8 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from headrace.core import sums
+from headrace.core.hashing import hash_array, hash_arrays
 from headrace.trainer.gradients import Gradients
-from headrace.trainer.hashing import hash_array, hash_arrays
 
 CHUNK = 1 << 17  # values; they must still be in the core's own cache when they are read for the second time
 CHECK_BYTES = 64 << 20  # at a time, because sparse, narrow and strided gradients are copied to be hashed

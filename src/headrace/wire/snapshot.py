@@ -5,16 +5,19 @@ them (`core/tree.py`) with a checksum of it all. This module needs PyTorch, so a
 run without it imports this one late.
 """
 
+from dataclasses import dataclass
+from functools import cache
 from typing import Any
 
 import msgspec
+import numpy as np
 import safetensors.torch
 import torch
-import xxhash
 from torch import Tensor
 
 from headrace.core import tree
-from headrace.core.columns import Bytes
+from headrace.core.columns import Bytes, checksum
+from headrace.core.hashing import hash_arrays
 
 METADATA_KEY = "headrace"
 _LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, torch.sparse_csr, torch.sparse_csc)}
@@ -25,17 +28,45 @@ class _Contents(msgspec.Struct):
     tree: msgspec.Raw
 
 
-def dumps(state: Any) -> bytes:
+@dataclass(frozen=True)
+class Image:
+    """A state's file, as a header and the bytes that follow it. Most are views of the live tensors."""
+
+    header: bytes
+    arrays: list[Bytes]
+    hashes: list[int]  # of the arrays, as they were when the header was made
+
+    @property
+    def nbytes(self) -> int:
+        return len(self.header) + sum(map(len, self.arrays))
+
+
+def image(state: Any) -> Image:
+    """The header is written here, since safetensors can only make a whole file, in memory of its own."""
     text, tensors = flatten(state, canonical=False)
-    named, storages = {}, set()
-    for number, tensor in enumerate(tensors):
-        # Safetensors refuses tensors that share memory, as tied weights do.
-        tensor = tensor.detach().cpu().contiguous()
-        storage = tensor.untyped_storage().data_ptr()
-        named[str(number)] = tensor.clone() if storage in storages else tensor
-        storages.add(storage)
-    contents = _Contents(_checksum(text, list(named.values())), msgspec.Raw(text))
-    return safetensors.torch.save(named, {METADATA_KEY: msgspec.json.encode(contents).decode()})
+    arrays = [_bytes_of(tensor) for tensor in tensors]
+    hashes = hash_arrays(arrays)
+    contents = _Contents(_checksum(text, tensors, hashes), msgspec.Raw(text))
+    entries: dict[str, Any] = {"__metadata__": {METADATA_KEY: msgspec.json.encode(contents).decode()}}
+    # With the widest elements first, every tensor is aligned.
+    order, offset = sorted(range(len(tensors)), key=lambda number: -tensors[number].element_size()), 0
+    for number in order:
+        tensor, start, offset = tensors[number], offset, offset + len(arrays[number])
+        entries[str(number)] = {
+            "dtype": _name_of(tensor.dtype),
+            "shape": [*tensor.shape],
+            "data_offsets": [start, offset],
+        }
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % 8)
+    return Image(
+        len(header).to_bytes(8, "little") + header, [arrays[n] for n in order], [hashes[n] for n in order]
+    )
+
+
+def dumps(state: Any) -> bytes:
+    file = image(state)
+    return b"".join([file.header, *(array.data for array in file.arrays)])
 
 
 def loads(data: Bytes | bytes, like: Any = tree.ABSENT) -> Any:
@@ -111,16 +142,22 @@ def _rebuild(tensors: list[Tensor], tag: str, payload: Any) -> Tensor:
     raise ValueError(f"unknown tag {tag!r}")
 
 
-def _checksum(text: bytes, tensors: list[Tensor]) -> int:
-    running = xxhash.xxh3_64(text)
-    forms = []
-    for tensor in tensors:
-        try:
-            array = tensor.numpy(force=True)
-            forms.append((array.dtype.str, array.shape))
-        except TypeError:  # NumPy lacks the dtype, as it does bfloat16
-            array = tensor.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy()
-            forms.append((str(tensor.dtype), tuple(tensor.shape)))
-        running.update(array.ravel().data)
-    running.update(msgspec.json.encode(forms))
-    return running.intdigest()
+def _checksum(text: bytes, tensors: list[Tensor], hashes: list[int] | None = None) -> int:
+    hashes = hashes or hash_arrays([_bytes_of(tensor) for tensor in tensors])
+    forms = [(str(tensor.dtype), tuple(tensor.shape)) for tensor in tensors]
+    return checksum(text, msgspec.json.encode([forms, hashes]))
+
+
+def _bytes_of(tensor: Tensor) -> Bytes:
+    """In C order. They share the memory of a contiguous tensor on the CPU."""
+    try:
+        return tensor.numpy(force=True).ravel().view(np.uint8)
+    except TypeError:  # NumPy lacks the dtype, as it does bfloat16
+        return tensor.detach().cpu().contiguous().view(-1).view(torch.uint8).numpy()
+
+
+@cache
+def _name_of(dtype: torch.dtype) -> str:
+    """What safetensors calls it."""
+    file = safetensors.torch.save({"0": torch.empty(1, dtype=dtype, device="cpu")})
+    return str(msgspec.json.decode(file[8 : 8 + int.from_bytes(file[:8], "little")])["0"]["dtype"])

@@ -33,7 +33,14 @@ from headrace.core.messages.rounds import (
     WantSlices,
     Withdrawn,
 )
-from headrace.core.messages.catch_up import LoggedUpdate, Snapshot, Unavailable, WantSnapshot, WantUpdates
+from headrace.core.messages.catch_up import (
+    LoggedUpdate,
+    Snapshot,
+    Unavailable,
+    WantChunk,
+    WantSnapshot,
+    WantUpdates,
+)
 from headrace.core.messages.trainers import (
     Abandon,
     Attach,
@@ -45,10 +52,13 @@ from headrace.core.messages.trainers import (
     Exhausted,
     Keep,
     Leave,
+    Load,
     MeanArrived,
     Offer,
     Part,
     Reached,
+    Save,
+    Saved,
     Score,
     Slot,
     StartBy,
@@ -58,7 +68,7 @@ from headrace.core.messages.trainers import (
     WantExam,
     Written,
 )
-from headrace.core.messages.keepers import Answer, Ask, FileChunk, Pulse, Stop, Stored, WantFile
+from headrace.core.messages.keepers import Answer, Ask, Collect, FileChunk, Pulse, Stop, Stored, WantFile
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 
 __all__ = [
@@ -76,6 +86,7 @@ __all__ = [
     "Bulletin",
     "Bye",
     "Cargo",
+    "Collect",
     "Committed",
     "Deal",
     "Dismiss",
@@ -91,6 +102,7 @@ __all__ = [
     "Knock",
     "Lane",
     "Leave",
+    "Load",
     "LoggedUpdate",
     "MeanArrived",
     "Message",
@@ -103,6 +115,8 @@ __all__ = [
     "Pulse",
     "Reached",
     "Redirect",
+    "Save",
+    "Saved",
     "Score",
     "Slice",
     "Slot",
@@ -119,6 +133,7 @@ __all__ = [
     "Update",
     "Verdict",
     "WantBatch",
+    "WantChunk",
     "WantExam",
     "WantFile",
     "WantSlices",

@@ -1,8 +1,9 @@
 """Catching up: the updates that a stager missed, or a whole replica."""
 
-from headrace.core.bounds import Name
+from headrace.core.bounds import Name, Natural
+from headrace.core.chunks import WHOLE, Share
 from headrace.core.messages.base import Cargo, Message
-from headrace.core.records import Decision
+from headrace.core.records import Decision, FileRef
 
 
 class WantUpdates(Message):
@@ -18,13 +19,23 @@ class WantSnapshot(Message):
     """A snapshot of at least this version. With -1, any trainer's untrained state, to be version 0."""
 
     version: int
+    share: Share = WHOLE
 
 
-class Snapshot(Cargo):
-    """A replica's whole state, as safetensors. Also from stager to trainer, to load, and back."""
+class Snapshot(Message):
+    """Describes a replica's whole state, as a safetensors file. The sender has this share of its chunks."""
 
+    file: FileRef
     version: int
     state: int
+    share: Share = WHOLE
+
+
+class WantChunk(Message):
+    """To a donor or a keeper, which answers with a FileChunk or with Unavailable."""
+
+    file: FileRef
+    offset: Natural
 
 
 class Unavailable(Message):

@@ -4,6 +4,8 @@ from typing import Annotated, Any
 
 from msgspec import Meta
 
+from headrace.core.bounds import Name, Natural
+from headrace.core.chunks import MOST_SHARES
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import FileRef, Head, TrainOn
 
@@ -19,10 +21,18 @@ class Pulse(Message):
 
 
 class FileChunk(Cargo):
-    """Part of a file: an answer to WantFile, or a copy to store, answered by Stored when it is whole."""
+    """Part of a file: an answer to WantFile or WantChunk, or a copy to store, answered by Stored."""
 
     file: FileRef
     offset: int
+
+
+class Collect(Message):
+    """From the leader: fetch this checkpoint, and answer with Stored or Unavailable. A hang-up cancels it."""
+
+    file: FileRef
+    # Who has each share: an address, and the stager that is there, or 0 for a keeper.
+    sources: Annotated[list[tuple[Name, Natural]], Meta(min_length=1, max_length=MOST_SHARES)]
 
 
 class Stored(Message):

@@ -140,6 +140,9 @@ class Status(Message):
     # What is reaching it slowly.
     arriving: tuple[int, ...] = ()  # while it is `waiting`: the peers whose slices are coming in all the same
     catching_up: bool = False  # bytes of an update or a snapshot that it asked for have just arrived
+    # The snapshot that it is fetching.
+    snapshot_source: int | None = None  # a stager, or 0 for a keeper
+    passes_on: bool = False  # other joiners can have its chunks as they arrive
 
 
 class Pages(Message):

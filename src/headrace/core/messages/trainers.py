@@ -5,6 +5,7 @@ from typing import Literal
 from msgspec import Struct
 
 from headrace.core.bounds import Name, Natural, Seconds, Weight
+from headrace.core.chunks import Share
 from headrace.core.layout import ModelSpec
 from headrace.core.messages.base import Message
 from headrace.core.records import Decision
@@ -138,15 +139,42 @@ class Update(Message):
 
 
 class Reached(Message):
-    """What the replica holds: version -1 if it has gone wrong. Each Update, Snapshot and Keep gets one."""
+    """What the replica holds: version -1 if it has gone wrong. Each Update, Load and Keep gets one."""
 
     version: int
     state: int
     answers: bool
 
 
+class Save(Message):
+    """Write this share of the state, as it is when this message is read, into that much memory."""
+
+    untrained: bool  # the state is wanted even if it is no version's
+    share: Share
+    offset: int
+    room: int
+
+
+class Saved(Message):
+    """Answers a Save, after which the trainer leaves that memory alone."""
+
+    version: int
+    state: int
+    nbytes: Natural  # of the whole file, even if there was too little room; 0 if it has nothing fit to give
+    checksum: int | None  # of the whole file; None if the share was not written
+
+
+class Load(Message):
+    """Become the snapshot that lies here."""
+
+    version: int
+    state: int
+    offset: int
+    nbytes: int
+
+
 class Keep(Message):
-    """Answered as a Snapshot is: the state that the trainer holds already is this version's."""
+    """Answered as a Load is: the state that the trainer holds already is this version's."""
 
     version: int
     state: int

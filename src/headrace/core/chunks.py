@@ -1,0 +1,68 @@
+"""How a snapshot's file is cut into chunks, and how the chunks are dealt into shares, one for each donor.
+
+Every trainer that holds a state makes the same file of it. So each need keep only its share of the chunks,
+and a reader takes them from all in turn. The file's checksum then proves that they belonged together.
+"""
+
+from typing import Annotated
+
+import xxhash
+from msgspec import Meta, Struct
+
+from headrace.core.columns import Bytes
+
+MOST_SHARES = 8  # each costs every keeper a socket
+LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES = 128 << 10, 2 << 20
+FEWEST_CHUNKS = 64  # so that a stager can pass a file on long before it has all of it
+MAX_FILE_BYTES = 1 << 37
+
+
+def chunk_bytes(file_bytes: int) -> int:
+    """The size of every chunk of such a file but its last."""
+    return min(max(file_bytes // FEWEST_CHUNKS, LEAST_CHUNK_BYTES), MOST_CHUNK_BYTES)
+
+
+def chunk_at(file_bytes: int, offset: int) -> int:
+    """The size of the chunk that starts at this offset, or 0 if none does."""
+    size = chunk_bytes(file_bytes)
+    return min(size, file_bytes - offset) if 0 <= offset < file_bytes and not offset % size else 0
+
+
+class Share(Struct, frozen=True, array_like=True):
+    """Every `parts`-th chunk, beginning with number `part`. They lie end to end in their holder's memory."""
+
+    part: Annotated[int, Meta(ge=0, lt=MOST_SHARES)] = 0
+    parts: Annotated[int, Meta(ge=1, le=MOST_SHARES)] = 1
+
+    def room(self, file_bytes: int) -> int:
+        """Enough memory for this share of any file of at most that size."""
+        return min(file_bytes, file_bytes // self.parts + chunk_bytes(file_bytes))
+
+    def locate(self, file_bytes: int, offset: int) -> int | None:
+        """Where this byte of the file is in the share, if it is."""
+        size = chunk_bytes(file_bytes)
+        chunk, within = divmod(offset, size)
+        turn, part = divmod(chunk, self.parts)
+        return turn * size + within if part == self.part else None
+
+
+WHOLE = Share()
+
+
+class ShareWriter:
+    """Is shown a whole file, in order. It takes the file's checksum, and keeps one share of it."""
+
+    def __init__(self, share: Share, file_bytes: int, room: Bytes) -> None:
+        self._share, self._file_bytes, self._room = share, file_bytes, room
+        self._offset, self._checksum = 0, xxhash.xxh3_64()
+
+    def add(self, piece: Bytes) -> None:
+        self._checksum.update(piece.data)
+        size = chunk_bytes(self._file_bytes)
+        while count := min(len(piece), size - self._offset % size):
+            if (at := self._share.locate(self._file_bytes, self._offset)) is not None:
+                self._room[at : at + count] = piece[:count]
+            piece, self._offset = piece[count:], self._offset + count
+
+    def checksum(self) -> int:
+        return self._checksum.intdigest()

@@ -1,0 +1,229 @@
+"""A stager as a donor: it serves updates, and snapshots or shares of them, on the catch-up lane.
+
+A trainer saves its share into the shared memory, and readers then ask for it chunk by chunk. A share is
+described only once its digest is the one on record for its version, so a replica that has gone wrong is never
+copied or committed. A snapshot that is arriving for a joiner is passed on in the same way.
+"""
+
+from dataclasses import dataclass, field
+
+from headrace.core.chunks import MOST_CHUNK_BYTES, Share, chunk_at
+from headrace.core.columns import Bytes, checksum
+from headrace.core.fetch import WINDOW
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import (
+    FileChunk,
+    Message,
+    Save,
+    Saved,
+    Snapshot,
+    Unavailable,
+    WantChunk,
+    WantSnapshot,
+    WantUpdates,
+)
+from headrace.core.records import FileRef
+from headrace.stager.seat import Seat
+from headrace.stager.trainers import Trainers
+from headrace.stager.updates import MAX_UPDATES, UpdateLog
+from headrace.stager.view import View
+
+KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
+MOST_HELD = 3  # one for a checkpoint, one for joiners, and one that is being replaced
+LARGE_MODEL_BYTES = 4 << 20  # saving one takes long enough to be worth waiting for the best moment
+VECTORS_IN_A_STATE = 3  # a guess: the weights and Adam's two moments
+HEADER_BYTES = 64 << 10  # a guess, and room for a header to grow
+
+
+@dataclass(eq=False)
+class Held:
+    """A share in this stager's shared memory."""
+
+    snapshot: Snapshot
+    data: Bytes
+    filled: int  # the chunks before this offset in the file are there
+    used_at: float
+    on_record: bool  # its state is known to be its version's
+    passed_on: bool = False  # it comes from another node
+    readers: dict[Link, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
+
+    def answers(self, wanted: WantSnapshot) -> bool:
+        snapshot = self.snapshot
+        recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
+        return recent and snapshot.share == wanted.share
+
+
+class Donor(Receiver):
+    """Whoever asks hangs up, served or not."""
+
+    def __init__(self, view: View, trainers: Trainers, log: UpdateLog) -> None:
+        self._view, self._trainers, self._log = view, trainers, log
+        self._requests: dict[Link, tuple[WantSnapshot, float]] = {}  # and when each came
+        self._held: list[Held] = []
+        self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the keeper
+        self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
+
+    @property
+    def passes_on(self) -> bool:
+        return any(held.passed_on for held in self._held)
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if isinstance(message, WantUpdates) and not link.backlog:  # or answers would pile up unread
+            self._log.serve(link, message)
+        elif isinstance(message, WantSnapshot) and not link.backlog:
+            self._requests[link] = message, self._view.clock()
+            self.serve()
+        elif isinstance(message, WantChunk) and link.backlog <= WINDOW * MOST_CHUNK_BYTES:
+            self._on_want_chunk(link, message)
+        else:
+            self._hang_up(link)
+
+    def on_down(self, link: Link) -> None:
+        self._requests.pop(link, None)
+        for held in self._held:
+            if held.readers.pop(link, None) is not None:
+                held.used_at = self._view.clock()
+
+    def on_order(self) -> None:
+        order = self._view.order
+        if order and order.decision:
+            if order.decision.base_state:
+                self._states[order.decision.version - 1] = order.decision.base_state
+            if order.state:
+                self._states[order.decision.version] = order.state
+            while len(self._states) > MAX_UPDATES:
+                del self._states[next(iter(self._states))]
+        self.serve()
+
+    def tick(self) -> None:
+        for held in self._held.copy():
+            whole = held.filled == held.snapshot.file.nbytes
+            wanted = held.readers or any(held.answers(wanted) for wanted, _ in self._requests.values())
+            if whole and not wanted and self._view.clock() - held.used_at > KEEP_S:
+                self.drop(held)
+        self.serve()
+
+    def on_saved(self, share: Share, room: Bytes, saved: Saved) -> None:
+        if share.room(saved.nbytes) > len(room):
+            self._file_bytes = saved.nbytes + HEADER_BYTES
+        elif saved.checksum is not None and saved.nbytes:
+            file = FileRef("checkpoint", max(saved.version, 0), saved.checksum, saved.nbytes)
+            snapshot = Snapshot(file, saved.version, saved.state, share)
+            self._hold(Held(snapshot, room, file.nbytes, self._view.clock(), on_record=saved.version < 0))
+        self.serve()
+
+    def pass_on(self, snapshot: Snapshot, data: Bytes) -> Held:
+        """Its state was held against the record by whoever described it. Call `fill` as its chunks arrive."""
+        self._hold(held := Held(snapshot, data, 0, self._view.clock(), on_record=True, passed_on=True))
+        return held
+
+    def fill(self, held: Held, chunk: Bytes) -> None:
+        held.data[held.filled : held.filled + len(chunk)] = chunk
+        held.filled, held.used_at = held.filled + len(chunk), self._view.clock()
+        for link in held.readers:
+            self._send_chunks(held, link)
+
+    def drop(self, held: Held) -> None:
+        if held in self._held:
+            self._held.remove(held)
+        while held.readers:
+            self._hang_up(held.readers.popitem()[0])
+
+    def serve(self) -> None:
+        """Call whenever a trainer has been sent another version, so that it saves exactly that one."""
+        if not self._requests:
+            return
+        self._check_records()
+        for link, (wanted, asked_at) in list(self._requests.items()):
+            seats = self._able(wanted.version)
+            # One that is still arriving may be slow, so it is the last resort.
+            fits = [
+                h
+                for h in self._held
+                if h.answers(wanted) and (h.filled == h.snapshot.file.nbytes or not seats)
+            ]
+            if held := next((held for held in reversed(fits) if held.on_record), None):
+                del self._requests[link]
+                held.readers.setdefault(link, [])
+                link.send(held.snapshot)
+            elif not fits and not seats:
+                del self._requests[link]
+                link.send(Unavailable())
+            elif not fits:
+                self._ask_a_trainer(wanted, asked_at, seats)
+
+    def _able(self, version: int) -> list[Seat]:
+        """The trainers that hold this version, or will if it is decided. Its update may still be arriving."""
+        active = self._trainers.active()
+        if version < 0:
+            return [seat for seat in active[:1] if seat.sent < 0]
+        return [seat for seat in active if seat.sent >= max(0, min(version, self._view.version) - 1)]
+
+    def _ask_a_trainer(self, wanted: WantSnapshot, asked_at: float, seats: list[Seat]) -> None:
+        view, share = self._view, wanted.share
+        seats = [seat for seat in seats if seat.sent >= wanted.version]
+        if not seats or any(seat.saving and seat.saving[0] == share for seat in self._trainers.active()):
+            return
+        if (seat := max((s for s in seats if not s.saving), key=lambda s: s.heard_at, default=None)) is None:
+            return
+        # A trainer that is in a round would save just before its update, which has to wait for that. Just
+        # after the update, it has a whole gradient's time. The shares of one version cannot wait, though.
+        in_round = not seat.owed and (seat.base >= 0 or seat.offered_on == seat.sent >= 0)
+        large = seat.model.nbytes >= LARGE_MODEL_BYTES
+        if in_round and large and share.parts == 1 and view.clock() - asked_at < 2 * seat.turnaround_s:
+            return
+        guess = (
+            VECTORS_IN_A_STATE * seat.model.nbytes + HEADER_BYTES
+        )  # pages that stay unwritten cost nothing
+        try:
+            room = view.memory.take(share.room(self._file_bytes or guess))
+        except MemoryError:
+            self._file_bytes = 0
+            return
+        self._trainers.oblige(seat)
+        seat.saving = share, room
+        seat.link.send(Save(wanted.version < 0, share, view.memory.locate(room), len(room)))
+
+    def _check_records(self) -> None:
+        """C1: a share waits while its version's digest may yet go on record, and goes if that is another."""
+        for held in [held for held in self._held if not held.on_record]:
+            state = self._states.get(held.snapshot.version)
+            held.on_record = state == held.snapshot.state
+            if not held.on_record and (state is not None or held.snapshot.version < self._view.version):
+                self.drop(held)
+
+    def _hold(self, held: Held) -> None:
+        if len(self._held) >= MOST_HELD:
+            self.drop(min(self._held, key=lambda old: (bool(old.readers), old.used_at)))
+        self._held.append(held)
+
+    def _on_want_chunk(self, link: Link, wanted: WantChunk) -> None:
+        file, offset = wanted.file, wanted.offset
+        alike = [
+            held
+            for held in self._held
+            if held.on_record
+            and held.snapshot.file == file
+            and held.snapshot.share.locate(file.nbytes, offset) is not None
+        ]
+        if not alike or not chunk_at(file.nbytes, offset):
+            return link.send(Unavailable())
+        held = max(alike, key=lambda held: held.filled)
+        waiting = held.readers.setdefault(link, [])
+        if len(waiting) >= WINDOW:
+            return self._hang_up(link)
+        waiting.append(offset)
+        self._send_chunks(held, link)
+
+    def _send_chunks(self, held: Held, link: Link) -> None:
+        file, waiting = held.snapshot.file, held.readers[link]
+        while waiting and waiting[0] < held.filled:
+            offset = waiting.pop(0)
+            at = held.snapshot.share.locate(file.nbytes, offset) or 0
+            chunk = held.data[at : at + chunk_at(file.nbytes, offset)]
+            link.send(FileChunk(checksum(chunk), file, offset), chunk)
+            held.used_at = self._view.clock()
+
+    def _hang_up(self, link: Link) -> None:
+        link.close()
+        self.on_down(link)
