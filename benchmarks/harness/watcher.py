@@ -27,6 +27,7 @@ class Sweep:
     machine_cpu_s: float  # since boot, whoever used it
     sockets: Counter[str] = field(default_factory=Counter)  # by role, the most in one process
     memory: Counter[str] = field(default_factory=Counter)  # bytes by role, and "shared"
+    peak_bytes: Counter[str] = field(default_factory=Counter)  # by role, one process's most resident so far
     cpu_s: Counter[str] = field(default_factory=Counter)  # by role, so far, the dead included
 
 
@@ -82,6 +83,7 @@ class Watcher(Sweeper):
             with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
                 sweep.sockets[role] = max(sweep.sockets[role], _read_descriptors(pid, shared))
                 sweep.memory[role] += _sum_bytes(f"/proc/{pid}/status", ("RssAnon:",))
+                sweep.peak_bytes |= {role: _sum_bytes(f"/proc/{pid}/status", ("VmHWM:",))}
                 stat = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
                 self._cpu_s[role, pid] = (int(stat[11]) + int(stat[12])) / TICKS_PER_S
         sweep.memory["shared"] = sum(shared.values())

@@ -1,0 +1,182 @@
+"""What commits cost a large model, and whether a very large one can be committed and resumed.
+
+  cost     workloads/layered.toml with 100 M parameters under Adam and no faults, once with a commit every
+           30 s and once with none. goodput_kept is the first run's goodput over the second's.
+           kept_within_run is less at the mercy of a shared machine: it is the first run's goodput over that
+           of its own rounds in which no commit was under way.
+  resume   500 M parameters: train until there is a commit, kill every process, and start again. Trainers
+           must go on from the very weights that they held at that commit. It needs about 70 GB.
+
+A peak is the most resident memory of any one process of that role, as the kernel counts it, from its start to
+its end. A stager's includes what it has touched of the memory that it shares with its trainers.
+"""
+
+import argparse
+import shutil
+import tempfile
+import time
+from collections import Counter, defaultdict
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+import headrace
+from benchmarks.harness import figures
+from benchmarks.harness.checks import failures
+from benchmarks.harness.drive import LAYERED_TRAINER, RANK, ROOT, await_start, local_run, run_workload
+from benchmarks.harness.evidence import Evidence, gather_trainers
+from benchmarks.harness.records import Desk, Moved, Stepped
+from benchmarks.harness.watcher import Sweep, Watcher
+from benchmarks.harness.workload import MB, WORKLOADS, Workload, load_workload
+from benchmarks.uneven.rejoin import first_of, kill_everything
+
+EVERY_S = 30.0
+WARM_UP_S = 10.0  # of the window, in which memory is first touched. Goodput is taken after it.
+AFTERMATH_S = 5.0  # after a commit, the third keeper finishes, and each reads its copy through
+PATIENCE_S = 600.0
+LEAST_GOODPUT_KEPT, MOST_KEEPER_MB = 0.97, 400
+
+
+def scaled(parameters: int, trainers: int, seconds: float, every_s: float) -> Workload:
+    """A gradient takes as much longer as the model is larger."""
+    workload = load_workload(WORKLOADS / "layered.toml")
+    training = replace(
+        workload.training,
+        parameters=parameters,
+        compute_ms=workload.training.compute_ms * parameters / workload.training.parameters,
+        trainers=trainers,
+        stagers=trainers,
+        checkpoint_every_s=every_s,
+    )
+    simulation = replace(workload.simulation, ranks=8, feeders=2)
+    return replace(workload, training=training, simulation=simulation, seconds=seconds, faults=())
+
+
+def peaks_mb(sweeps: list[Sweep]) -> dict[str, int]:
+    peaks: Counter[str] = Counter()
+    for sweep in sweeps:
+        peaks |= sweep.peak_bytes
+    return {f"{role}_peak_mb": round(peaks[role] / MB) for role in ("keeper", "stager", "trainer")}
+
+
+def rounds_of(evidence: Evidence) -> list[tuple[int, float, float, int]]:
+    """For each version after the warm-up: its number, its round's start and end, and its fresh samples."""
+    reached, fresh = defaultdict(list), Counter()
+    for move in (move for trainer in evidence.trainers for move in trainer.moves):
+        reached[move.version].append(move.time)
+    for offer in evidence.counted():
+        fresh[offer.version] += int(offer.fresh.sum())
+    times = {version: float(np.median(times)) for version, times in sorted(reached.items())}
+    return [
+        (version, began, ended, fresh[version])
+        for (_, began), (version, ended) in pairwise(times.items())
+        if evidence.opens_at + WARM_UP_S <= began and ended <= evidence.closes_at
+    ]
+
+
+def samples_per_s(rounds: list[tuple[int, float, float, int]]) -> float:
+    return sum(fresh for *_, fresh in rounds) / sum(ended - began for _, began, ended, _ in rounds)
+
+
+def cost(parameters: int, trainers: int, seconds: float, directory: Path) -> dict[str, Any]:
+    seconds += WARM_UP_S
+    evidence = run_workload(scaled(parameters, trainers, seconds, EVERY_S), directory / "with", drain_s=1)
+    rounds, to_monotonic = rounds_of(evidence), time.monotonic() - time.time()
+    reached = {version: ended for version, _, ended, _ in rounds}
+    # From the version that was saved until its commit was entered.
+    commits = [
+        (reached[version], wall + to_monotonic)
+        for version, _, wall in headrace.Ledger.open(directory / "with" / "run").commits()
+        if version in reached
+    ]
+    calm = [r for r in rounds if all(r[2] < began or r[1] > ended + AFTERMATH_S for began, ended in commits)]
+    without = run_workload(scaled(parameters, trainers, seconds, 1e6), directory / "without", drain_s=1)
+    return {
+        "goodput_kept": round(samples_per_s(rounds) / samples_per_s(rounds_of(without)), 3),
+        "kept_within_run": round(samples_per_s(rounds) / samples_per_s(calm), 3) if calm else None,
+        **peaks_mb(evidence.sweeps),
+        "commit_s": [round(ended - began, 1) for began, ended in commits],
+        "rounds_s": [round(ended - began, 2) for _, began, ended, _ in rounds],
+        "rounds_without_s": [round(ended - began, 2) for _, began, ended, _ in rounds_of(without)],
+        "missed_gradients": sum(bool(o.step and o.step.status != "applied") for o in evidence.offers),
+        "max_sockets": max(figures.peak_sockets(evidence).values()),
+        "failures": failures(evidence) + failures(without),
+    }
+
+
+def resume(parameters: int, trainers: int, directory: Path) -> dict[str, Any]:
+    workload = scaled(parameters, trainers, 2 * PATIENCE_S, EVERY_S)
+    before, after = Desk(directory / "before"), Desk(directory / "after")
+    for desk in (before, after):
+        desk.set_up(workload)
+        desk.run = directory / "run"
+
+    def wait_until(what: str, happened: Any) -> float:
+        began = time.monotonic()
+        while not happened():
+            if time.monotonic() - began > PATIENCE_S:
+                raise SystemExit(f"There was no {what}: see {before.run / 'logs'}.")
+            time.sleep(0.25)
+        return round(time.monotonic() - began, 1)
+
+    with local_run(workload, before, RANK, LAYERED_TRAINER) as run, Watcher(run.pids) as first:
+        await_start(workload, before, run)
+        before.announce(time.monotonic())
+        wait_until("commit", lambda: run.status().get("committed", 0) > 0)
+        seen = run.status()["committed"]
+        kill_everything(run)
+    ledger = headrace.Ledger.open(before.run)
+    committed, sizes = (
+        ledger.committed,
+        [path.stat().st_size for path in before.run.glob("keeper-*/checkpoint/*")],
+    )
+    with local_run(workload, after, RANK, LAYERED_TRAINER) as run, Watcher(run.pids) as second:
+        after.announce(time.monotonic())
+        resume_s = wait_until("resumption", lambda: len(first_of(after, Moved)) == trainers)
+        wait_until("step", lambda: len(first_of(after, Stepped)) == trainers)
+        kill_everything(run)
+    saved = {
+        (weights.digest, weights.updates)
+        for trainer in gather_trainers(before.notebooks())
+        for weights in trainer.weights
+        if weights.version == committed
+    }
+    first_weights = min((t.weights[0] for t in gather_trainers(after.notebooks())), key=lambda w: w.version)
+    failed = [f"commit {seen} was seen, and the ledger has {committed}"] * (committed < seen)
+    if saved != {(first_weights.digest, first_weights.updates)}:
+        failed.append(f"training went on from other weights than those of version {committed}")
+    return {
+        "resumed_from": committed,
+        "checkpoint_mb": round(max(sizes) / MB),
+        "resume_s": resume_s,
+        **peaks_mb(first.sweeps + second.sweeps),
+        "failures": failed,
+    }
+
+
+def main(argv: list[str]) -> dict[str, Any]:
+    parser = argparse.ArgumentParser(
+        "python -m benchmarks checkpoint", description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("--case", choices=("cost", "resume"), default="cost")
+    parser.add_argument("--parameters", type=float, help="100e6 for cost, and 500e6 for resume")
+    parser.add_argument("--trainers", type=int, help="4 for cost, and 2 for resume")
+    parser.add_argument("--seconds", type=float, default=3 * EVERY_S, help="of each of cost's two windows")
+    parser.add_argument("--keep", action="store_true", help="keep the runs' directory even if all is well")
+    parser.add_argument("--under", type=Path, default=ROOT / "runs", metavar="DIR", help="where to put it")
+    options = parser.parse_args(argv)
+    options.under.mkdir(parents=True, exist_ok=True)
+    directory = Path(tempfile.mkdtemp(prefix="checkpoint-", dir=options.under)).resolve()
+    print(f"Running in {directory}", flush=True)
+    if options.case == "resume":
+        result = resume(int(options.parameters or 500e6), options.trainers or 2, directory)
+    else:
+        result = cost(int(options.parameters or 100e6), options.trainers or 4, options.seconds, directory)
+        kept, peak_mb = result["goodput_kept"], result["keeper_peak_mb"]
+        result["targets_met"] = kept >= LEAST_GOODPUT_KEPT and peak_mb <= MOST_KEEPER_MB
+    if not result["failures"] and not options.keep:
+        shutil.rmtree(directory)
+    return result
