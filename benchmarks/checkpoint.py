@@ -107,8 +107,8 @@ def cost(parameters: int, trainers: int, seconds: float, directory: Path) -> dic
     }
 
 
-def resume(parameters: int, trainers: int, directory: Path) -> dict[str, Any]:
-    workload = scaled(parameters, trainers, 2 * PATIENCE_S, EVERY_S)
+def resume(parameters: int, trainers: int, every_s: float, directory: Path) -> dict[str, Any]:
+    workload = scaled(parameters, trainers, 2 * PATIENCE_S, every_s)
     before, after = Desk(directory / "before"), Desk(directory / "after")
     for desk in (before, after):
         desk.set_up(workload)
@@ -172,7 +172,7 @@ def main(argv: list[str]) -> dict[str, Any]:
     directory = Path(tempfile.mkdtemp(prefix="checkpoint-", dir=options.under)).resolve()
     print(f"Running in {directory}", flush=True)
     if options.case == "resume":
-        result = resume(int(options.parameters or 500e6), options.trainers or 2, directory)
+        result = resume(int(options.parameters or 500e6), options.trainers or 2, EVERY_S, directory)
     else:
         result = cost(int(options.parameters or 100e6), options.trainers or 4, options.seconds, directory)
         kept, peak_mb = result["goodput_kept"], result["keeper_peak_mb"]

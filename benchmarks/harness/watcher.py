@@ -27,8 +27,8 @@ class Sweep:
     machine_cpu_s: float  # since boot, whoever used it
     sockets: Counter[str] = field(default_factory=Counter)  # by role, the most in one process
     memory: Counter[str] = field(default_factory=Counter)  # bytes by role, and "shared"
-    peak_bytes: Counter[str] = field(default_factory=Counter)  # by role, one process's most resident so far
     cpu_s: Counter[str] = field(default_factory=Counter)  # by role, so far, the dead included
+    peak_bytes: Counter[str] = field(default_factory=Counter)  # by role, one process's highest RSS so far
 
 
 class Sweeper:

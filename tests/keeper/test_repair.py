@@ -17,12 +17,13 @@ def test_a_missing_checkpoint_is_an_error_only_while_it_is_the_latest(superseded
     timers, reads = [], []
     host = SimpleNamespace(now=lambda: 1.0, after=lambda delay_s, action: timers.append(action))
     peers = SimpleNamespace(head=head_at(1), noted=head_at(1))
-    vault = SimpleNamespace(get=lambda file, done: reads.append((file, done)))
+    files = SimpleNamespace(find=lambda *asked: reads.append(asked), is_collecting=lambda file: False)
+    vault = SimpleNamespace(checkpoints=files)
     repair = Repair(host, SimpleNamespace(checkpoints=list), peers, vault)
     first, done = reads.pop()
     if superseded:  # while a slow disk was reading, and so the other keepers have deleted their copies
         peers.head = head_at(2)
-    done(None, True)
+    done(False, True)
     assert ("No keeper has a good copy" in caplog.text) is not superseded
     assert repair.ruined == (None if superseded else first)
     timers.pop()()

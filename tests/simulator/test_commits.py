@@ -6,7 +6,8 @@ from itertools import pairwise
 import pytest
 from msgspec import structs
 
-from headrace.keeper.vault import Vault
+from headrace.keeper.checkpoint_links import CheckpointLinks
+from headrace.protocol.checkpoint import Collected, Phase
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
 from tests.simulator.story import _undisturbed
@@ -15,15 +16,17 @@ from tests.simulator.world import World
 
 @pytest.mark.parametrize("seed", [0, 20, 40])
 def test_keepers_get_time_to_remove_old_files_after_a_slow_commit(seed, monkeypatch):
-    put, asked_at = Vault.put, []
+    step, asked_at = CheckpointLinks.step, []
 
-    def every_other_is_slow(vault, file, *rest):
-        if file.kind != "checkpoint":
-            return put(vault, file, *rest)
-        asked_at.append(world.now)
-        return vault._host.after(3.0 * (len(asked_at) % 2 == 0), lambda: put(vault, file, *rest))
+    def every_other_is_slow(links, event):
+        was_asking = links.machine.phase is Phase.ASKING
+        if isinstance(event, Collected) and len(asked_at) % 2 == 0:
+            return links._host.after(max(0.0, asked_at[-1] + 3.0 - world.now), lambda: step(links, event))
+        step(links, event)
+        if was_asking and links.machine.phase is Phase.STORING:
+            asked_at.append(world.now)
 
-    monkeypatch.setattr(Vault, "put", every_other_is_slow)
+    monkeypatch.setattr(CheckpointLinks, "step", every_other_is_slow)
     scenario = draw(seed)
     training = structs.replace(scenario.config.training, checkpoint_every_s=2.0)
     scenario = replace(scenario, config=structs.replace(scenario.config, training=training), faults_s=0.0)

@@ -7,7 +7,7 @@ import pytest
 from msgspec import structs
 
 from headrace.core.config import StagingSettings, TrainingSettings
-from headrace.core.messages import Message, Slice, Snapshot, WantSnapshot
+from headrace.core.messages import Message, Slice, WantChunk
 from headrace.core.records import Decision
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
@@ -165,11 +165,10 @@ def test_a_donor_that_only_trickles_does_not_hold_up_the_commits():
     slow: list[End] = []
 
     def slow_the_first_donor(end: End, message: Message) -> None:
-        if isinstance(message, WantSnapshot) and end.peer.process.name.startswith("keeper"):
+        from_a_keeper = isinstance(message, WantChunk) and end.peer.process.name.startswith("keeper")
+        if from_a_keeper and (not slow or end.process is slow[0].peer.process):
             slow.append(end.peer)
             end.peer.hold(True)
-            end.peer.receiver.place(end.peer, Snapshot(0, 0, 0), 1000)  # its first bytes have come
-            site.network.show = None
 
     def trickle() -> str:
         for end in slow:

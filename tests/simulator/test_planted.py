@@ -3,13 +3,14 @@
 The ledger's own audit does not count here: these are the checks against the ground truth.
 """
 
+from copy import copy
+
 import pytest
 from msgspec.structs import replace
 
 from headrace.core.diary import Diary
 from headrace.core.messages import Verdict
 from headrace.core.records import Reason
-from headrace.keeper.checkpoints import Checkpoints
 from headrace.keeper.peers import Peers
 from headrace.keeper.roster import Roster
 from headrace.keeper.scribe import Swap
@@ -17,6 +18,7 @@ from headrace.ledger import fates
 from headrace.producer.budget import Budget
 from headrace.stager import reducer
 from headrace.stager.buffer import ReplayBuffer
+from headrace.stager.donor import Donor
 from headrace.stager.offers import Offers
 from headrace.stager.trainers import Trainers
 from headrace.trainer.follower import Follower
@@ -130,13 +132,14 @@ def a_commit_is_published_before_it_is_noted(patch):
 
 @plant("P4", "not that version's state")
 def a_checkpoint_gets_the_number_of_the_version_before(patch):
-    def on_message(original, self, link, message, payload):
-        older = (
-            replace(message, version=message.version - 1) if len(payload) and message.version == 9 else None
-        )
-        original(self, link, older or message, payload)
+    def check_records(original, self):
+        original(self)
+        for held in self._held:
+            if held.on_record and held.snapshot.version == 9:
+                held.answers = copy(held).answers
+                held.snapshot = replace(held.snapshot, version=8, file=replace(held.snapshot.file, number=8))
 
-    wrap(patch, Checkpoints, "on_message", on_message)
+    wrap(patch, Donor, "_check_records", check_records)
 
 
 @plant("P5", "weighted mean")

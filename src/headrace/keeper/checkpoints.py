@@ -234,7 +234,7 @@ class Checkpoints:
         scribe, file = self._scribe, snapshot.file
         if not self._is_new(snapshot) or scribe.books.closed:  # C4: commits only move forward
             return
-        log.info("Committing version %d", file.number)
+        log.info("Committing version %d, from %d shares", file.number, snapshot.share.parts)
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(self._asked_at + every_s, self._host.now() + min(TIDY_S, every_s / 2))
         self._entered = Commit(file, snapshot.state, self._host.wall())
@@ -246,7 +246,7 @@ class Checkpoints:
         scribe.file_segment()
 
     def _restore(self) -> None:
-        """Only to a checkpoint that has just been read."""
+        """C5: only to the latest commit, and only if a good copy has just been read."""
         commit = self._scribe.head.commit
         if commit is None or self._entered != commit or self._restoring or self._clock() < self._retry_at:
             return

@@ -34,8 +34,8 @@ class Donors:
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
-        if asker.snapshot_source == 0 or asker.snapshot_source in self._statuses:
-            return asker.snapshot_source
+        if asker.snapshot_source == 0 or asker.snapshot_source in self._statuses:  # it is being served
+            return asker.snapshot_source or None  # never 0, as the checkpoint may no longer be current
         decision, commit = self._head.decision, self._head.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
         version = decision.version if decision else -1

@@ -85,14 +85,7 @@ class Donor(Receiver):
                 held.used_at = self._view.clock()
 
     def on_order(self) -> None:
-        order = self._view.order
-        if order and order.decision:
-            if order.decision.base_state:
-                self._states[order.decision.version - 1] = order.decision.base_state
-            if order.state:
-                self._states[order.decision.version] = order.state
-            while len(self._states) > MAX_UPDATES:
-                del self._states[next(iter(self._states))]
+        self._note_states()
         self.serve()
 
     def tick(self) -> None:
@@ -184,8 +177,19 @@ class Donor(Receiver):
         seat.saving = share, room
         seat.link.send(Save(wanted.version < 0, share, view.memory.locate(room), len(room)))
 
+    def _note_states(self) -> None:
+        order = self._view.order
+        if order and order.decision:
+            if order.decision.base_state:
+                self._states[order.decision.version - 1] = order.decision.base_state
+            if order.state:
+                self._states[order.decision.version] = order.state
+            while len(self._states) > MAX_UPDATES:
+                del self._states[next(iter(self._states))]
+
     def _check_records(self) -> None:
         """C1: a share waits while its version's digest may yet go on record, and goes if that is another."""
+        self._note_states()  # an order's update may reach a trainer before `on_order` is called
         for held in [held for held in self._held if not held.on_record]:
             state = self._states.get(held.snapshot.version)
             held.on_record = state == held.snapshot.state
