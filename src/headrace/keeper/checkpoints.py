@@ -176,7 +176,7 @@ class Checkpoints:
     def _ask(self, donors: list[Status], version: int) -> bool:
         """Begins an attempt with some of these donors, if it is time to."""
         busy = self._phase is not Phase.ENDED or self._entered != self._scribe.head.commit
-        if busy or self._clock() < self._retry_at:
+        if busy or 0 <= version <= self._newest_saved or self._clock() < self._retry_at:
             return False
         self.close()
         model = self._rounds.layout.model or donors[0].model

@@ -154,7 +154,7 @@ class Donor(Receiver):
 
     def _ask_a_trainer(self, wanted: WantSnapshot, asked_at: float, seats: list[Seat]) -> None:
         view, share = self._view, wanted.share
-        seats = [seat for seat in seats if seat.sent >= wanted.version]
+        seats = [seat for seat in seats if seat.sent >= wanted.version and not self._is_off_record(seat)]
         if not seats or any(seat.saving and seat.saving[0] == share for seat in self._trainers.active()):
             return
         if (seat := max((s for s in seats if not s.saving), key=lambda s: s.heard_at, default=None)) is None:
@@ -177,6 +177,15 @@ class Donor(Receiver):
         seat.saving = share, room
         seat.link.send(Save(wanted.version < 0, share, view.memory.locate(room), len(room)))
 
+    def _is_off_record(self, seat: Seat) -> bool:
+        """Whatever it saved now would be thrown away."""
+        return seat.sent == seat.version >= 0 and self._is_refuted(seat.version, seat.state)
+
+    def _is_refuted(self, version: int, state: int) -> bool:
+        """Another digest is on record for that version, or it is too late for any to be."""
+        recorded = self._states.get(version)
+        return version < self._view.version if recorded is None else recorded != state
+
     def _note_states(self) -> None:
         order = self._view.order
         if order and order.decision:
@@ -191,9 +200,9 @@ class Donor(Receiver):
         """C1: a share waits while its version's digest may yet go on record, and goes if that is another."""
         self._note_states()  # an order's update may reach a trainer before `on_order` is called
         for held in [held for held in self._held if not held.on_record]:
-            state = self._states.get(held.snapshot.version)
-            held.on_record = state == held.snapshot.state
-            if not held.on_record and (state is not None or held.snapshot.version < self._view.version):
+            version, state = held.snapshot.version, held.snapshot.state
+            held.on_record = self._states.get(version) == state
+            if self._is_refuted(version, state):
                 self.drop(held)
 
     def _hold(self, held: Held) -> None:

@@ -109,7 +109,7 @@ class Follower(Generic[BatchT]):
         self._mid_update = False  # we are changing the replica ourselves, or were interrupted in that
         self._began_at = self._compute_s = 0.0
         self._offers = 0
-        self._saving: Saving | None = None
+        self._saving: tuple[Save, Saving, int, int] | None = None  # with the version and state that it is of
         self._saves_at_once = False  # it is leaving, or its loop has changed the state under a save
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be on record yet
         self._offered_loads: tuple[tuple[int, int], ...] = ()
@@ -444,17 +444,17 @@ class Follower(Generic[BatchT]):
         elif not self._check(to_save=True):  # C1: a changed replica is never saved
             return self._send(Saved(-1, self._state, 0, None))
         room = self._memory[request.offset : request.offset + request.room]
-        self._saving = self._replica.begin_save(request.share, room)
-        self._saved = Saved(self.version if self._sound else -1, self._state, self._saving.nbytes, None)
-        self._had_room = request.share.room(self._saving.nbytes) <= request.room
+        saving = self._replica.begin_save(request.share, room)
+        self._saving = request, saving, self.version if self._sound else -1, self._state
         in_step = self._offers > 0 and self.outcome is None
         self._finish_save(wait=in_step or self._saves_at_once or not self._sound)
 
     def _finish_save(self, wait: bool = True) -> None:
-        if (saving := self._saving) and (wait or saving.done()):
-            self._saved.checksum, self._saving = saving.wait(), None
-            self._saves_at_once |= self._had_room and self._saved.checksum is None
-            self._send(self._saved)
+        if self._saving and (wait or self._saving[1].done()):
+            request, saving, version, state = self._saving
+            checksum, self._saving = saving.wait(), None
+            self._saves_at_once |= checksum is None and request.share.room(saving.nbytes) <= request.room
+            self._send(Saved(version, state, saving.nbytes, checksum))
 
     def _check(self, to_save: bool = False) -> bool:
         """I3: whether the replica is still what it was. Only the check before a save reads all of it."""
