@@ -53,6 +53,11 @@ class Saving:
         self.nbytes, self._state = replica.state.nbytes, replica.digest()
         self._polls = 0
 
+    def start(self) -> None:
+        """Nothing is written before `wait`."""
+
+    cancel = start
+
     def done(self) -> bool:
         self._polls += 1
         return self._polls > 2

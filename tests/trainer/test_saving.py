@@ -13,6 +13,11 @@ from headrace.trainer.saving import ShareCopy
 from headrace.wire import snapshot
 
 
+def finished(saving):
+    saving.start()
+    return saving.wait()
+
+
 def stepped_replica(width):
     torch.manual_seed(0)
     model = nn.Sequential(nn.Linear(width, width + 1), nn.BatchNorm1d(width + 1))
@@ -30,7 +35,7 @@ def test_the_shares_of_three_replicas_make_up_one_file(width):
     rooms = [np.zeros(share.room(len(whole)), np.uint8) for share in shares]
     for replica, share, room in zip(replicas, shares, rooms, strict=True):
         saving = replica.begin_save(share, room)
-        assert (saving.wait(), saving.nbytes) == (checksum(whole), len(whole))
+        assert (finished(saving), saving.nbytes) == (checksum(whole), len(whole))
     chunks = []
     for number, offset in enumerate(range(0, len(whole), chunk_bytes(len(whole)))):
         at = shares[number % 3].locate(len(whole), offset)
@@ -43,15 +48,26 @@ def test_a_tensor_that_changes_while_it_is_copied_spoils_the_share_even_if_it_is
     image = snapshot.image([weights])
     room = np.zeros(image.nbytes, np.uint8)
     weights[-1] = 2  # as a loop does that perturbs its weights for a forward pass
-    assert ShareCopy(image, WHOLE, room).wait() is None
+    assert finished(ShareCopy(image, WHOLE, room)) is None
     weights[-1] = 1
-    assert ShareCopy(image, WHOLE, room).wait() == checksum(snapshot.dumps([weights]))
+    assert finished(ShareCopy(image, WHOLE, room)) == checksum(snapshot.dumps([weights]))
+
+
+def test_nothing_is_written_once_a_save_is_cancelled():
+    """The trainer then hangs up, and its stager lends that memory to another."""
+    image = snapshot.image([torch.ones(20_000_000)])
+    saving = ShareCopy(image, WHOLE, room := np.zeros(image.nbytes, np.uint8))
+    saving.start()
+    saving.cancel()
+    room[::-4096] = 7
+    saving.wait()
+    assert (room[::-4096] == 7).all()
 
 
 def test_too_little_room_is_left_alone_and_the_size_is_reported():
     image, room = snapshot.image([torch.ones(100)]), np.zeros(400, np.uint8)
     saving = ShareCopy(image, WHOLE, room)
-    assert (saving.wait(), saving.nbytes, room.any()) == (None, image.nbytes, False)
+    assert (finished(saving), saving.nbytes, room.any()) == (None, image.nbytes, False)
 
 
 def test_safetensors_itself_reads_every_kind_of_tensor_from_the_file(tmp_path):

@@ -144,7 +144,9 @@ class Follower(Generic[BatchT]):
         It may come in the middle of any other call, so the replica is not taken on trust either.
         """
         self._send, self._memory = lambda *_: None, NOTHING
-        self._finish_save()
+        if self._saving:
+            self._saving[1].cancel()
+            self._saving = None
         self._next, self._held, self._again, self._unchecked = None, [], [], True
         self._start_by = StartBy(-1, 0.0)
         self._end_draft()
@@ -446,6 +448,7 @@ class Follower(Generic[BatchT]):
         room = self._memory[request.offset : request.offset + request.room]
         saving = self._replica.begin_save(request.share, room)
         self._saving = request, saving, self.version if self._sound else -1, self._state
+        saving.start()
         in_step = self._offers > 0 and self.outcome is None
         self._finish_save(wait=in_step or self._saves_at_once or not self._sound)
 

@@ -38,7 +38,13 @@ class Saving(Protocol):
 
     nbytes: int  # of the whole file
 
+    def start(self) -> None:
+        """Apart from `begin_save`, so that a caller who is interrupted always has something to cancel."""
+
     def done(self) -> bool: ...
+
+    def cancel(self) -> None:
+        """Once this returns, nothing more is written."""
 
     def wait(self) -> int | None:
         """The whole file's checksum. None if there was too little room, or the state changed meanwhile."""
@@ -82,7 +88,7 @@ class Replica(Protocol):
         """Discard, then move one version on with this mean, which must be left unchanged."""
 
     def begin_save(self, share: Share, room: Bytes) -> Saving:
-        """Copies a share of the state that `digest` describes, as safetensors. The loop may run meanwhile."""
+        """For a share of the state that `digest` describes, as safetensors. The loop may run meanwhile."""
 
     def load(self, data: Bytes) -> None:
         """Become a saved state. Raises ValueError if the data is not one of this model's."""

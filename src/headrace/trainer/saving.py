@@ -6,6 +6,7 @@ out only if the two agree (C1).
 """
 
 import threading
+from contextlib import suppress
 
 import numpy as np
 
@@ -21,36 +22,40 @@ class ShareCopy:
     """Implements `interfaces.Saving`."""
 
     def __init__(self, image: Image, share: Share, room: Bytes) -> None:
-        self.nbytes = image.nbytes
+        self.nbytes, self._image = image.nbytes, image
+        self._writer = ShareWriter(share, self.nbytes, room) if share.room(self.nbytes) <= len(room) else None
         self._checksum: int | None = None
-        self._thread: threading.Thread | None = None
-        if share.room(self.nbytes) > len(room):
-            return
-        writer = ShareWriter(share, self.nbytes, room)
+        self._writing = threading.Lock()
+        self._ended = threading.Event()  # not `Thread.join`, which Ctrl-C can leave believing that it ended
+
+    def start(self) -> None:
         if self.nbytes >= THREAD_FROM_BYTES:
-            thread = threading.Thread(
-                target=self._copy, args=(image, writer), name="headrace-save", daemon=True
-            )
-            try:
-                thread.start()
-            except RuntimeError:  # no thread can be started at exit, or beyond the system's limit
-                pass
-            else:
-                self._thread = thread
-                return
-        self._copy(image, writer)
+            with suppress(RuntimeError):  # no thread can be started at exit, or beyond the system's limit
+                return threading.Thread(target=self._run, name="headrace-save", daemon=True).start()
+        self._run()
 
     def done(self) -> bool:
-        return self._thread is None or not self._thread.is_alive()
+        return self._ended.is_set()
 
     def wait(self) -> int | None:
-        if self._thread:
-            self._thread.join()
+        self._ended.wait()
         return self._checksum
 
-    def _copy(self, image: Image, writer: ShareWriter) -> None:
-        writer.add(np.frombuffer(image.header, np.uint8))
-        scratch = np.empty(min(CHUNK_BYTES, self.nbytes), np.uint8)
+    def cancel(self) -> None:
+        with self._writing:
+            self._writer = None
+
+    def _run(self) -> None:
+        try:
+            if self._copy() and (writer := self._writer):
+                self._checksum = writer.checksum()
+        finally:
+            self._ended.set()
+
+    def _copy(self) -> bool:
+        image, scratch = self._image, np.empty(min(CHUNK_BYTES, self.nbytes), np.uint8)
+        if not self._write(np.frombuffer(image.header, np.uint8)):
+            return False
         for array, expected in zip(image.arrays, image.hashes, strict=True):
             hashes = []
             for at in range(0, max(len(array), 1), CHUNK_BYTES):
@@ -58,7 +63,14 @@ class ShareCopy:
                 piece = scratch[: min(CHUNK_BYTES, len(array) - at)]
                 piece[:] = array[at : at + CHUNK_BYTES]
                 hashes.append(hash_chunk(piece))
-                writer.add(piece)
+                if not self._write(piece):
+                    return False
             if combine(hashes) != expected:
-                return
-        self._checksum = writer.checksum()
+                return False
+        return True
+
+    def _write(self, piece: Bytes) -> bool:
+        with self._writing:
+            if self._writer:
+                self._writer.add(piece)
+            return self._writer is not None
