@@ -84,7 +84,6 @@ class Scenario:
             (checkpoints, "LEAST_SHARE_BYTES", 3 * model_bytes // min(self.slices, 8)),
             (donor, "LARGE_MODEL_BYTES", 0 if self.threads else model_bytes + 1),
             (donor, "HEADER_BYTES", 8),
-            (donor, "VECTORS_IN_A_STATE", 3 if self.same_start else 1),
             (custody, "MIN_BLOCK_BYTES", 1),
             (custody, "FEW_SAMPLES", self.block_samples),
             (shares, "START_BYTES", 64),

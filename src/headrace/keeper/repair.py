@@ -5,7 +5,6 @@ ledger_copy.py does the same for the ledger.
 
 import logging
 
-from headrace.core.columns import Bytes
 from headrace.core.host import Host
 from headrace.core.records import FileRef
 from headrace.keeper.interfaces import Disk

@@ -11,6 +11,7 @@ from headrace.core.chunks import MOST_CHUNK_BYTES, Share, chunk_at
 from headrace.core.columns import Bytes, checksum
 from headrace.core.fetch import WINDOW
 from headrace.core.host import Link, Receiver
+from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import (
     FileChunk,
     Message,
@@ -25,14 +26,13 @@ from headrace.core.messages import (
 from headrace.core.records import FileRef
 from headrace.stager.seat import Seat
 from headrace.stager.trainers import Trainers
-from headrace.stager.updates import MAX_UPDATES, UpdateLog
+from headrace.stager.updates import UpdateLog
 from headrace.stager.view import View
 
 KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
 MOST_HELD = 3  # one for a checkpoint, one for joiners, and one that is being replaced
 LARGE_MODEL_BYTES = 4 << 20  # saving one takes long enough to be worth waiting for the best moment
-VECTORS_IN_A_STATE = 3  # a guess: the weights and Adam's two moments
-HEADER_BYTES = 64 << 10  # a guess, and room for a header to grow
+HEADER_BYTES = 64 << 10  # room for a file's header to grow
 
 
 @dataclass(eq=False)
@@ -136,11 +136,11 @@ class Donor(Receiver):
                 if h.answers(wanted) and (h.filled == h.snapshot.file.nbytes or not seats)
             ]
             if held := next((held for held in reversed(fits) if held.on_record), None):
-                del self._requests[link]
+                self._requests.pop(link, None)
                 held.readers.setdefault(link, [])
                 link.send(held.snapshot)
             elif not fits and not seats:
-                del self._requests[link]
+                self._requests.pop(link, None)
                 link.send(Unavailable())
             elif not fits:
                 self._ask_a_trainer(wanted, asked_at, seats)
@@ -165,11 +165,10 @@ class Donor(Receiver):
         large = seat.model.nbytes >= LARGE_MODEL_BYTES
         if in_round and large and share.parts == 1 and view.clock() - asked_at < 2 * seat.turnaround_s:
             return
-        guess = (
-            VECTORS_IN_A_STATE * seat.model.nbytes + HEADER_BYTES
-        )  # pages that stay unwritten cost nothing
+        self._make_room(share)
+        file_bytes = self._file_bytes or seat.state_bytes + HEADER_BYTES  # if it is too small, Saved says so
         try:
-            room = view.memory.take(share.room(self._file_bytes or guess))
+            room = view.memory.take(share.room(file_bytes))
         except MemoryError:
             self._file_bytes = 0
             return
@@ -193,7 +192,7 @@ class Donor(Receiver):
                 self._states[order.decision.version - 1] = order.decision.base_state
             if order.state:
                 self._states[order.decision.version] = order.state
-            while len(self._states) > MAX_UPDATES:
+            while len(self._states) > MOST_UPDATES:
                 del self._states[next(iter(self._states))]
 
     def _check_records(self) -> None:
@@ -205,9 +204,17 @@ class Donor(Receiver):
             if self._is_refuted(version, state):
                 self.drop(held)
 
-    def _hold(self, held: Held) -> None:
+    def _make_room(self, share: Share) -> None:
+        """For a newer snapshot, which will answer every request that an idle one of the same share could."""
+        for held in self._held.copy():
+            idle = held.on_record and not held.readers and held.filled == held.snapshot.file.nbytes
+            if idle and held.snapshot.share == share:
+                self.drop(held)
         if len(self._held) >= MOST_HELD:
             self.drop(min(self._held, key=lambda old: (bool(old.readers), old.used_at)))
+
+    def _hold(self, held: Held) -> None:
+        self._make_room(held.snapshot.share)
         self._held.append(held)
 
     def _on_want_chunk(self, link: Link, wanted: WantChunk) -> None:
