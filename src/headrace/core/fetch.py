@@ -42,7 +42,8 @@ class Fetch(Receiver):
         self._asked = self._given = 0  # offsets in the file
         self._early: dict[int, Bytes] = {}
         self._checksum = xxhash.xxh3_64()
-        self._mark, self._still_s = (0, 0), 0.0
+        self._mark = 0, 0
+        self.still_s = 0.0  # for how long nothing has come of the chunk that is needed next
         for link in links:
             link.receiver = self
         for _ in range(WINDOW):
@@ -92,8 +93,8 @@ class Fetch(Receiver):
             return
         mark = self._given, self._source_of(self._given).received
         waits = self._given < self._asked and mark == self._mark
-        self._mark, self._still_s = mark, self._still_s + files.LOOK_EVERY_S if waits else 0.0
-        if self._still_s > files.transfer_time_s(self._size):
+        self._mark, self.still_s = mark, self.still_s + files.LOOK_EVERY_S if waits else 0.0
+        if self.still_s > files.transfer_time_s(self._size):
             return self._end("broken")
         self._host.after(files.LOOK_EVERY_S, self._look)
 

@@ -19,6 +19,7 @@ from headrace.stager.view import View
 
 FRESH_VERSIONS = 8
 FIRST_TIMEOUT_S = 1.5
+QUIET_DONOR_S = 0.5
 
 
 class Joiner(Receiver):
@@ -35,7 +36,9 @@ class Joiner(Receiver):
         if order is None:
             return
         donor = order.snapshot_donors.get(view.me)
-        gone = self.source in order.quiet and donor != self.source
+        # A donor whose link is full of our chunks may be late to answer the leader, and is still of use.
+        moving = self._fetching is not None and self._fetching[0].still_s < QUIET_DONOR_S
+        gone = self.source in order.quiet and donor != self.source and not moving
         if gone or (self._asking and self._asking[1].too_long()):
             self._timeout_s = min(2 * self._timeout_s, 600)  # the donor's steps may really be that long
             self._end()
