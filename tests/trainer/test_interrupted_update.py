@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
+from headrace.core.chunks import WHOLE
 from headrace.core.errors import HeadraceError
 from headrace.core.layout import ModelSpec
-from headrace.core.messages import Snapshot, Update, WantSnapshot
+from headrace.core.messages import Load, Save, Update
 from headrace.core.records import Decision
 from headrace.trainer.follower import MAX_CHANGES_IN_A_ROW, Follower
 from tests.simulator.model import model_spec
@@ -33,7 +34,7 @@ def spoil_again_and_again(by_the_loop):
     follower = Follower(1, "trainer", replica, lambda: 0.0, None, None, None, lambda: None)
     for version in range(2 * MAX_CHANGES_IN_A_ROW):
         follower.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
-        follower.on_message(Snapshot(0, version, GOOD), b"")
+        follower.on_message(Load(version, GOOD, 0, 0), b"")
         if by_the_loop:
             replica.state = SPOILED
         else:
@@ -41,7 +42,7 @@ def spoil_again_and_again(by_the_loop):
                 follower.on_message(Update(Decision(version + 1, GOOD), 0, version + 1, 0), b"")
         follower.disconnected()
         follower.connected(lambda message, *_: sent.append(message), np.zeros(4096, np.uint8), False)
-        follower.on_message(WantSnapshot(version), b"")
+        follower.on_message(Save(False, WHOLE, 0, 4096), b"")
         assert sent[-1].version == -1, "a spoiled replica was saved"
 
 
