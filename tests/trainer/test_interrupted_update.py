@@ -15,7 +15,7 @@ GOOD, SPOILED = 1, 2
 
 
 class Replica:
-    steps_ahead, state = False, 0
+    steps_ahead, state, state_bytes = False, 0, 0
     spec: ModelSpec = model_spec(4, "float32")
 
     def digest(self):
