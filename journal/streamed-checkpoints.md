@@ -39,7 +39,8 @@ The checksum inside is now a hash of the tensors' hashes, which threads share, s
 
 ## The figures
 
-FIGURES
+**Not measured yet.** `python -m benchmarks checkpoint` gives `goodput_kept` (target 0.97) and `keeper_peak_mb` (target 400), `--case resume` commits
+and resumes 500 M parameters, and `python -m benchmarks uneven --only rejoin` gives `rejoin_ratio` (target 5).
 
 ## What is left
 
