@@ -24,6 +24,7 @@ REGRESSIONS = {
     466: "a share thrown away just before its digest went on record",
     1878: "samples stranded beside trainers with shrunken batches",
     1899: "a trainer that always starts late in rounds that wait for samples",
+    2188: "a joiner that went on asking a donor which a restore had left behind",
     2407: "healthy stagers expelled as the beat quickened",
     2943: "a round whose only bundle is from diverged weights",
     3321: "the only trainer leaving at a restored version",

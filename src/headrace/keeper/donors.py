@@ -34,11 +34,15 @@ class Donors:
 
     def of_snapshot(self, asker: Status, mates: list[Status]) -> int | None:
         """0 for the checkpoint, if that is the current state and no trainer has it yet."""
-        if asker.snapshot_source == 0 or asker.snapshot_source in self._statuses:  # it is being served
-            return asker.snapshot_source or None  # never 0, as the checkpoint may no longer be current
         decision, commit = self._head.decision, self._head.commit
         saved = decision and commit and commit.file.number in (decision.version, decision.restores)
         version = decision.version if decision else -1
+        if asker.snapshot_source == 0:
+            return None
+        if source := self._statuses.get(asker.snapshot_source or 0):
+            # It is being served. If that fails, it may try there again only while there is something to get.
+            able = source.passes_on or (source.replicas > 0 and source.version == version)
+            return source.stager if able else None
         donor = self._pick(
             SAVED, lambda s: s.replicas > 0 and s.version == version, [asker, *mates], 0 if saved else None
         )

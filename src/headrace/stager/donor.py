@@ -150,7 +150,8 @@ class Donor(Receiver):
         active = self._trainers.active()
         if version < 0:
             return [seat for seat in active[:1] if seat.sent < 0]
-        return [seat for seat in active if seat.sent >= max(0, min(version, self._view.version) - 1)]
+        due, stranded = min(version, self._view.version), self._trainers.wanting_snapshot()
+        return [seat for seat in active if seat.sent >= max(0, due - (seat not in stranded))]
 
     def _ask_a_trainer(self, wanted: WantSnapshot, asked_at: float, seats: list[Seat]) -> None:
         view, share = self._view, wanted.share
