@@ -34,6 +34,7 @@ The checksum inside is now a hash of the tensors' hashes, which threads share, s
 
 - A joiner that had been sent to the keepers was named the checkpoint again after the run had moved on, and its trainer stopped (seed 286).
 - An update reached a trainer, and the stager judged the last share, before that order's digest was noted. No commit ever came (seed 466).
+- A stager kept a joiner waiting for an update that a restore had made impossible, and the leader kept naming it as the donor (seed 2188).
 - A trainer whose state could no longer go on record was asked to save again and again, and the leader was offered a checkpoint that a stager was
   only passing on. Both cost only time.
 

@@ -36,7 +36,7 @@ class Fetch(Receiver):
         `take` is given the chunks in order, and must be followed by a call of `taken` for each. They can be
         trusted only once `done` has been told "whole".
         """
-        self._host, self._file, self._links = host, file, links
+        self._host, self._file, self.links = host, file, links
         self._callbacks: tuple[Callable[[Bytes], None], Callable[[Outcome], None]] | None = take, done
         self._size = chunk_bytes(file.nbytes)
         self._asked = self._given = 0  # offsets in the file
@@ -55,9 +55,9 @@ class Fetch(Receiver):
 
     def cancel(self) -> None:
         """The caller hears nothing more."""
-        for link in self._links:
+        for link in self.links:
             link.close()
-        self._links, self._early, self._callbacks = [], {}, None
+        self.links, self._early, self._callbacks = [], {}, None
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         file = self._file
@@ -80,16 +80,16 @@ class Fetch(Receiver):
         self._end("broken")
 
     def _source_of(self, offset: int) -> Link:
-        return self._links[offset // self._size % len(self._links)]
+        return self.links[offset // self._size % len(self.links)]
 
     def _ask(self) -> None:
-        if self._links and self._asked < self._file.nbytes:
+        if self.links and self._asked < self._file.nbytes:
             self._source_of(self._asked).send(WantChunk(self._file, self._asked))
             self._asked += self._size
 
     def _look(self) -> None:
         """Counts looks rather than time, so that a process that wakes from a pause blames no source."""
-        if not self._links:
+        if not self.links:
             return
         mark = self._given, self._source_of(self._given).received
         waits = self._given < self._asked and mark == self._mark

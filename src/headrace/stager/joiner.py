@@ -35,6 +35,8 @@ class Joiner(Receiver):
         view, order = self._view, self._view.order
         if order is None:
             return
+        if self._fetching and self.source:
+            view.catch_up_from.look(self._fetching[0].links[0], self.source)
         donor = order.snapshot_donors.get(view.me)
         # A donor whose link is full of our chunks may be late to answer the leader, and is still of use.
         moving = self._fetching is not None and self._fetching[0].still_s < QUIET_DONOR_S
