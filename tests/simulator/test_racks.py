@@ -17,7 +17,7 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
     scenario, world = replace(two_rows_of_two(seed), racks=2, **sizes), World(seed, False)
     site = Site(world, scenario)
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
-        world.run(10)
+        world.run(60)  # in 10 s, chance alone takes one seed in seven beyond even 0.35 or 0.65
         rows = site.posts["stager-0"].program.view.layout.groups
         assert [len({member.rack for member in row}) for row in rows] == [1] * 4
         mixes: defaultdict[int, Counter[int]] = defaultdict(Counter)
@@ -25,7 +25,7 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
             for part in gradient.parts:
                 mixes[gradient.trainer][part.span.lot.rank] += len(part.span)
         assert len(mixes) == 8
-        assert all(0.35 < mix[0] / mix.total() < 0.65 for mix in mixes.values())
+        assert all(0.4 < mix[0] / mix.total() < 0.6 for mix in mixes.values())
 
         rack = [post for post in site.of("stager", "trainer") if int(post.machine[-1]) % 2]
         for post in rack:

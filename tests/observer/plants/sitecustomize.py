@@ -114,13 +114,14 @@ def a_stager_hands_out_other_bits():
 
 
 def a_commit_is_never_stored():
-    from headrace.keeper.vault import Vault
+    from headrace.keeper.disk import FileWriter
 
-    @around(Vault, "put")
-    def put(original, self, file, data, done, abandoned):
-        if file.kind == "checkpoint" and file.number > 20:
-            return self._host.after(0, done)
-        return original(self, file, data, done, abandoned)
+    @around(FileWriter, "finish")
+    def finish(original, self, done):
+        if self._file.number <= 20:
+            return original(self, done)
+        self.abandon()
+        done(True)
 
 
 def an_owner_adds_a_bundle_twice():
