@@ -105,12 +105,12 @@ def a_stager_hands_out_other_bits():
     from headrace.stager.updates import UpdateLog
 
     @around(UpdateLog, "add")
-    def add(original, self, decision, vector):
+    def add(original, self, decision, vector, *token):
         if decision.version % 10 == 0 and os.environ["HEADRACE_NODE"] == "stager-1":
             honest, vector = vector, self._view.memory.take(vector.nbytes).view(vector.dtype)
             vector[:] = honest
             vector.view("u4")[:] ^= 1
-        original(self, decision, vector)
+        original(self, decision, vector, *token)
 
 
 def a_commit_is_never_stored():
@@ -125,12 +125,12 @@ def a_commit_is_never_stored():
 
 
 def an_owner_adds_a_bundle_twice():
-    from headrace.stager import attempt
+    from headrace.stager import reducer
 
-    def add(terms, out, model, lo, divisor=1, original=attempt.add):
-        return original([*terms, terms[-1]] if divisor == 1 else terms, out, model, lo, divisor)
+    def add(terms, out, model, lo, divisor=1, original=reducer.add):
+        return original([*terms, terms[-1]], out, model, lo, divisor)
 
-    attempt.add = add
+    reducer.add = add
 
 
 def a_changed_gradient_is_not_sent_again():
