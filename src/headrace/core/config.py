@@ -77,6 +77,7 @@ class StagingSettings(Section, frozen=True):
     feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
     held_out_mb: Size = 0.0
     memory_mb: Size = 0.0  # for all that Headrace allocates on a trainer node
+    stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
 
     def __post_init__(self) -> None:
         _check_memory(self.memory_mb)

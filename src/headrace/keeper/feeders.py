@@ -36,7 +36,7 @@ class Feeders:
         self._scribe, self._rounds, self._config, self._clock = scribe, rounds, config, clock
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(scribe.books.keep_rate)
-        self._horizon = Horizon(scribe.books.keep_rate, clock())
+        self._horizon = Horizon(scribe.books.keep_rate if config.staging.stock == "steps" else 1.0, clock())
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
@@ -194,19 +194,20 @@ class Feeders:
                 grain=statistics.fmean(status.grain for status in fed) / len(fed),
                 queued=self._queued(reports, capacity / (1 - held_out)),
             )
-            self._horizon.update(
-                self._clock(),
-                Flows(
-                    intake=sum(self.stocks.intakes.values()),
-                    stock=sum(status.stock for status in fed),
-                    demand=demand,
-                    latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
-                    step_s=step_s,
-                    batch_s=self.stocks.batch_s,
-                    trainers=sum(status.active for status in fed),
-                    staffed=len(fed) / len(statuses),
-                ),
-            )
+            if self._config.staging.stock == "steps":
+                self._horizon.update(
+                    self._clock(),
+                    Flows(
+                        intake=sum(self.stocks.intakes.values()),
+                        stock=sum(status.stock for status in fed),
+                        demand=demand,
+                        latest_demand=(1 - held_out) * sum(r.latest_demand for r in reports),
+                        step_s=step_s,
+                        batch_s=self.stocks.batch_s,
+                        trainers=sum(status.active for status in fed),
+                        staffed=len(fed) / len(statuses),
+                    ),
+                )
             books.keep_rate, self._supply = self.keep_rate, self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
             # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.
