@@ -469,3 +469,14 @@ versions. Its learning rate never decayed. Now it does.
 A dead feeder's last report stayed in the keeper's sum until it was declared lost, beside its successor's report of the same ranks. For five seconds the
 demand was too high, three times so after two restarts, and the keep rate too low. Full buffers hid it. Once the stock was limited in time, it
 made a light load in `tests/meshes` look like an overload. A report now counts only until another feeder of its name is first heard.
+
+## Two files of the launcher could be read by other users
+
+The hostile test found `simulating` readable by anybody, since both launchers made it with the default mode. One function now makes it, with mode 0600.
+The test looked only at a live run. Once it looked again after the close, it found `exits.json` too. The ledger's archive was never exposed: it is inside a keeper's private directory.
+
+## The Slurm test of a drain that is cut short lost its premise
+
+It waited for 25,000 staged samples, but under overload stagers now hold only a second or two of training. Trainers that are slow from the start do not help, since the stock
+shrinks to suit them, and trainers that stop altogether count as absent, which ends the drain for another reason. So they now slow down in steps, once the simulation has been warned:
+nothing is thinned during a drain. The test checks that more is staged than they can take in 30 s, and that they did train during the drain.

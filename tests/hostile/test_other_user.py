@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 import headrace
+from headrace.ledger.exits import EXITS_FILE
 from tests.hostile.target import TRAINERS, live_target
 from tests.system.rig import ENV, PATIENCE_S, until
 
@@ -49,8 +50,7 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     assert len(shared) >= 4
 
     got = as_nobody("read_files", files + commands + memory + shared)
-    public = [directory / "run.toml", directory / "launcher.lock", *(directory / "logs").iterdir()]
-    assert set(got) == {*map(str, public), *commands}
+    assert set(got) == {*public_files(directory), *commands}
     assert [path for path, content in got.items() if target.run.secret.decode() in content] == []
     assert as_nobody("ask_etcd", target.ports("etcd")) == []
 
@@ -73,6 +73,15 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     target.rig.notes.flag("finish")
     target.local.wait(PATIENCE_S)
     target.rig.check_whatever_happened(headrace.Ledger.open(directory))
+
+    # Closing leaves files that a live run does not have.
+    files = [str(path) for path in directory.rglob("*") if path.is_file()]
+    assert str(directory / EXITS_FILE) in files
+    assert set(as_nobody("read_files", files)) == public_files(directory)
+
+
+def public_files(directory):
+    return {*map(str, [directory / "run.toml", directory / "launcher.lock", *(directory / "logs").iterdir()])}
 
 
 def shared_memory(pid):

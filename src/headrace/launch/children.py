@@ -21,6 +21,13 @@ THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS"
 HOLD_FILE = "simulating"
 
 
+def hold_stream(directory: Path, held: bool) -> None:
+    if held:
+        (directory / HOLD_FILE).touch(mode=0o600)
+    else:
+        (directory / HOLD_FILE).unlink(missing_ok=True)
+
+
 @dataclass
 class Children:
     directory: Path

@@ -18,7 +18,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import FileRef, Phase
 from headrace.launch.aftermath import see_out
-from headrace.launch.children import HOLD_FILE, Children, command_of
+from headrace.launch.children import Children, command_of, hold_stream
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run
 from headrace.launch.supervisor import Child, Supervisor
@@ -98,8 +98,8 @@ class LocalRun:
             threads = len(os.sched_getaffinity(0)) // everybody
             self._make = Children(self.directory, threads, self._env, self._wrap)
             to_reopen = last_close(opened := Run.open(self.directory))
-            self._hold_stream(bool(self._ranks))
-            exits.callback(self._hold_stream, False)
+            hold_stream(self.directory, bool(self._ranks))
+            exits.callback(hold_stream, self.directory, False)
             self._supervisor = Supervisor()
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
@@ -282,12 +282,6 @@ class LocalRun:
     def _all(self, role: str) -> list[Child]:
         return [child for name, child in self._supervisor.children.items() if name.startswith(role)]
 
-    def _hold_stream(self, held: bool) -> None:
-        if held:
-            (self.directory / HOLD_FILE).touch()
-        else:
-            (self.directory / HOLD_FILE).unlink(missing_ok=True)
-
     def _keeper_finished(self) -> bool:
         return any(keeper.code == 0 for keeper in self._all("keeper"))
 
@@ -297,7 +291,7 @@ class LocalRun:
         while not self._leaving.wait(0.25) and not self._keeper_finished():
             if not self._ranks or not all(rank.done for rank in self._all("rank")):
                 continue
-            self._hold_stream(False)
+            hold_stream(self.directory, False)
             status = self.status()
             unattended = all(trainer.done for trainer in self._all("trainer"))
             if not status.get("live") or not (status["phase"] == "running" or unattended):

@@ -25,7 +25,8 @@ class Exits(msgspec.Struct, frozen=True):
 def record_exits(run: Run, simulation: str = "", training: str = "") -> None:
     exits = Exits(last_close(run), simulation, training)
     with contextlib.suppress(OSError):  # the launcher's own exit status does not depend on the file
-        (run.directory / EXITS_FILE).write_bytes(msgspec.json.encode(exits))
+        (path := run.directory / EXITS_FILE).touch(mode=0o600)
+        path.write_bytes(msgspec.json.encode(exits))
 
 
 def recorded_exits(run: Run) -> Exits | None:

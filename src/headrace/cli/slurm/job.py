@@ -23,7 +23,7 @@ from headrace.cli.slurm.placement import place
 from headrace.cli.slurm.steps import TICK_S, Nodes, Simulation
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.launch.children import HOLD_FILE
+from headrace.launch.children import hold_stream
 from headrace.launch.ports import free_keepers
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory
 from headrace.launch.supervisor import Supervisor
@@ -134,7 +134,7 @@ class Job:
         (run.directory / "logs").mkdir(exist_ok=True)
         may_requeue = allocation.requeues < options.requeues
         brief = Brief.of(run, placement, options.training, options.trainers_per_node, "", may_requeue)
-        (run.directory / HOLD_FILE).touch()
+        hold_stream(run.directory, True)
         self._nodes = Nodes(supervisor, allocation, run, brief)
         self._simulation: Simulation | None = None
         self._status: dict[str, Any] = {}
@@ -231,7 +231,7 @@ class Job:
                     if ended.has_finished():
                         log.info("The simulation has finished")
                         self._finished = True
-                        (self._run.directory / HOLD_FILE).unlink(missing_ok=True)
+                        hold_stream(self._run.directory, False)
                         return
                     if (failures := failures + 1) > self._options.restarts:
                         self._failure = ended.child.failure() or "its tasks did not all run"
