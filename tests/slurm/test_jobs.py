@@ -64,6 +64,9 @@ class User(Rig):
     def status(self):
         return json.loads(self.site.run(*HEADRACE, "status", self.directory, "--json"))
 
+    def in_flight(self):
+        return self.status().get("samples", {}).get("in_flight", 0)
+
     def await_start(self, restarts):
         """Returns the notes of the simulation's ranks, once they have put a few steps."""
         until(lambda: sum(put.restarts == restarts for put in self.notes.read("put")) > 25, "for the ranks")
@@ -199,12 +202,22 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
         user.kill("node1", victim)
         user.see_training("trainer-node1-0")
 
-    # On any machine, two such trainers take under 20,000 fresh samples in the 30 s allowed for draining.
-    until(lambda: user.status().get("samples", {}).get("in_flight", 0) > 25_000, "for the buffers to fill")
+    # Slow steps take 4, 10 and 25 s. So on any machine, in the 30 s allowed for draining, each of the two
+    # trainers gets through no more than the batch that it is on and three others, each with 32 fresh samples.
+    most_drained = 2 * 4 * 32
+    until(lambda: user.in_flight() > 1.5 * most_drained, "for the buffers to fill")
     user.stage_little()  # for the next job: this one's stagers have read the default
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
+    # Not before the simulation stops, or the stagers would thin their stock to suit the slower trainers.
+    until(lambda: any(save.warned for save in user.notes.read("save")), "for the warning")
+    user.notes.flag("be-slow")
+    user.await_phase("draining")
+    before = user.applied()
+    assert user.in_flight() > most_drained, "the buffers are not too full to drain"
     until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")
+    user.notes.lower("be-slow")
+    assert 1 <= (user.applied() - before)["trainer-node1-0"] <= 4, "the drain was not 30 s of training"
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=60")  # or it would be warned again
     assert user.await_end(extra)[0] == "COMPLETED"
     reached = max(move.version for move in user.notes.read("version"))

@@ -1,6 +1,7 @@
 """A trainer that checks every sample, and notes each step and each version. Its name picks its part."""
 
 import argparse
+import itertools
 import os
 import time
 
@@ -12,6 +13,9 @@ from tests.system.notes import Notes
 from tests.system.samples import STREAMS, fingerprint
 
 CLIP_NORM = 0.25
+# The extra time of each step while `be-slow` is raised. It grows by less than threefold, and begins below
+# run.lost_after_s, because a trainer that slowed more abruptly would count as absent instead of slow.
+slow_steps_s = itertools.chain([4, 10], itertools.repeat(25))
 
 parser = argparse.ArgumentParser()
 parser.add_argument("notes", type=Notes)
@@ -73,7 +77,7 @@ try:
             notes.write("batch", puts=sorted(puts), learning=model.norm.training)
         loss = loss_of(batch)
         loss.backward()
-        time.sleep(options.compute_s)
+        time.sleep(options.compute_s + (next(slow_steps_s) if notes.raised("be-slow") else 0))
         outcome = trainer.step(loss)
         wrong = [field for samples in batch.kinds.values() for field in wrong_fields(samples)]
         notes.write_step(name, trainer, outcome, batch, wrong)
