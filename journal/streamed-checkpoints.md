@@ -40,14 +40,28 @@ The checksum inside is now a hash of the tensors' hashes, which threads share, s
 
 ## The figures
 
-**Not measured yet.** `python -m benchmarks checkpoint` gives `goodput_kept` (target 0.97) and `keeper_peak_mb` (target 400), `--case resume` commits
-and resumes 500 M parameters, and `python -m benchmarks uneven --only rejoin` gives `rejoin_ratio` (target 5).
+One run each, on 18 cores of a machine that was shared with other work (a load average of 20 to 70).
+
+| Benchmark | Figure | Target | Measured |
+|---|---|---|---|
+| `checkpoint --seconds 60`: 100 M, 4 trainers, two commits in the window | `goodput_kept`; `kept_within_run` | ≥ 0.97 | 1.003; 1.006 |
+| | `keeper_peak_mb` | ≤ 400 | 104 |
+| | A stager's peak, with the shared memory that it touched and so its vectors of 400 MB | | 2,984 MB |
+| | From a version to its commit | | 6.7 and 7.6 s |
+| `checkpoint --case resume`: 500 M, 2 trainers, a file of 6.0 GB | Went on from the committed weights | yes | yes, 79 s after the processes were started |
+| | Peaks of a keeper, a stager and a trainer | | 102 MB, 14.1 GB, 26.3 GB |
+| `uneven --only rejoin` | `rejoin_ratio` | ≤ 5 | 3.5 |
+| One replica of 25 M alone, saving an eighth, four times | The loop stands still; the thread works | | 13 to 22 ms; 32 to 42 ms |
+| | The steps of the old save | | 520 to 590 ms |
+
+Rounds took from 1.8 to 2.4 s, so a cost of one or two percent could hide in that `goodput_kept`.
 
 ## What is left
 
 - A joiner's stager, and the stager of its one donor, hold a whole snapshot in the memory that they share with their trainers. So does the stager of
   a run's only trainer, at each commit. Those pages go back only as [other shared memory does](arena.md).
 - A load still makes two more copies in the trainer, since safetensors reads only from `bytes`.
+- A commit has at most twice the donors of the one before, and version 0 has one. So the first few are spread less than they could be.
 - On a GPU the whole state is copied to the host before the loop goes on, as it was.
 - A joiner whose source fails starts again from the first chunk, and so do those that it was passing chunks to.
 - The TLA+ model takes a snapshot in one step, so it has C3 to C5 in outline, and not the shares.
