@@ -69,7 +69,9 @@ class Run:
 
 
 @contextmanager
-def running(load: float, step_s: float, trainers_after_s: float = 0, seed: int = 0) -> Iterator[Run]:
+def running(
+    load: float, step_s: float, trainers_after_s: float = 0, seed: int = 0, stock: str = "steps"
+) -> Iterator[Run]:
     scenario = replace(
         draw(0),
         calm=load < 1,
@@ -90,7 +92,9 @@ def running(load: float, step_s: float, trainers_after_s: float = 0, seed: int =
         scenario.config,
         run=structs.replace(scenario.config.run, keepers=scenario.config.run.keepers[:1], lost_after_s=2.0),
         simulation=SimulationSettings(RANKS),
-        staging=structs.replace(scenario.config.staging, unseen_mb=4096.0, reservoir_mb=4.0, group_size=2),
+        staging=structs.replace(
+            scenario.config.staging, unseen_mb=4096.0, reservoir_mb=4.0, group_size=2, stock=stock
+        ),
         training=structs.replace(scenario.config.training, replay_share=0.5, checkpoint_every_s=10.0),
     )
     scenario, world = replace(scenario, config=config), World(seed, False)
@@ -129,6 +133,14 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert run.drain_s <= 3 * 2
     assert run.used.sum() > 0.75 * CAPACITY * 60
     assert run.dropped.get("buffer_full", 0) < 0.25 * run.dropped["keep_rate"]
+
+
+def test_a_short_overload_is_all_trained_on_if_the_stock_may_fill_the_memory():
+    for stock, is_all_used in ("steps", False), ("memory", True):
+        with running(3, step_s=1, stock=stock) as run:
+            run.world.run(5)
+            run.finish()
+        assert (run.used == run.offered).all() == is_all_used
 
 
 def test_a_burst_is_thinned_and_the_chances_correct_for_it():
