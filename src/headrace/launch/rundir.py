@@ -33,6 +33,7 @@ NOTES = {
     "max_age_s": "Unseen samples older than this are dropped; 0 means no limit.",
     "unseen_mb": "Each stager's room for samples that have not been trained on yet; 0 goes by memory_mb.",
     "reservoir_mb": "Each stager's room for seen samples from the whole run, to replay; 0 goes by memory_mb.",
+    "stock": 'What limits unseen samples under overload: "steps" (a few steps\' worth), or "memory".',
     "group_size": "Stagers in a group; 0 picks it from their number.",
     "feeder_links": "The most stagers that a feeder sends to at a time.",
     "held_out_mb": "Each stager's room for held-out samples from the whole run; 0 goes by memory_mb.",
