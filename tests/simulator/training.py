@@ -75,6 +75,9 @@ class TrainingLoop(Receiver):
                     return
                 self._waiting = until
             if not self._inbox:
+                # The real loop tries again every 50 ms while it waits for a batch. Only a save needs that.
+                if self._read_up and self.follower._saving:
+                    self._wake(self._process.now() + RECONNECT_S)
                 return self._connect()
             if (arrived := self._inbox.popleft()) is None:
                 self.follower.disconnected()
@@ -133,8 +136,6 @@ class TrainingLoop(Receiver):
         if self._exit_if_dismissed():
             return True
         if (parts := follower.begin()) is None:
-            if follower._saving:  # the real loop always polls while it waits for a batch
-                self._wake(process.now() + RECONNECT_S)
             return False
         size = sum(len(part.span) for part in parts) / self._scenario.batch
         work_s = self._scenario.compute_s * (0.2 + 0.8 * size) * process.random.uniform(0.95, 1.05)
