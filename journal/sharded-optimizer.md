@@ -5,7 +5,10 @@ samples or faults took 530 ms a version with the step sharded along each row, ag
 We resolved to keep a sharded step if it gained 10% on the real system, with the promises checked as strictly. Its rival is
 [`step_ahead=True`](stepping-ahead.md), which hides the same work behind the backward pass and keeps every replica whole.
 
-[patches/sharded-optimizer.patch](patches/sharded-optimizer.patch) applies to commit ec4cccd. It adds `Trainer(..., shard_optimizer=True)`,
+**Verdict: not kept.** At 25 M it took 6 to 8% less time than the general path, and about as long as stepping ahead, while keeping far fewer
+promises. What it does save is CPU and memory: against stepping ahead, a third of the one and a fifth of the other.
+
+[patches/sharded-optimizer.patch](patches/sharded-optimizer.patch) applies to commit e3abee4. It adds `Trainer(..., shard_optimizer=True)`,
 and the cases `sharded_1m`, `sharded_25m` and `sharded_100m` to `python -m benchmarks step`.
 
 ## What was built
@@ -13,6 +16,7 @@ and the cases `sharded_1m`, `sharded_25m` and `sharded_100m` to `python -m bench
 1. A slice's root sends the mean down its column, as a fourth stage. Every owner, one in each row, steps a copy of that slice's weights and
    moments with PyTorch's fused Adam kernel, on the stager's worker threads. The kernel works in place, so each 512 kB is copied and then
    stepped while it is in cache. A million values take 1.6 ms; pieces from 128 kB to 4 MB took 1.6 to 2.0.
+   With exactly two rows, the two owners swap their sums instead, and each takes the mean.
 2. The new weights go straight into the attempt's result, and along the row where the mean went before. So the same bytes travel.
 3. The leader decides once every row reports the same digest of the weights. Each owner then keeps that attempt's moments.
 4. A trainer's parameters become views of the decided vector, with no copy, and the decision's digest is its own, with no reading.
@@ -27,7 +31,54 @@ other paths. It has not been through the simulator, the model checker, the obser
 
 ## The race
 
-Not timed yet.
+Eight trainers on eight stagers in two rows, on one 32-core EPYC, with samples flowing and every mean checked. The paths took turns.
+**The machine was shared, and the load decides these figures more than the path does.** So each time, in mean ms a version, is followed by
+the cores that other work used meanwhile. No run was made on separate machines.
+
+| | General | Stepping ahead | Sharded |
+|---|---|---|---|
+| 25 M and 500 ms of compute, 20 versions: first turn | 606 (9) | 562 (3) | 558 (10) |
+| second turn | 608 (7) | 571 (6) | 574 (14) |
+| third turn | 639 (16) | 613 (15) | 665 (25) |
+| two earlier runs, each after a trace | | 572 (5) | 646 (20), with a median of 587 |
+| 25 M, real products on 8 cores, 10 versions | 1,322 (20) | 1,388 (19) | 1,386 (22), with a median of 1,270 |
+| 100 M and 2,000 ms of compute, 6 versions | 2,386 (12) | 2,275 (20) | 2,655 (26) |
+
+The sharded runs happened to meet the most load in every turn, so the table is unfair to them. The runs with real products shared their
+cores with other work, took nearly twice DDP's usual 748 ms, and rank nothing.
+
+| Stagers and trainers together | General | Stepping ahead | Sharded |
+|---|---|---|---|
+| CPU, ms a version: 25 M, the three turns | 3,367; 3,585; 3,517 | 4,781; 4,901; 4,357 | 3,133; 3,335; 2,601 |
+| real products | 7,302 | 8,382 | 7,678 |
+| 100 M | 12,435 | 13,343 | 9,278 |
+| A node's PSS in MB, read once after the timing: 25 M | 1,294 to 1,309 | 1,645 to 1,663 | 1,349 to 1,385 |
+| 100 M | 4,285 | 5,703 | 4,217 |
+
+Sharding saves no memory against the general path here. An owner has two generations of a quarter of the moments, and its stager holds
+PyTorch. Wider rows would do better.
+
+### Where the time goes
+
+The traces are the fairer comparison, since they are medians and show the causes. Each has nine rounds at 25 M. Times are ms from the last
+trainer's entry into `step`.
+
+| | Stepping ahead | Sharded, through roots | Sharded, swapping sums |
+|---|---|---|---|
+| The last offer | 18 | 20 | 20 |
+| The leader begins to decide | 38 | 49 | 38 |
+| The last trainer has its update | 50 | 58 | 44 |
+| Its next forward pass begins | 66 | 59 | 45 |
+| The whole round | 577 | 559 | 551 |
+
+Sharding does what it should: the 15 ms that a replica that steps ahead still spends after the update become 1. But the decision now waits
+for the last slices' step, which cost 11 ms until we had the two rows swap their sums. That short cut does not exist with three rows or more.
+The check of the weights ends before the last slices do, so dropping it would gain little.
+
+The best that we saw, 551, is 4.5% under stepping ahead in its trace, and 9% under the general path's 606. To gain 10% on stepping ahead's 562,
+a version would have to take 506 ms, of which 500 are compute. Our wrong guess came from the prototype, which raced sharding against a step
+that was not hidden: most of its gain was from hiding the step, and little from dividing it. Where no core is spare, or rows are wide, the CPU
+that it saves might still tell. We have not shown that either way.
 
 ## What it lacks, and what the promises would have cost
 
