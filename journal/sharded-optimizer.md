@@ -5,8 +5,10 @@ samples or faults took 530 ms a version with the step sharded along each row, ag
 We resolved to keep a sharded step if it gained 10% on the real system, with the promises checked as strictly. Its rival is
 [`step_ahead=True`](stepping-ahead.md), which hides the same work behind the backward pass and keeps every replica whole.
 
-**Verdict: not kept.** At 25 M it took 6 to 8% less time than the general path, and about as long as stepping ahead, while keeping far fewer
-promises. What it does save is CPU and memory: against stepping ahead, a third of the one and a fifth of the other.
+**Verdict: not kept.** In its better runs at 25 M it took 6 to 8% less time than the general path, and about as long as stepping ahead.
+At 100 M its better run of two took 10% less than the general path, and 6% less than stepping ahead. So it just reaches the mark against the
+general path, at one size; it does not against stepping ahead; and it keeps far fewer promises than either. It also needs less than stepping
+ahead does: a quarter to a third less CPU, and a sixth to a quarter less memory.
 
 [patches/sharded-optimizer.patch](patches/sharded-optimizer.patch) applies to commit e3abee4. It adds `Trainer(..., shard_optimizer=True)`,
 and the cases `sharded_1m`, `sharded_25m` and `sharded_100m` to `python -m benchmarks step`.
@@ -40,20 +42,22 @@ the cores that other work used meanwhile. No run was made on separate machines.
 | 25 M and 500 ms of compute, 20 versions: first turn | 606 (9) | 562 (3) | 558 (10) |
 | second turn | 608 (7) | 571 (6) | 574 (14) |
 | third turn | 639 (16) | 613 (15) | 665 (25) |
-| two earlier runs, each after a trace | | 572 (5) | 646 (20), with a median of 587 |
+| earlier, after a trace | | 572 (5) | 646 (20), with a median of 587; through roots 568 (7) |
+| once more, at the end | | | 571 (16) |
 | 25 M, real products on 8 cores, 10 versions | 1,322 (20) | 1,388 (19) | 1,386 (22), with a median of 1,270 |
-| 100 M and 2,000 ms of compute, 6 versions | 2,386 (12) | 2,275 (20) | 2,655 (26) |
+| 100 M and 2,000 ms of compute, 6 versions | 2,386 (12) | 2,275 (20) | 2,655 (26); run again, 2,144 (19) |
 
 The sharded runs happened to meet the most load in every turn, so the table is unfair to them. The runs with real products shared their
-cores with other work, took nearly twice DDP's usual 748 ms, and rank nothing.
+cores with other work, took nearly twice DDP's usual 748 ms, and rank nothing. DDP took 630 (29) at 25 M, and 607 (28) with a step
+for each bucket; on a quieter machine it has taken 569 and 528.
 
 | Stagers and trainers together | General | Stepping ahead | Sharded |
 |---|---|---|---|
 | CPU, ms a version: 25 M, the three turns | 3,367; 3,585; 3,517 | 4,781; 4,901; 4,357 | 3,133; 3,335; 2,601 |
 | real products | 7,302 | 8,382 | 7,678 |
-| 100 M | 12,435 | 13,343 | 9,278 |
+| 100 M | 12,435 | 13,343 | 9,278; 10,320 |
 | A node's PSS in MB, read once after the timing: 25 M | 1,294 to 1,309 | 1,645 to 1,663 | 1,349 to 1,385 |
-| 100 M | 4,285 | 5,703 | 4,217 |
+| 100 M | 4,285 | 5,703 | 4,217; 4,211 |
 
 Sharding saves no memory against the general path here. An owner has two generations of a quarter of the moments, and its stager holds
 PyTorch. Wider rows would do better.
@@ -76,7 +80,9 @@ for the last slices' step, which cost 11 ms until we had the two rows swap their
 The check of the weights ends before the last slices do, so dropping it would gain little.
 
 The best that we saw, 551, is 4.5% under stepping ahead in its trace, and 9% under the general path's 606. To gain 10% on stepping ahead's 562,
-a version would have to take 506 ms, of which 500 are compute. Our wrong guess came from the prototype, which raced sharding against a step
+a version would have to take 506 ms, of which 500 are compute.
+
+Our wrong guess came from the prototype, which raced sharding against a step
 that was not hidden: most of its gain was from hiding the step, and little from dividing it. Where no core is spare, or rows are wide, the CPU
 that it saves might still tell. We have not shown that either way.
 
