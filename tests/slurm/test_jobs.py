@@ -67,6 +67,10 @@ class User(Rig):
     def in_flight(self):
         return self.status().get("samples", {}).get("in_flight", 0)
 
+    def count_steps(self, name):
+        """Whether their gradients were applied or not."""
+        return sum(step.name == name for step in self.notes.read("step"))
+
     def await_start(self, restarts):
         """Returns the notes of the simulation's ranks, once they have put a few steps."""
         until(lambda: sum(put.restarts == restarts for put in self.notes.read("put")) > 25, "for the ranks")
@@ -213,11 +217,12 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     until(lambda: any(save.warned for save in user.notes.read("save")), "for the warning")
     user.notes.flag("be-slow")
     user.await_phase("draining")
-    before = user.applied()
+    applied, steps = user.applied(), user.count_steps("trainer-node1-0")
     assert user.in_flight() > most_drained, "the buffers are not too full to drain"
     until(lambda: user.job(job)["Restarts"] == "1", "for the requeue")
     user.notes.lower("be-slow")
-    assert 1 <= (user.applied() - before)["trainer-node1-0"] <= 4, "the drain was not 30 s of training"
+    assert user.applied() - applied, "nothing was trained on during the drain"
+    assert user.count_steps("trainer-node1-0") - steps <= 4, "the drain was not cut short after 30 s"
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=60")  # or it would be warned again
     assert user.await_end(extra)[0] == "COMPLETED"
     reached = max(move.version for move in user.notes.read("version"))
