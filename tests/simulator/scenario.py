@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from random import Random
 from unittest.mock import patch
 
-import msgspec
 from msgspec.structs import replace
 
 from headrace.core import chunks, fetch, files, layout
@@ -191,8 +190,8 @@ def draw(seed: int) -> Scenario:
     elif calm and scenario.lot_samples * ranks / step_s > intake:
         # Lots of 2 samples overload so few trainers, and the default stock then sheds early, as it should.
         # What must hold for such a load is that a stock which may fill its memory drops nothing.
-        staging = msgspec.structs.replace(config.staging, stock="memory")
-        scenario = dataclasses.replace(scenario, config=msgspec.structs.replace(config, staging=staging))
+        staging = replace(config.staging, stock="memory")
+        scenario = dataclasses.replace(scenario, config=replace(config, staging=staging))
     if seed < CUTTING_FROM or (seed >= MISSING_FROM and seed % 4):  # ready-made samples are the ragged ones
         return scenario
     # A mesh goes in whole or not at all, so the ring must have room for a few.
