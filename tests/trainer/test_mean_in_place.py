@@ -139,7 +139,7 @@ def test_a_step_that_is_interrupted_leaves_no_view_of_the_mean(monkeypatch):
 
 
 MEMORY = """
-import numpy as np, psutil, torch
+import mmap, numpy as np, psutil, torch
 from headrace.trainer.replica import TorchReplica
 
 def build(width):
@@ -157,7 +157,12 @@ report()
 for _ in range(2):
     replica.apply(mean[: replica.spec.elements], 0.0)
 report()
-replica.load(replica.save())
+# A state is loaded from the stager's memory, which is not on this process's heap.
+saved = replica.save()
+with mmap.mmap(-1, len(saved)) as lent:
+    lent[:] = saved
+    del saved
+    replica.load(np.frombuffer(lent, np.uint8))
 report()
 """
 
