@@ -29,7 +29,10 @@ class Reuse:
     def may_fill(self, seat: Seat) -> bool:
         """Whether this trainer, for which fresh samples are short, should now get replays in their place."""
         # Fresh samples may yet come, so wait until the trainer would otherwise stand idle.
-        return seat.base < 0 and seat.offered_on < self._view.version and self.can_fill(seat)
+        order = self._view.order
+        # In a drain, one that has missed may hold the last fresh samples, and no version comes without it.
+        its_turn = seat.offered_on < self._view.version or bool(seat.misses and order and order.last_samples)
+        return seat.base < 0 and its_turn and self.can_fill(seat)
 
     def can_fill(self, seat: Seat) -> bool:
         """Whether the reservoir and the allowance are enough for that, now or later."""
