@@ -187,7 +187,7 @@ def draw(seed: int) -> Scenario:
         if calm:  # a lot has at least 2 samples, and misses halve the intake: the load must be light even so
             excess = scenario.lot_samples * ranks / step_s / (load * intake / 2)
             scenario = dataclasses.replace(scenario, batch=math.ceil(batch * excess))
-    elif calm and scenario.lot_samples * ranks / step_s > intake:
+    elif calm and scenario.lot_samples * ranks / step_s * (1 - config.training.held_out_share) > intake:
         # Lots of 2 samples overload so few trainers, and the default stock then sheds early, as it should.
         # What must hold for such a load is that a stock which may fill its memory drops nothing.
         staging = replace(config.staging, stock="memory")

@@ -16,6 +16,7 @@ from tests.simulator.story import _await, _undisturbed
 from tests.simulator.world import World
 
 MOST_MISSES_IN_A_ROW, MOST_ROUNDS = 2, 3
+KNOWN_DELAYS = ("was back in 4 rounds", "was back in 5 rounds")
 COMPUTE_S, BATCH = 0.1, 8
 ROUNDS_WATCHED = 10
 LATENCIES_S = {"a short exchange": 1e-4, "an exchange longer than the compute": 0.02}
@@ -84,7 +85,7 @@ def lock_outs(latency_s: float, homes: tuple[int, ...], paused: str, seed: int =
                 if back_in is None:
                     yield f"{what} {post.name} was in none of {ROUNDS_WATCHED} versions"
                 elif back_in > level + MOST_ROUNDS:
-                    yield f"{what} {post.name} caught up at {level}, and was next in {back_in}"
+                    yield f"{what} {post.name} caught up at {level}, and was back in {back_in - level} rounds"
 
 
 @pytest.mark.parametrize("paused", ["trainer", "node"])
@@ -94,7 +95,7 @@ def test_a_trainer_is_soon_back_after_one_pause(exchange, homes, paused):
     found = list(lock_outs(LATENCIES_S[exchange], HOMES[homes], paused))
     # Known, and in journal/bugs.md: over slow links, a node that was suspected gets its next updates late.
     is_known = paused == "node" and LATENCIES_S[exchange] > 0.01
-    assert [said for said in found if not (is_known and "was next in" in said)] == []
+    assert [said for said in found if not (is_known and said.endswith(KNOWN_DELAYS))] == []
     if found:
         pytest.xfail(found[0])
 
@@ -111,4 +112,4 @@ def test_a_trainer_that_sits_out_for_too_long_is_noticed(monkeypatch):
 
     monkeypatch.setattr(Seat, "note_miss", noting)
     monkeypatch.setattr(Follower, "_may_compute", sitting_out)
-    assert "was next in" in next(lock_outs(1e-4, HOMES["a node each"], "trainer"))
+    assert "was back in" in next(lock_outs(1e-4, HOMES["a node each"], "trainer"))

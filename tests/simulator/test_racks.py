@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import replace
+from statistics import fmean
 
 import pytest
 
@@ -11,21 +12,37 @@ from tests.simulator.test_cuts import mend_and_check, two_rows_of_two
 from tests.simulator.world import World
 
 
+def mixes_over(site: Site, seconds: float) -> dict[int, Counter[int]]:
+    """Runs for so long, and counts each trainer's samples by rank."""
+    earlier = set(site.truth.gradients)
+    site.world.run(seconds)
+    mixes: defaultdict[int, Counter[int]] = defaultdict(Counter)
+    for key, gradient in site.truth.gradients.items():
+        if key not in earlier:
+            for part in gradient.parts:
+                mixes[gradient.trainer][part.span.lot.rank] += len(part.span)
+    return mixes
+
+
+def bias(mix: Counter[int]) -> float:
+    return abs(mix[0] / mix.total() - 0.5)
+
+
 @pytest.mark.parametrize("seed", [0, 20])
 def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
     sizes = {"stagers": 8, "homes": tuple(range(8)), "feeders": 2, "ranks": 2, "lot_samples": 60}
     scenario, world = replace(two_rows_of_two(seed), racks=2, **sizes), World(seed, False)
     site = Site(world, scenario)
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
-        world.run(60)  # in 10 s, chance alone takes one seed in seven beyond even 0.35 or 0.65
+        windows = [mixes_over(site, 10) for _ in range(6)]
         rows = site.posts["stager-0"].program.view.layout.groups
         assert [len({member.rack for member in row}) for row in rows] == [1] * 4
-        mixes: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        for gradient in site.truth.gradients.values():
-            for part in gradient.parts:
-                mixes[gradient.trainer][part.span.lot.rank] += len(part.span)
-        assert len(mixes) == 8
-        assert all(0.4 < mix[0] / mix.total() < 0.6 for mix in mixes.values())
+        # Chance alone often takes one trainer's mix over 10 s beyond 0.35 or 0.65. So each trainer is judged
+        # on the whole minute, and the short windows by their mean.
+        assert all(len(mixes) == 8 for mixes in windows)
+        for trainer in windows[0]:
+            assert bias(sum((mixes[trainer] for mixes in windows), Counter())) < 0.1
+        assert fmean(bias(mix) for mixes in windows for mix in mixes.values()) < 0.1
 
         rack = [post for post in site.of("stager", "trainer") if int(post.machine[-1]) % 2]
         for post in rack:

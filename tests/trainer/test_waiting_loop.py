@@ -1,0 +1,65 @@
+"""A loop that waits answers a Save once its share is copied, though no other message comes.
+
+The simulator's loops do so too, and take it on trust that the real one does.
+"""
+
+from collections import deque
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from headrace.core.chunks import WHOLE
+from headrace.core.messages import Deal, Dismiss, Keep, Save, Saved, StartBy
+from headrace.trainer.follower import Follower
+from headrace.trainer.trainer import Trainer
+
+VERSION, STATE, POLLS_TO_SAVE = 3, 7, 5
+
+
+class SilentStager:
+    """Stands in for the link. After the messages that it was given, it says nothing until it hears Saved."""
+
+    def __init__(self):
+        self.to_say, self.silences, self.answered = deque(), 0, False
+
+    def send(self, message, *payload):
+        if isinstance(message, Saved):
+            self.answered = True
+            self.to_say.append(Dismiss(""))
+
+    def receive(self, timeout_s):
+        if self.to_say:
+            return self.to_say.popleft(), b""
+        self.silences += 1
+        assert timeout_s is not None and timeout_s <= 0.05, "the loop sleeps on with a save unanswered"
+        assert self.silences < 10 * POLLS_TO_SAVE, "the loop never looks at its save"
+        return None
+
+
+@pytest.mark.parametrize("holds_a_batch", [False, True])
+@pytest.mark.parametrize("waits_for", ["a batch", "an update"])
+def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
+    stager = SilentStager()
+    replica = Mock(digest=lambda: STATE, check_digest=lambda: STATE, is_mid_gradient=lambda: False)
+    replica.begin_save.return_value.done = lambda: stager.silences >= POLLS_TO_SAVE
+    follower = Follower(1, "trainer", replica, lambda: 0.0, lambda deal, memory: deal, None)
+    follower.connected(stager.send, np.zeros(64, np.uint8), False)
+    follower.on_message(Keep(VERSION, STATE), b"")
+    follower.want(1)
+    trainer = Trainer.__new__(Trainer)  # with no run behind it
+    trainer._follower, trainer._replica, trainer._connection = follower, replica, stager
+    trainer._recorder, trainer._deferred, trainer._closed = Mock(on=False), deque(), False
+    trainer._outstanding = []
+    if holds_a_batch:
+        follower.on_message(Deal(1, [], {}), b"")
+        trainer._outstanding.append(follower.begin())
+    if waits_for == "an update":
+        stager.to_say.append(StartBy(VERSION + 1, 1.0))
+    stager.to_say.append(Save(False, WHOLE, 0, 64))
+
+    if waits_for == "an update" and holds_a_batch:
+        trainer._resume()
+    else:
+        assert trainer._next_batch(1, 0) is None
+    assert stager.answered and stager.silences >= POLLS_TO_SAVE
