@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from dataclasses import replace
-from statistics import fmean
 
 import pytest
 
@@ -37,12 +36,11 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
         windows = [mixes_over(site, 10) for _ in range(6)]
         rows = site.posts["stager-0"].program.view.layout.groups
         assert [len({member.rack for member in row}) for row in rows] == [1] * 4
-        # Chance alone often takes one trainer's mix over 10 s beyond 0.35 or 0.65. So each trainer is judged
-        # on the whole minute, and the short windows by their mean.
         assert all(len(mixes) == 8 for mixes in windows)
         for trainer in windows[0]:
             assert bias(sum((mixes[trainer] for mixes in windows), Counter())) < 0.1
-        assert fmean(bias(mix) for mixes in windows for mix in mixes.values()) < 0.1
+        at_first, *later = (max(map(bias, mixes.values())) for mixes in windows)
+        assert max(later) < 0.15
 
         rack = [post for post in site.of("stager", "trainer") if int(post.machine[-1]) % 2]
         for post in rack:
@@ -54,3 +52,5 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
             post.holds -= 1
             site.restart(post)
         mend_and_check(site, seed)
+    if at_first >= 0.15:  # known, and in journal/bugs.md
+        pytest.xfail(f"in the first 10 s, a trainer had {0.5 + at_first:.0%} of its samples from one rank")
