@@ -26,6 +26,7 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **If every trainer's loop fetches ahead, the last samples can be stranded.** The loops end before their last gradients' verdicts, and one that misses gives its samples back to
   nobody. The run stays `draining` until a stop's patience ends. See [the simulator's finding](outside-checks.md#what-the-simulator-found).
 - **Over slow links, a node that was paused is now and then in no version until 4 or 5 rounds after it caught up,** against 3. See [the lock-out check](outside-checks.md#what-the-simulator-found).
+- **In a run's first seconds, a trainer can get most of its samples from one rank.** See [the fourteenth round](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 
 ## Finding a fixed one

@@ -949,3 +949,40 @@ and they make a gradient plainly, in two or three passes, or with wrong values t
 | `LOCAL_RANK` in the Slurm test (caa31be) | As strict, of another contract: each trainer now sees every GPU and must pick its own. One that does not gets GPU 0 and a warning. |
 | The simulator's streamed gradients (fbc9082) | As strict: a superseded gradient in any update is a violation. A gradient's state is now taken at its first write, so a plant was added that skips only the check before the offer, and it is found. The model did not void a draft whose gradient was discarded, as the real one does; it now does. |
 | `test_cuts` tries up to eight seeds for its moment | As strict where the cut hits, and it fails if none does. |
+
+## The fourteenth round, at commit fe3d005
+
+By somebody who had written none of the changes, and who read `src/`. It had three chaos runs, each made once, two at a time and at a raised priority.
+No soak was run, and nothing on separate machines. To repeat it: `python -m benchmarks chaos --layered --seed N`.
+
+| Seed | Load on 32 cores | Faults | Versions | Violations | Unaccounted | Longest block, ms (raw) | Longest recovery, s | Healed goodput |
+|---|---|---|---|---|---|---|---|---|
+| 14001 | 38 to 103 | 27; one double fault did not land | 597 | 0 | 0 | 30 (40) | 5.2 | 1.25 |
+| 14003 | 38 to 103 | 29 | 641 | 0 | 0 | 45 (9,008) | 4.9 | 1.17 |
+| 14010 | 28 to 41 | 28 | 625 | 0 | 0 | 16 (18) | 2.6 | 1.00 |
+
+Nothing was stuck. These runs had far more of the machine than the thirteenth round's, so they do not show that its two failures at a load of 130 are mended.
+
+### A trainer's mix is uneven as a run starts
+
+The test of racks had failed on its bound of 0.35 to 0.65 for each trainer's mix of two ranks over the first 10 s. That was put down to chance, and the window was made 60 s.
+**It is not chance.** The first 10 s broke the bound in 8 seeds of 21, by up to 0.06, and in 4 of 21 when the test was written. In the 12 seeds that were
+followed further, no trainer was more than 0.07 from an even mix in any of the next three windows. Taking away the feeders' random starting credit did not cure it: in the first 2 s, some trainer then had 85 to 100% of its samples from one rank.
+The first step or two reach only some stagers, probably those that joined first, and replay then repeats those samples. One seed that was tried without racks did the same.
+The mix of all trainers together stays within 0.05 of even. **This is open.**
+
+### The tests changed since the thirteenth round, read by somebody else
+
+| Change | Finding |
+|---|---|
+| The mix across racks is judged over 60 s | **Looser, and the old test was right:** see above. Each later window of 10 s must now meet the old bound too, and a first one that does not is reported as an expected failure. |
+| Every simulated loop polls while it saves | Right. The real loop polls in the same two waits, and neither loop does inside a step. `trainer/test_waiting_loop.py` now holds the real one to that, and fails if the poll is taken out. |
+| Overloaded calm seeds have `stock = "memory"` | Right: of 300 calm seeds, the 4 that drop samples by default have 1.9 to 4.5 times the intake. The rule forgot the held-out share, and so also excused 3 seeds that are not overloaded. They have the default again, and pass. |
+| Calm seeds with misses have larger batches | Right, with room to spare: 30 of them also pass with batches half as large. No calm seed has a limit in bytes. |
+| The lock-out's expected failure | **Too wide:** it excused a return after up to 10 rounds. It now excuses only 4 or 5. The fault itself is still open. |
+| The slow commit and the trickling donor, on streamed checkpoints | As strict. They fail if the rest after a commit, or the deadline for a transfer, is taken out. |
+| The version in pieces tries eight seeds | As strict: it asserts the same on the first cut that hits, and fails if none does. |
+| The plants for a wrong number, other bits, an unstored commit and a bundle added twice | They follow the code that moved, and are found by the same words. The last now strikes the final sum too. |
+| The archive may grow, and the compactor is not taken for etcd | Right, since the archive is the ledger's history. But nothing bounds the compactor's memory. And the ledger's benchmark now leaves the compactor out of its headroom, which at the full size [would be 0.9](compaction.md#what-is-left). |
+| The held-out test has `stock = "memory"` | Right, with the same tolerance: shedding is documented to drop held-out steps too. The observer checks their share under overload. |
+| The Slurm test's drain, and another user's files | The old premise of 25,000 samples in flight cannot arise with a stock of a few steps. The test still needs `run_ended` drops, and now bounds the drain's steps too. The other test is stricter. Both passed. |

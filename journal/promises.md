@@ -191,3 +191,4 @@ Each was made by somebody new, who had not read the code.
 | [Eleventh](outside-checks.md#the-eleventh-round-at-commit-c02ffbe) | c02ffbe | [`overload`](outside-checks.md#overload-missed-on-bias), on the trainers' bias; [two aimed kills](outside-checks.md#sixty-more-aimed-kills), in an excepted case; one chaos seed missed a target | Left open |
 | [Twelfth](outside-checks.md#the-twelfth-round-at-commit-432a5b3) | 432a5b3 | [Chaos seeds 12008 and 12009](outside-checks.md#seeds-12008-and-12009-failed), on P1's bound, as the machine was suspended | Left open |
 | [Thirteenth](outside-checks.md#the-thirteenth-round-the-streamed-round-at-commit-b8ffa76) | b8ffa76 | [Lock-outs, and a run that did not drain](outside-checks.md#what-the-simulator-found); [chaos seed 14003 was stuck, and 14001 slow to recover](outside-checks.md#chaos-with-a-layered-model) | Three causes of lock-out were mended; the rest is open |
+| [Fourteenth](outside-checks.md#the-fourteenth-round-at-commit-fe3d005) | fe3d005 | Nothing in three chaos runs; in the simulator, [a trainer's mix as a run starts](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts) | Left open |
