@@ -21,12 +21,16 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
   [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
 - A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five even splits.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
-  A slow link that never quite stalls sets everybody's pace, and heavy loss on all links leaves one trainer to train alone. See [bad-links.md](bad-links.md#what-is-left).
+  A slow link that never quite stalls sets everybody's pace, and 5% loss on all links [costs nine tenths of the goodput](slow-networks.md). See [bad-links.md](bad-links.md#what-is-left).
 - **On an overloaded machine such a cut stopped training for all of its 16 s:** see [chaos seed 14001](outside-checks.md#chaos-with-a-layered-model).
 - **If every trainer's loop fetches ahead, the last samples can be stranded.** The loops end before their last gradients' verdicts, and one that misses gives its samples back to
   nobody. The run stays `draining` until a stop's patience ends. See [the simulator's finding](outside-checks.md#what-the-simulator-found).
 - **Over slow links, a node that was paused is now and then in no version until 4 or 5 rounds after it caught up,** against 3. See [the lock-out check](outside-checks.md#what-the-simulator-found).
 - **In a run's first seconds, a trainer can get most of its samples from one rank.** See [the fourteenth round](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts).
+- **The simulator's planted glitches can set off the refusal after five even splits,** which it then reports as a failed recovery: seeds 413857 and 414176, of 20,000. The refusal is
+  the documented answer to a step that keeps coming out differently, but a burst of passing faults gets it too.
+- Three tests have failed on a machine with a load of 75 or more, and passed otherwise. Under qemu, a put in `test_aarch64.py` met its deadline. `tests/system/test_memory.py` was not traced.
+  In `tests/meshes/test_running.py` a killed feeder left rank 0 an open range, probably because it died before its first page.
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 
 ## Finding a fixed one

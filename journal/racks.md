@@ -29,4 +29,5 @@ racks would make every round wait for more than the quickest two rows, and losin
 
 On real processes, `python -m benchmarks networks --racks 4 --trainers 32 --conditions` counts at the router all that stagers send between racks. In one run of 8 s
 that was 94 MB a version, against 268 with racks ignored: 0.35. But the run with racks made only 1.9 versions a second, against 7.3. The machine was shared, and 81% busy
-against 62%. Whether that is the whole cause is not known: repeat it on a quiet one.
+against 62%. A second run, in which both halves met about the same load, made 4.5 and 4.4 versions a second. Its bytes were 108 MB against 272, which is 0.399 and
+leaves the target of 0.4 no room. Neither run had a quiet machine.

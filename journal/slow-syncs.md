@@ -17,7 +17,8 @@ Simulated, which covers only the first row: four trainers, 50 ms gradients, 15 s
 | 100 ms | 146, 105 ms | 71, 90 |
 
 With a real member, 20 swaps a tenth of a second apart had been followed by 20 writes of its database. A test now allows 8.
-`python -m benchmarks networks --sync-ms 100 --conditions` slows the syncs of real keepers, with strace. It has yet to be run at 20 or 100 ms.
+`python -m benchmarks networks --sync-ms 100 --conditions` slows the syncs of real keepers, with strace. In one run each of 10 s, on a shared machine,
+versions a second went from 9.8 to 11.0 with syncs of 20 ms, and from 2.3 to 5.1 with syncs of 100 ms.
 
 `status` names the disk when samples are shed, swaps take over a quarter of the time, and the keeper's own syncs are slow enough to explain them.
 

@@ -36,7 +36,9 @@ An update that comes with no pieces, as when a replica catches up, takes the sam
 ordinary path and 6.2 with shadows; with bfloat16 on the wire, 4.0 and 6.7. Shadows for the weights alone would need the optimizer's
 state to be stepped twice, and to lag behind the version while the user's code runs. We did not build that.
 
-**Time.** Not measured yet, and neither are the choice of three threads and the early copy.
+**Time.** On a machine that ran nothing else, a version took 654 ms against the general path's 669 at 25 M, and 2,396 against 2,552 at 100 M. At 1 M it
+lost, with 94 against 81. On a faster machine, 25 M gave 562 to 571 against 606 to 608. With no spare core it [gains nothing](sharded-optimizer.md#the-race).
+So it is an option, and not the default. The choice of three threads and the early copy were not raced.
 
 ## What each digest reads
 
