@@ -12,6 +12,7 @@ its end. A stager's includes what it has touched of the memory that it shares wi
 """
 
 import argparse
+import re
 import shutil
 import tempfile
 import time
@@ -107,7 +108,16 @@ def cost(parameters: int, trainers: int, seconds: float, directory: Path) -> dic
     }
 
 
-def resume(parameters: int, trainers: int, every_s: float, directory: Path) -> dict[str, Any]:
+def versions_saved_from(shares: int, run: Path) -> list[int]:
+    logs = "".join(path.read_text() for path in (run / "logs").glob("keeper*"))
+    found = re.findall(r"Committing version (\d+), from (\d+) shares", logs)
+    return [int(version) for version, count in found if int(count) >= shares]
+
+
+def resume(
+    parameters: int, trainers: int, every_s: float, directory: Path, shares: int = 1
+) -> dict[str, Any]:
+    """The crash follows a commit from at least so many `shares`. A run's first commits may have fewer."""
     workload = scaled(parameters, trainers, 2 * PATIENCE_S, every_s)
     before, after = Desk(directory / "before"), Desk(directory / "after")
     for desk in (before, after):
@@ -125,7 +135,12 @@ def resume(parameters: int, trainers: int, every_s: float, directory: Path) -> d
     with local_run(workload, before, RANK, LAYERED_TRAINER) as run, Watcher(run.pids) as first:
         await_start(workload, before, run)
         before.announce(time.monotonic())
-        wait_until("commit", lambda: run.status().get("committed", 0) > 0)
+
+        def is_committed() -> bool:
+            version = run.status().get("committed", 0)
+            return version > 0 and version in versions_saved_from(shares, before.run)
+
+        wait_until("commit", is_committed)
         seen = run.status()["committed"]
         kill_everything(run)
     ledger = headrace.Ledger.open(before.run)
