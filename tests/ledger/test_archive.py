@@ -1,5 +1,6 @@
 """Compacted and shrunk ledgers against the same records left in their segments; and damage to the archive."""
 
+import multiprocessing
 import random
 import shutil
 import subprocess
@@ -203,6 +204,23 @@ def test_a_reader_outlives_the_deletion_of_files_that_it_has_opened(archived, mo
             file.unlink()
     assert lots + sum(len(judged.claims.lots) for judged in batches) == len(expected["lots"])
     assert ledger.totals() == expected["totals"]
+
+
+def test_a_forked_child_can_go_on_with_its_parents_reader(archived, monkeypatch):
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", 1)
+    run, expected = archived
+    ledger = Ledger.open(run.directory)
+    lots = ledger.lots()
+
+    def check():
+        assert ledger.lots() == lots and answers(ledger) == expected
+
+    child = multiprocessing.get_context("fork").Process(target=check, daemon=True)
+    child.start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+    check()
 
 
 def test_a_reader_whose_segments_were_compacted_away_starts_again_from_the_new_head(archived):

@@ -6,6 +6,7 @@ imports this module, which saves its reader the two libraries' start-up.
 """
 
 import glob
+import os
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
@@ -64,14 +65,22 @@ class Engine:
     """Queries over such files. Threads may share it. Each method raises OSError if a file cannot be read."""
 
     def __init__(self) -> None:
-        # No query here needs to spill, and none may write in the working directory or fetch an extension.
-        settings = {
-            "memory_limit": ENGINE_MEMORY,
-            "temp_directory": "",
-            "autoinstall_known_extensions": False,
-        }
-        self._database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
-        self._database.execute("SET GLOBAL enable_external_file_cache = false")
+        self._databases: dict[int, duckdb.DuckDBPyConnection] = {}  # by process
+
+    @property
+    def _database(self) -> duckdb.DuckDBPyConnection:
+        """A forked child has none of DuckDB's threads, so a query of its parent's database would hang."""
+        if (database := self._databases.get(os.getpid())) is None:
+            # No query here needs to spill, and none may write in the working directory or fetch an extension.
+            settings = {
+                "memory_limit": ENGINE_MEMORY,
+                "temp_directory": "",
+                "autoinstall_known_extensions": False,
+            }
+            database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
+            database.execute("SET GLOBAL enable_external_file_cache = false")
+            database = self._databases.setdefault(os.getpid(), database)
+        return database
 
     def claims(self, paths: Sequence[Path], steps: tuple[int, int], ranks: tuple[int, int]) -> Claims:
         """In the order of the files, which DuckDB keeps. Both ranges include their ends."""
