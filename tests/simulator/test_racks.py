@@ -39,8 +39,7 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
         assert all(len(mixes) == 8 for mixes in windows)
         for trainer in windows[0]:
             assert bias(sum((mixes[trainer] for mixes in windows), Counter())) < 0.1
-        at_first, *later = (max(map(bias, mixes.values())) for mixes in windows)
-        assert max(later) < 0.15
+        assert all(bias(mix) < 0.15 for mixes in windows for mix in mixes.values())
 
         rack = [post for post in site.of("stager", "trainer") if int(post.machine[-1]) % 2]
         for post in rack:
@@ -52,5 +51,3 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
             post.holds -= 1
             site.restart(post)
         mend_and_check(site, seed)
-    if at_first >= 0.15:  # known, and in journal/bugs.md
-        pytest.xfail(f"in the first 10 s, a trainer had {0.5 + at_first:.0%} of its samples from one rank")

@@ -236,9 +236,9 @@ class Trainers(Receiver):
                 return  # it has waited longest, so one that takes smaller batches must not go first
 
     def _is_unmixed(self, seat: Seat) -> bool:
-        """The first blocks to reach a stager that joins a run are from one region, so it waits for more."""
+        """The first blocks to reach a stager are from one region, so it waits for more."""
         view = self._view
-        if self._batches or view.version <= 0 or self._buffer.blocks >= MOST_OPEN:
+        if self._batches or self._buffer.blocks >= MOST_OPEN:
             return False
         return view.clock() - max(seat.wanted_at, self._empty_at) < MIXED_AFTER_S
 
