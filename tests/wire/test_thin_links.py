@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -93,6 +94,24 @@ def test_a_cap_goes_once_the_queue_has():
     flow = rate_caps.Flow()
     assert 0 < [look(flow, 1 << 20, 100_000, 0.4) for _ in range(3)][-1] < 100_000 / rate_caps.LOOK_EVERY_S
     assert [look(flow, 3000, 100_000, 1e-3) for _ in range(25)][-1] == rate_caps.UNCAPPED
+
+
+@pytest.mark.parametrize(("flows", "capped"), [(2, True), (20, False)])
+def test_a_host_that_is_fast_over_all_its_sockets_caps_none(monkeypatch, flows, capped):
+    """Each socket achieves 2.5 MB/s behind a standing queue."""
+    looks, loop = [], Mock()
+    loop.after = lambda _, action: looks.append(action)
+    caps, sockets = rate_caps.RateCaps(loop), {Mock(): rate_caps.Flow() for _ in range(flows)}
+    monkeypatch.setattr(
+        rate_caps.sockets,
+        "tcp_info",
+        lambda sock: TcpInfo(1 << 20, 0, max(0, sockets[sock].acked) + 100_000, 0, 0.4, 1e-4),
+    )
+    for sock, flow in sockets.items():
+        caps.watch(sock, flow)
+    for _ in range(10):
+        looks.pop()()
+    assert {flow.cap != rate_caps.UNCAPPED for flow in sockets.values()} == {capped}
 
 
 if __name__ == "__main__":

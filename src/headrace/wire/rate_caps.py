@@ -3,7 +3,10 @@
 TCP speeds up until a queue overflows. On a thin link that queue may hold most of a second, and heartbeats,
 orders and etcd's messages all stand in it: keepers are then replaced, and stagers suspected, with no fault on
 them. So a socket whose round trip has grown well beyond its least is capped at a little under the rate that
-it achieves, until the queue has drained. A fast network's queues are too short for that ever to happen.
+it achieves, until the queue has drained.
+
+A host whose sockets together have lately been fast caps none of them. Its queues drain soon enough, and
+an all-reduce that shares a link among many sockets needs each to take up at once what another leaves.
 """
 
 import socket
@@ -19,6 +22,8 @@ BULK_BYTES = 32 << 10  # a smaller payload, or less than this in flight, makes n
 LONGEST_QUEUE_S = 0.025
 SLOWER, FASTER, MUCH_FASTER = 0.8, 1.1, 1.5
 LEAST_BYTES_PER_S, UNCAPPED_FROM_BYTES_PER_S = 100_000, 250_000_000
+FAST_HOST_BYTES_PER_S = 25_000_000
+FADING = 0.998  # of the host's best rate at each look, so that it halves in 14 s of sending
 SO_MAX_PACING_RATE, UNCAPPED = 47, -1
 
 
@@ -55,6 +60,7 @@ class RateCaps:
     def __init__(self, loop: Loop) -> None:
         self._loop = loop
         self._busy: dict[int, tuple[Stream, Flow]] = {}
+        self._best_bytes_per_s = 0.0
 
     def watch(self, sock: Stream, flow: Flow) -> None:
         if not self._busy:
@@ -67,7 +73,11 @@ class RateCaps:
             with suppress(OSError):  # it has been closed
                 before, info = flow.cap, sockets.tcp_info(sock)
                 flow.update(info)
+                if self._best_bytes_per_s > FAST_HOST_BYTES_PER_S:
+                    flow.cap = UNCAPPED
                 if flow.cap != before:
                     sock.setsockopt(socket.SOL_SOCKET, SO_MAX_PACING_RATE, flow.cap)
                 if info.in_flight or info.unsent:
                     self.watch(sock, flow)
+        together = sum(flow.bytes_per_s for _, flow in self._busy.values())
+        self._best_bytes_per_s = max(together, FADING * self._best_bytes_per_s)
