@@ -66,6 +66,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
 | Drops that a running rank had counted with its table full stayed open when the run closed, though its feeder was up | P1 (274) | The feeder writes that count down as it signs off |
 | When rounds waited for samples, a trainer could start late in every one and never contribute: the wait that it is granted was counted from the round's opening, long past | Recovery (1899; the one failure in 20,000 seeds) | It is counted from the first offer |
+| A loop that fetched ahead and had missed waited for ever in a drain, holding the last fresh samples: it was due replays at the next version, which needed its gradient | Recovery (3014622) | In a drain, a miss makes it due at once |
 | A trainer that left just after its replica went wrong waited 10 s for a commit that could not come | Recovery (20147) | It has nothing to save, and is let go at once |
 
 ### The observer, on real processes or separate machines
@@ -150,6 +151,10 @@ Found by `tests/hostile/`, or by reading the code in order to write it. See [hos
 | Unsigned roll calls were dropped without a word | Attacking every port | They are logged |
 
 ## Fixed: found by soaks and benchmarks
+
+### A forked reader hung
+
+A child that was forked after its parent had read the ledger's archive waited for ever on DuckDB's threads, which it did not have. `topology` found it. Each process now has a database of its own.
 
 ### A fourth checkpoint file
 

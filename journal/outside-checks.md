@@ -969,13 +969,14 @@ The test of racks had failed on its bound of 0.35 to 0.65 for each trainer's mix
 **It is not chance.** The first 10 s broke the bound in 8 seeds of 21, by up to 0.06, and in 4 of 21 when the test was written. In the 12 seeds that were
 followed further, no trainer was more than 0.07 from an even mix in any of the next three windows. Taking away the feeders' random starting credit did not cure it: in the first 2 s, some trainer then had 85 to 100% of its samples from one rank.
 The first step or two reach only some stagers, probably those that joined first, and replay then repeats those samples. One seed that was tried without racks did the same.
-The mix of all trainers together stays within 0.05 of even. **This is open.**
+The mix of all trainers together stays within 0.05 of even. A stager that joined a running run already waited up to 0.7 s for a mix of blocks, and now every stager does. Over 12 seeds that took the worst trainer's
+bias from 0.127 to 0.105 on average, and the seeds over the bound from 4 to 2. Not filling batches with replays changed nothing. The test holds its two seeds to the old bound again. **The rest is open.**
 
 ### The tests changed since the thirteenth round, read by somebody else
 
 | Change | Finding |
 |---|---|
-| The mix across racks is judged over 60 s | **Looser, and the old test was right:** see above. Each later window of 10 s must now meet the old bound too, and a first one that does not is reported as an expected failure. |
+| The mix across racks is judged over 60 s | **Looser, and the old test was right:** see above. Every window of 10 s must now meet the old bound. |
 | Every simulated loop polls while it saves | Right. The real loop polls in the same two waits, and neither loop does inside a step. `trainer/test_waiting_loop.py` now holds the real one to that, and fails if the poll is taken out. |
 | Overloaded calm seeds have `stock = "memory"` | Right: of 300 calm seeds, the 4 that drop samples by default have 1.9 to 4.5 times the intake. The rule forgot the held-out share, and so also excused 3 seeds that are not overloaded. They have the default again, and pass. |
 | Calm seeds with misses have larger batches | Right, with room to spare: 30 of them also pass with batches half as large. No calm seed has a limit in bytes. |

@@ -62,9 +62,15 @@ Real sockets behind that router's queue, on a busy machine, without and with lin
 - Taking the roster's patience from the worst answers would make every pause raise the cost of the next. It is unchanged.
 - Marking packets by priority needs the switches' help, and a fixed send buffer would slow a fast network for good.
 
+## The caps slowed a fast network
+
+They were meant never to act on one, and were not tried on one. On 16 machines at 800 Mbit/s with 25 M parameters, a version then took 4.3 to 5.0 s where it had taken 3.7 to 3.8.
+We first blamed other work on the same hosts, but a run with that work gone still took 4.3. Many sockets share such a link, so presumably each saw a queue, was capped at its own share, and could not take up
+what another left. A host whose sockets together have lately sent over 25 MB/s now caps none, and the version is back at 3.75 s. The price is that a host with a fast rack and a thin uplink has no protection.
+
 ## What is left
 
 - The first long delay still looks like a pause, so one takeover can happen. A transfer's first burst comes before its cap.
 - etcd's own sockets keep the 0.2 s timeout, and its election timeout is 0.2 s.
 - With loss, the usual version holds only about four of six trainers.
-- What these changes do to a pause's cost has not been measured.
+- A standby takes a busy machine's delays for the network's, and waits eight times as long. That is probably why a paused keeper cost up to 1.7 s in `straggler` beside other work, against 0.6 before.

@@ -46,7 +46,11 @@ The deadline of a plain `stop` holds against the settings. A `stop` that itself 
 
 With a fifth of the load, trainers in the simulator compute for 0.925 of the time, against 0.20 with `max_replays = 0`.
 
-**`starved_busy_share` missed its target of 0.8 in its one run so far: 0.51**, over 30 s. Other work took 828 of the machine's 960 core-seconds
+**`starved_busy_share` misses its target of 0.8. Its first run gave 0.51**, over 30 s. Other work took 828 of the machine's 960 core-seconds
 in that window, at a load of about 100 on 32 cores. The time did not go in waiting for batches, which took 18 ms on average and 1 ms at the median, against 299 ms of computing.
 It went in `step`, 270 ms on average. Every sample was used, 99% of them within 1.4 steps, and 80% of what was trained on was replayed.
-The figure needs a run on a quiet machine before any other design is worth trying.
+On a quiet machine it is **0.703**, about the same as the share of goodput under overload. So trainers no longer wait for samples, but for each other: the slowest of 16 gradients with
+10% of noise is about 18% late, and then comes the exchange.
+
+We tried cutting batches more tightly to the common time. On two machines of 8 cores, one run each, the share was 0.626 and 0.549 as it stands, 0.620 and 0.560 with a tolerance of
+2% in place of 10, and 0.614 and 0.537 with the target time also nearer the fastest trainer's. That is no gain, so it was not kept. No prediction can remove the noise.
