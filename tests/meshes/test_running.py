@@ -44,6 +44,15 @@ def see_steps(rig, steps):
     until(lambda: step_now(rig) >= goal)
 
 
+def replace_feeder(rig, run):
+    """Kills it, and waits until what the next one sends is trained on: a new pid may not be serving yet."""
+    feeder = until(lambda: run.pid("feeder-0"))
+    os.kill(feeder, signal.SIGKILL)
+    until(lambda: run.pid("feeder-0") not in (None, feeder))
+    put = 2 * step_now(rig)
+    until(lambda: len({tuple(s[:3]) for n in rig.notes.read("step") for s in n.fresh}) > put)
+
+
 def kept_too_late_for_a_target(rig):
     puts = rig.notes.read("put")
     last = {put.put[0]: put.put[2] for put in puts}
@@ -74,11 +83,7 @@ def test_a_feeder_that_is_killed_or_paused_loses_no_step_that_waits(rig):
     with running(rig, step_s=0.1, settings={"staging": {"stock": "memory"}}) as run:
         for _ in range(3):
             see_steps(rig, 6)
-            feeder = until(lambda: run.pid("feeder-0"))
-            os.kill(feeder, signal.SIGKILL)
-            until(lambda feeder=feeder: run.pid("feeder-0") not in (None, feeder))
-            put = 2 * step_now(rig)
-            until(lambda put=put: len({tuple(s[:3]) for n in rig.notes.read("step") for s in n.fresh}) > put)
+            replace_feeder(rig, run)
         os.kill(run.pid("feeder-0"), signal.SIGSTOP)
         time.sleep(2)
         os.kill(run.pid("feeder-0"), signal.SIGCONT)
@@ -127,9 +132,7 @@ def test_particles_matched_by_id_arrive_exact_through_a_feeders_death_and_pause(
     rig.notes.flag("with-ions")
     with running(rig, step_s=0.2) as run:
         see_steps(rig, 6)
-        feeder = until(lambda: run.pid("feeder-0"))
-        os.kill(feeder, signal.SIGKILL)
-        until(lambda: run.pid("feeder-0") not in (None, feeder))
+        replace_feeder(rig, run)
         see_steps(rig, 6)
         os.kill(run.pid("feeder-0"), signal.SIGSTOP)
         time.sleep(1)

@@ -91,6 +91,9 @@ def test_both_libraries_release_and_acquire_and_pass_the_conformance_tests(pytho
     assert "ldar" in instructions(atomics, "load_word") & instructions(library, "hr_reclaim")
 
     env = {"PATH": os.environ["PATH"], PREFIX_VARIABLE: str(tmp_path / "prefix")}
+    # qemu takes 8 ms to map each GB, which the kernel does at once. A ring that may grow to a large machine's
+    # share of memory would so use up the first step's deadline. This gives each a 64th of that share.
+    env["HEADRACE_LOCAL_RANKS"] = "64"
     options = ["-q", "-p", "no:cacheprovider", f"--basetemp={tmp_path}/inner"]
     tests = ["tests/producer/test_conformance.py", "tests/core/test_atomics.py"]
     summary = run(python, "-m", "pytest", *options, *tests, cwd=ROOT, env=env).splitlines()[-1]

@@ -10,6 +10,10 @@ import headrace
 from tests.system.rig import ENV, until
 
 MIB = 1 << 20
+LOG_MIB = 24
+# At rest a stager holds its log and 4 MiB. This level is fixed, and not 12 MiB over what is read before the
+# pause, since a trainer that fell behind on a busy machine may have raised that for good.
+RISEN = (LOG_MIB + 16) * MIB
 SIMULATION = """
 import headrace, itertools, numpy, time
 with headrace.Producer() as out:
@@ -45,7 +49,7 @@ def level_before_a_pause(run, node):
     before = shared_bytes(stager)
     os.kill(trainer, signal.SIGSTOP)
     try:
-        until(lambda: shared_bytes(stager) > before + 12 * MIB, "for memory to rise")
+        until(lambda: shared_bytes(stager) > RISEN, "for memory to rise")
     finally:
         os.kill(trainer, signal.SIGCONT)
     return before
@@ -66,14 +70,14 @@ def test_what_a_pause_needed_goes_back_unless_a_trainer_pins(tmp_path):
         env=ENV,
         settings={
             "staging": {"unseen_mb": 1, "reservoir_mb": 0.25},
-            "training": {"update_log_mb": 24, "checkpoint_every_s": 2},
+            "training": {"update_log_mb": LOG_MIB, "checkpoint_every_s": 2},
         },
     ) as run:
         see_both_train(run, 50)
         level_before_a_pause(run, 0)  # first, so that it has had the longer to go back
         pinned = shared_bytes(run.pid("stager-0"))
         see_both_train(run, 30)
-        usual = level_before_a_pause(run, 1)
+        usual = min(level_before_a_pause(run, 1), RISEN - 12 * MIB)
         until(lambda: shared_bytes(run.pid("stager-1")) < usual + 4 * MIB, "for memory to go back")
         see_both_train(run, 10)
         assert shared_bytes(run.pid("stager-0")) >= pinned
