@@ -14,6 +14,7 @@ import safetensors.torch
 import torch
 
 import headrace
+from headrace.cli import demo
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.examples.turbulence.evaluate import score
@@ -187,6 +188,8 @@ def test_the_demo_survives_its_faults_and_learns(tmp_path):
     untrained = score(model, seed=0).by_region
     model.load_state_dict(ledger.state_dict())
     assert all(loss < untrained[region] for region, loss in score(model, seed=0).by_region.items())
+    demo._clear(tmp_path)
+    assert {path.name for path in tmp_path.iterdir()} == {demo.MARK, "launcher.lock"}
 
 
 def test_a_stager_under_a_limit_on_file_size_says_which_limit_to_lift(tmp_path):

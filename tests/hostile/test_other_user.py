@@ -1,4 +1,4 @@
-"""A second user of the machine gets at nothing of a live run, even where its directory is open to all."""
+"""A second user of the machine gets at nothing of a live run, even where the directory above it is open to all."""
 
 import json
 import os
@@ -50,7 +50,7 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     assert len(shared) >= 4
 
     got = as_nobody("read_files", files + commands + memory + shared)
-    assert set(got) == {*public_files(directory), *commands}
+    assert set(got) == set(commands)
     assert [path for path, content in got.items() if target.run.secret.decode() in content] == []
     assert as_nobody("ask_etcd", target.ports("etcd")) == []
 
@@ -77,11 +77,7 @@ def test_another_user_reads_no_secret_no_memory_and_no_record(target):
     # Closing leaves files that a live run does not have.
     files = [str(path) for path in directory.rglob("*") if path.is_file()]
     assert str(directory / EXITS_FILE) in files
-    assert set(as_nobody("read_files", files)) == public_files(directory)
-
-
-def public_files(directory):
-    return {*map(str, [directory / "run.toml", directory / "launcher.lock", *(directory / "logs").iterdir()])}
+    assert not as_nobody("read_files", files)
 
 
 def shared_memory(pid):

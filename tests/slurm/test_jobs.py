@@ -4,6 +4,7 @@ import contextlib
 import ctypes.util
 import json
 import shlex
+import shutil
 import sys
 import time
 
@@ -365,3 +366,16 @@ def test_an_ensembles_members_share_nodes_and_each_is_restarted_alone(site, tmp_
         *[("finished", 0, True)] * 5,
         ("finished", 2 * SAMPLES, False),
     ]
+
+
+def test_a_copys_script_trains_the_copy_and_leaves_the_original_alone(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    copy = shutil.copytree(user.directory, user.directory.with_name("a copy"))
+    (site.directory / "secrets.py").write_text("raise SystemExit('a file of the working directory was run')")
+    rank, trainer = ([sys.executable, "-P", *command[1:]] for command in (simulation(), training()))
+    programs = "--simulation", shlex.join(rank), "--training", shlex.join(trainer)
+    state, said = user.await_end(
+        site.run("sbatch", "--parsable", "--nodes=1", copy / "job.sbatch", *programs)
+    )
+    assert state == "COMPLETED", said
+    assert list(copy.glob("keeper-0/checkpoint/*")) and not list(user.directory.glob("keeper-*"))

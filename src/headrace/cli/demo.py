@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from importlib.util import find_spec
 from itertools import pairwise
 from pathlib import Path
@@ -28,7 +29,9 @@ OVERLOAD, HELD_OUT_SHARE = 3, 0.05
 STEP_MS = ROUND_MS * SAMPLES_PER_STEP / (OVERLOAD * TRAINERS * BATCH * (1 - REPLAY_SHARE))
 PAUSE_S = 2.0
 SEED = 0
-MARK = ".demo"  # a file that shows a directory to be the demo's own, and so safe to clear
+MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
+PICTURE = "prediction.png"
+OWN = ("run.toml", "secret", "keeper-0", "logs", "begun", "exits.json", "simulating", PICTURE)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:
@@ -36,6 +39,14 @@ def demo(directory: Path, seconds: float, console: Console) -> bool:
     if not all(map(find_spec, ("torch", "safetensors", "matplotlib"))):
         raise HeadraceError("The demo needs PyTorch and Matplotlib: run `pip install 'headrace[demo]'`.")
     _clear(directory)
+    try:
+        return _run(directory, seconds, console)
+    finally:
+        with suppress(OSError):
+            (directory / MARK).touch()
+
+
+def _run(directory: Path, seconds: float, console: Console) -> bool:
     steps = round(seconds * 1e3 / STEP_MS)
     console.print(
         f"{RANKS} ranks offer {steps * SAMPLES_PER_STEP:,} samples in {seconds:.0f} s, {OVERLOAD} "
@@ -122,20 +133,31 @@ def _show_result(ledger: "headrace.Ledger", directory: Path, console: Console) -
     for name, result in {"untrained": untrained, "trained": trained}.items():
         table.add_row(name, *(f"{loss:.4f}" for loss in [*result.by_region.values(), result.temperature]))
     console.print(table)
-    evaluate.draw(model, SEED, directory / "prediction.png")
-    console.print(f"Truth against prediction: {directory / 'prediction.png'}", style="bold")
+    evaluate.draw(model, SEED, directory / PICTURE)
+    console.print(f"Truth against prediction: {directory / PICTURE}", style="bold")
 
 
 def _example(program: str, **options: float) -> list[str]:
     flags = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
-    return [sys.executable, "-m", f"headrace.examples.turbulence.{program}", f"--seed={SEED}", *flags]
+    return [sys.executable, "-P", "-m", f"headrace.examples.turbulence.{program}", f"--seed={SEED}", *flags]
 
 
 def _clear(directory: Path) -> None:
-    if (directory / MARK).is_file():
-        with claim_directory(directory):
-            shutil.rmtree(directory)
-    elif directory.exists() and not (directory.is_dir() and not any(directory.iterdir())):
+    """Removes an earlier demo's files, unless somebody has worked in them since, and leaves all others."""
+    mark = directory / MARK
+    if not mark.is_file() and directory.exists() and (not directory.is_dir() or any(directory.iterdir())):
         raise HeadraceError(f"{directory} holds something other than a demo: move it, or name another path.")
     with claim_directory(directory):
-        (directory / MARK).write_text("`headrace demo` clears this directory each time that it runs.\n")
+        own = [directory / name for name in OWN if os.path.lexists(directory / name)]
+        for path in (path for top in own for path in (top, *top.rglob("*"))):
+            if path.lstat().st_mtime_ns > mark.stat().st_mtime_ns:
+                raise HeadraceError(
+                    f"{path} has changed since a demo last ended there: remove {directory} if it holds "
+                    "nothing of yours, or name another path."
+                )
+        for path in own:
+            if path.is_dir() and not path.is_symlink():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+        mark.write_text("`headrace demo` replaces its own files here each time that it runs.\n")

@@ -16,6 +16,7 @@ from typer import Argument, Option
 import headrace
 from headrace.cli import tables
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import make_private
 from headrace.core.run import Run
 from headrace.launch.slurm.verbs import slurm, slurm_node, write_script
 
@@ -78,9 +79,9 @@ def init(
         if (run_dir / "run.toml").exists():
             raise HeadraceError(f"{run_dir / 'run.toml'} exists already: edit it, or choose another path.")
         create_run(run_dir, {"run": {"keepers": [address.strip() for address in keepers.split(",")]}})
-        write_script(run_dir)
+        script = write_script(run_dir)
     print(f"Wrote run.toml and secret in {run_dir}. Every machine of the run needs both.")
-    print(f"With Slurm, edit {run_dir / 'job.sbatch'} and submit it with sbatch.")
+    print(f"With Slurm, edit {script} and submit it with sbatch.")
 
 
 @app.command()
@@ -370,7 +371,7 @@ def keeper(
     """Decide versions, and keep the ledger and checkpoints."""
     from headrace.keeper.service import run_keeper
 
-    run = Run.open(run_dir)
+    run = _open_to_serve(run_dir)
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
     _allow_descriptors()
@@ -385,7 +386,7 @@ def move(
     """Give a stopped run's keepers other addresses. All of their directories must be in RUN_DIR."""
     from headrace.launch.move import has_begun, move_keepers
 
-    if not has_begun(run := Run.open(run_dir)):
+    if not has_begun(run := _open_to_serve(run_dir)):
         raise HeadraceError(
             f"{run_dir} holds no keeper's records: copy the keeper-N directories into it or, "
             "if the run has not begun, edit run.toml."
@@ -425,6 +426,13 @@ def bridge(
     from headrace.bridge.service import run_bridge
 
     run_bridge(stream, file, run_dir, rank, ranks, node)
+
+
+def _open_to_serve(run_dir: Path) -> Run:
+    """For a verb that writes checkpoints there."""
+    run = Run.open(run_dir)
+    make_private(run.directory)
+    return run
 
 
 def _console() -> "Console":

@@ -4,6 +4,8 @@ It is a module of its own because it imports PyTorch, which the other verbs must
 """
 
 import json
+import os
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -19,19 +21,23 @@ except ImportError:
 
 def write_weights(weights: dict[str, Any], path: Path) -> None:
     """Write safetensors if the file's name says so, and else a file for `torch.load(weights_only=True)`."""
-    draft = Path(f"{path}.new")
     try:
-        with draft.open("wb") as file:
-            if path.suffix == ".safetensors":
-                file.write(_as_safetensors(weights))
-            else:
-                torch.save(dict(weights), file)
-        draft.replace(path)
+        # The draft has a name that no file of the user's has, and a mode that lets nobody else read it.
+        descriptor, draft = tempfile.mkstemp(prefix=".exporting-", dir=path.parent)
+        try:
+            with open(descriptor, "wb") as file:
+                if path.suffix == ".safetensors":
+                    file.write(_as_safetensors(weights))
+                else:
+                    torch.save(dict(weights), file)
+                file.flush()
+                os.fsync(descriptor)  # or a power cut could leave an empty file in an earlier export's place
+            os.replace(draft, path)
+        finally:
+            with suppress(OSError):
+                os.unlink(draft)
     except OSError as error:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
-    finally:
-        with suppress(OSError):
-            draft.unlink()
 
 
 def _as_safetensors(weights: dict[str, Any]) -> bytes:

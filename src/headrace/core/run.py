@@ -18,6 +18,7 @@ import msgspec
 
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import make_private
 
 MIN_SECRET_BYTES = 16
 
@@ -197,10 +198,10 @@ def _read(run: Run, index: int) -> FixedSettings | None:
 def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[None]:
     """Keeps two processes, on any machines that share the file system, out of one directory.
 
-    Makes the file and its directory if need be. `advice` is for a user who finds it taken.
+    Makes the file if need be, and its directory private. `advice` is for a user who finds it taken.
     """
+    make_private(path.parent)
     try:
-        path.parent.mkdir(parents=True, exist_ok=True)
         lock = path.open("a")
     except OSError as error:
         raise HeadraceError(

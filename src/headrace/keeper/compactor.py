@@ -16,6 +16,7 @@ from contextlib import suppress
 import msgspec
 
 from headrace.core.archive import Generation
+from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.transport.host import RealHost
@@ -29,7 +30,7 @@ IDLE_S = 15.0
 MOST_MEMORY_BYTES = 4 << 30
 # By default glibc gives each new thread an arena of its own, and each keeps what was freed in it. The
 # compactor would then grow by over 100 MB with every generation.
-ENVIRONMENT = {"MALLOC_ARENA_MAX": "1"}
+ENVIRONMENT = {"MALLOC_ARENA_MAX": "1"} | SAFE_PATH
 
 Process = subprocess.Popen[bytes]
 

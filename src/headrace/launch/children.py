@@ -10,6 +10,7 @@ from pathlib import Path
 
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import SAFE_PATH
 from headrace.core.records import FileRef
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child
@@ -64,6 +65,8 @@ class ChildFactory:
         for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME", MEMBER_VARIABLE):
             env.pop(inherited, None)
         env |= {**self.env, "HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
+        if is_role:
+            env |= SAFE_PATH
         log = self.directory / "logs" / f"{name}.log"
         return Child(name, list(self.wrap(name, list(argv))), env, log, is_role)
 

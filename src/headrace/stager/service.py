@@ -5,6 +5,7 @@ import os
 import sys
 
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.ledger.close_detector import CloseDetector
 from headrace.stager.stager import Stager
@@ -63,4 +64,5 @@ def run_stager(run: Run, node: str | None, host: str | None) -> None:
         # them, and leaves the old memory untouched for trainers that are still reading it.
         log.warning("This stager was declared lost; starting again as a new one")
         options = ["--node", node_name(node), *(["--host", host] if host else [])]
-        os.execv(sys.executable, [sys.executable, "-m", "headrace", "stager", str(run.directory), *options])
+        argv = [sys.executable, "-m", "headrace", "stager", str(run.directory), *options]
+        os.execve(sys.executable, argv, os.environ | SAFE_PATH)

@@ -37,7 +37,7 @@ class Scalars:
                 "This needs TensorBoard: run `pip install 'headrace[tensorboard]'`."
             ) from None
         try:
-            directory.mkdir(parents=True, exist_ok=True)
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             for earlier in directory.glob(f"events.out.tfevents.*{SUFFIX}"):
                 earlier.unlink()
             self._writer = EventFileWriter(str(directory), max_queue_size=1024, filename_suffix=SUFFIX)

@@ -4,6 +4,7 @@ import os
 import subprocess
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
+from pathlib import Path
 
 from msgspec import Struct
 
@@ -43,6 +44,12 @@ class Allocation:
             return GUESSED_LEFT_S
         except ValueError:  # such as UNLIMITED
             return float("inf")
+
+    def script(self) -> Path | None:
+        """The file that was submitted, if there was one and it is still there."""
+        words = self._field("%o").split(" ")  # its path may have spaces, and its arguments may follow
+        paths = (Path(" ".join(words[:length])) for length in range(len(words), 0, -1))
+        return next((path for path in paths if path.is_absolute() and os.path.isfile(path)), None)
 
     def address(self, node: str) -> str:
         by_partition = self._ask("sinfo", "--all", "--noheader", "--Node", f"--nodes={node}", "--format=%o")

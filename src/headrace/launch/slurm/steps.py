@@ -126,7 +126,7 @@ class Nodes(JobStep):
         (self._directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
         srun = allocation.srun("headrace", allocation.nodes, 1, *options)
-        tend = [sys.executable, "-m", "headrace", "slurm-node", str(self._directory)]
+        tend = [sys.executable, "-P", "-m", "headrace", "slurm-node", str(self._directory)]
         argv = [*srun, "sh", "-c", AGAIN_IF_KILLED, "sh", *tend]
         super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, allocation.env)
 

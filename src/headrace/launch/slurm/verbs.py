@@ -6,6 +6,8 @@ import os
 import shlex
 import signal
 import sys
+from collections.abc import Callable
+from itertools import chain, count
 from pathlib import Path
 from typing import Annotated
 
@@ -42,8 +44,8 @@ python={python}
 # `headrace slurm --help` lists the other options.
 options=(
     # One rank, and one trainer. These two are the built-in example: put your own in their place.
-    --simulation "'$python' -m headrace.examples.turbulence.simulate --steps=60 --step-ms=1000"
-    --training "'$python' -m headrace.examples.turbulence.train --batch=1024"
+    --simulation "'$python' -P -m headrace.examples.turbulence.simulate --steps=60 --step-ms=1000"
+    --training "'$python' -P -m headrace.examples.turbulence.train --batch=1024"
 
     # This many of the job's nodes train, and the rest simulate. A job of one node does both.
     --trainer-nodes 1
@@ -57,13 +59,18 @@ options=(
     --srun ""
 )
 
+# "$0" stands for the run in whose directory this script lies, so a copy's script trains the copy. To keep
+# the script elsewhere, put the run's path in its place.
 # Without exec, the time limit's signal would end this shell instead.
-exec "$python" -m headrace slurm {directory} "${{options[@]}}" "$@"
+exec "$python" -P -m headrace slurm "$0" "${{options[@]}}" "$@"
 """
 
 
 def slurm(
-    run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="On a file system that all nodes share.")],
+    run_dir: Annotated[
+        Path,
+        Argument(metavar="RUN_DIR", help="On a file system that all nodes share; or a batch script in it."),
+    ],
     training: Annotated[str, Option(metavar="CMD", help="The command of one trainer.")],
     simulation: Annotated[str, Option(metavar="CMD", help="The command of one rank, for srun.")] = "",
     srun: Annotated[str, Option(metavar="OPTIONS", help="More for the simulation's srun.")] = "",
@@ -97,6 +104,7 @@ def slurm(
 ) -> None:
     """Run everything on a Slurm job's nodes. The job.sbatch that `headrace init` writes calls this."""
     from headrace.launch.children import command_of
+    from headrace.launch.slurm.allocation import Allocation
     from headrace.launch.slurm.job import Options, join_job, run_job
 
     if warn not in ("", "USR1", "USR2"):
@@ -106,6 +114,7 @@ def slurm(
     start_logging("job", os.environ.get("SLURM_JOB_ID", ""))
     # Slurm sends it to every step as well, so there is nobody left to commit with.
     signal.signal(signal.SIGTERM, lambda number, frame: sys.exit(128 + number))
+    run_dir = directory_to_train(run_dir, Allocation().script)
     if join:
         return join_job(run_dir, command_of(training), trainers_per_node)
     options = Options(
@@ -134,9 +143,45 @@ def slurm_node(job_dir: Path) -> None:
     run_node(job_dir)
 
 
-def write_script(directory: Path) -> None:
-    """Write the batch script, for `headrace init`."""
-    text = TEMPLATE.format(
-        python=shlex.quote(sys.executable), directory=shlex.quote(str(directory.absolute()))
-    )
-    (directory / SCRIPT_FILE).write_text(text)
+def directory_to_train(named: Path, submitted: Callable[[], Path | None]) -> Path:
+    """The run that a job is for. `named` is its directory, or the batch script, which Slurm runs a copy of.
+
+    A script that names one run and lies in another was most likely copied with that other, and would train
+    the very run that the copy was made to protect.
+    """
+    if named.is_file():
+        script = named if _run_around(named) else submitted()
+        if not script or not (directory := _run_around(script)):
+            raise HeadraceError(
+                f"{script or 'The batch script'} is in no run's directory: submit the one that is, "
+                'or put the run\'s path in place of "$0" in its last line.'
+            )
+        return directory
+    script = submitted()
+    if (
+        script
+        and script.name == SCRIPT_FILE
+        and (around := _run_around(script)) not in (None, named.resolve())
+    ):
+        raise HeadraceError(
+            f"{script} lies in one run and would train another, {named}: to train {around}, "
+            'put "$0" in place of that path in its last line; or else move the script out of that directory.'
+        )
+    return named
+
+
+def _run_around(script: Path) -> Path | None:
+    places = script.parent.resolve(), script.resolve().parent  # it may be a link, from a run or into one
+    return next((place for place in places if (place / "run.toml").exists()), None)
+
+
+def write_script(directory: Path) -> Path:
+    """Write the batch script, for `headrace init`, under the first name that the user has not taken."""
+    names = chain([SCRIPT_FILE], (f"job-{number}.sbatch" for number in count(2)))
+    path = next(directory / name for name in names if not os.path.lexists(directory / name))
+    try:
+        with path.open("x") as file:
+            file.write(TEMPLATE.format(python=shlex.quote(sys.executable)))
+    except OSError as error:
+        raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another path.") from None
+    return path

@@ -67,12 +67,13 @@ def export(run: Run, output: Path, selection: Selection, spans_only: bool = Fals
     """An earlier export in `output` is replaced only once this one is whole."""
     ledger = Source.with_records(run).follow(Ledger.of)
     try:
-        output.mkdir(parents=True, exist_ok=True)
+        output.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".exporting-", dir=output) as name:
             draft = Path(name)
             exported = _write(ledger, run.config.run.seed, selection, draft, spans_only)
             for table in COLUMNS:
                 if table in exported.rows:
+                    (draft / f"{table}.parquet").chmod(0o600)
                     os.replace(draft / f"{table}.parquet", output / f"{table}.parquet")
                 else:
                     (output / f"{table}.parquet").unlink(missing_ok=True)

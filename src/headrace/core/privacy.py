@@ -1,0 +1,44 @@
+"""Keeps the machine's other users out of a run's files, and their files out of its processes.
+
+It is a module of its own because launchers, roles and the exports all keep these rules.
+"""
+
+import os
+import shlex
+import stat
+from pathlib import Path
+
+from headrace.core.errors import HeadraceError
+
+# `python -m` looks for every module in the working directory first, where others may be able to write. A
+# role's environment has this against it. A process that starts the user's programs has `-P` instead, since
+# they would inherit the variable, and need their own directories on the path.
+SAFE_PATH = {"PYTHONSAFEPATH": "1"}
+
+OPEN_TO_OTHERS = stat.S_IRWXG | stat.S_IRWXO
+WRITABLE_BY_OTHERS = stat.S_IWGRP | stat.S_IWOTH
+
+
+def make_private(directory: Path) -> None:
+    """Makes the directory if need be, and closes it to everybody but its owner, whatever the umask.
+
+    One in which others could have put something is refused: they might own a keeper's directory, or have
+    changed the batch script. Only the user can tell.
+    """
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        facts, quoted = directory.stat(), shlex.quote(str(directory))
+        if facts.st_uid != os.geteuid():
+            raise HeadraceError(
+                f"{directory} belongs to another user, who could read the model: choose another path or, "
+                f"if you trust what it holds, run `chown -R {os.geteuid()} {quoted}`."
+            )
+        if facts.st_mode & WRITABLE_BY_OTHERS and any(directory.iterdir()):
+            raise HeadraceError(
+                f"Other users may write in {directory}, and so could read the model: choose another path or, "
+                f"if you trust what it holds, run `chmod 700 {quoted}`."
+            )
+        if facts.st_mode & OPEN_TO_OTHERS:
+            directory.chmod(stat.S_IMODE(facts.st_mode) & ~OPEN_TO_OTHERS)
+    except OSError as error:
+        raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
