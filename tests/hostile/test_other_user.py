@@ -1,4 +1,4 @@
-"""A second user of the machine gets at nothing of a live run, even where the directory above it is open to all."""
+"""A second user of the machine gets at nothing of a live run, even one in a directory open to all."""
 
 import json
 import os
