@@ -15,6 +15,8 @@ do then go wrong. Each was seen by taking its remedy out again, which fails `tes
 | Is in Fortran, or column-major | There is no getter, so the axes are wrong | Read it from the IO |
 | Puts a span | `span.data()` is null, and the program crashes. ADIOS2 also gives all of a variable's spans one object. | Point the span at our memory, and file it under a key of its own |
 | Calls `Flush`, or puts a struct | ADIOS2 throws before the plugin is asked | Replace three entries in the table of `PluginEngine`'s virtual functions |
+| Calls `PerformDataWrite`, and reuses its array | Nothing happens, so [later values arrive](bug-401-perform-data-write.md) | Replace that entry with `PerformPuts` |
+| Asks `BetweenStepPairs()` | It is always false, so [no step is ended](bug-402-between-step-pairs.md) | Wrap the entries of `BeginStep`, `EndStep` and the `Put`s, to keep the engine's flag |
 
 | Option | Against |
 |---|---|

@@ -52,6 +52,7 @@ char *Buffers::take(int64_t bytes) {
 void Buffers::give_back() { idle().merge(taken); }
 
 void Blocks::add(const std::string &variable, Block block, bool is_deferred) {
+    block.number = puts[variable]++;
     if (!block.bytes()) return;
     if (!block.type.dtype || block.count.size() > HEADRACE_MAX_AXES)
         throw Mistake("Leave " + quoted(variable) +
@@ -86,6 +87,7 @@ void Blocks::copy(Block &block) {
 
 void Blocks::clear() {
     by_variable.clear();
+    puts.clear();
     buffers.give_back();
 }
 

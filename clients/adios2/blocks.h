@@ -22,6 +22,8 @@ struct Block {
     bool is_borrowed = false; // `data` is the simulation's
     bool is_late = false;     // there was no time to copy it, so `data` must not be read
 
+    int64_t number = 0, among = 0; // which of its variable's Puts in the step it is, counting empty ones
+
     int64_t bytes() const;
     static Block contiguous(const Type &type, const Numbers &count);
 };
@@ -42,7 +44,8 @@ class Buffers {
 
 class Blocks {
   public:
-    std::map<std::string, std::vector<Block>> by_variable;
+    std::map<std::string, std::vector<Block>> by_variable; // without the empty ones
+    std::map<std::string, int64_t> puts;                   // with them
     Buffers buffers;
     double stop_at = 0; // when copying must stop
 

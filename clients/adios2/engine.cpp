@@ -25,7 +25,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         attempt([&] {
             static bool is_prepared = false;
             if (!std::exchange(is_prepared, true)) {
-                internals::silence_missing_calls();
+                internals::supply_missing_calls();
+                internals::keep_between_step_pairs();
                 internals::check_layout();
                 can_lend = true;
             }
@@ -42,7 +43,12 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     adios2::StepStatus BeginStep(adios2::StepMode, float) override {
-        return is_writer() ? adios2::StepStatus::OK : adios2::StepStatus::EndOfStream;
+        if (!is_writer()) return adios2::StepStatus::EndOfStream;
+        attempt([&] {
+            if (std::exchange(was_begun, true))
+                throw Mistake("Call EndStep before the next BeginStep: the two steps would arrive as one.");
+        });
+        return adios2::StepStatus::OK;
     }
 
     size_t CurrentStep() const override { return adios2_step; }
@@ -55,6 +61,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     void EndStep() override {
         attempt([&] { put_frames(); });
         std::lock_guard lock(process.mutex);
+        was_begun = false;
         blocks.clear();
         iterations.clear();
         single_values.erase(settings.step);
@@ -182,6 +189,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::set<std::string>
         iterations; // that this step has arrays of; "" stands for a step that is not openPMD's
     std::map<std::string, Scalar> single_values;
+    bool was_begun = false; // whether this step has had its BeginStep
     size_t adios2_step = 0;
     size_t step_id = ++step_ids; // unlike adios2_step, it differs between the engines that an IO has had
     double spent_s = 0;          // in this engine's calls of this step

@@ -92,6 +92,13 @@ Block positions(int64_t first, int64_t rows, Blocks &blocks) {
     return block;
 }
 
+// A local block is known only by its place among the Puts. If their number changes, any may have moved up, so
+// none is its former self. Rows that are matched by id cannot be mistaken for each other even then.
+int64_t identity_of(const Kind &kind, const Block &block) {
+    bool by_id = !kind.match.empty() && kind.match != HEADRACE_BY_ROW;
+    return ((by_id ? 1 : block.among) << 32) + block.number;
+}
+
 // Matches the arrays' blocks: by where they start if all the arrays are global, and else in the order of
 // their Puts.
 std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes,
@@ -115,6 +122,8 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
             });
         for (size_t at = 0; at < boxes.size(); at++) {
             const Block &block = boxes[at].fields[name] = blocks[at];
+            const Block &first = first_blocks[at];
+            if (!all_global && block.among == first.among && block.number != first.number) throw unlike;
             check_seams(kind, axes, name, block);
             if (!block.shape.empty() && boxes[at].origin.empty()) boxes[at].origin = along(axes, block.start);
             if (!block.shape.empty() && boxes[at].origin != along(axes, block.start)) throw unlike;
@@ -140,6 +149,7 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         for (size_t axis = 0; axis < box.origin.size() && axis < kind.ghosts.size(); axis++)
             box.origin[axis] += kind.ghosts[axis];
         if (!box.origin.empty()) continue;
+        if (kind.target_after) box.identity = identity_of(kind, first_blocks[at]);
         box.origin.resize(sizes[at].size());
         box.origin[0] = rows;
         rows += sizes[at][0] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[0]);
@@ -175,7 +185,7 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
     Arrays arrays;
     for (const auto &[variable, blocks] : frame.blocks.by_variable)
         if (std::string name = name_in_kind(frame.io, frame.iteration, kind, variable); !name.empty())
-            arrays[name] = blocks;
+            for (Block &block : arrays[name] = blocks) block.among = frame.blocks.puts.at(variable);
     if (!has_names && (!kind.optional || !arrays.empty())) check_names(kind, frame, root);
     if (arrays.empty()) return {};
 

@@ -30,7 +30,8 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 // The arguments of one put.
 struct Box {
     std::map<std::string, Block> fields;
-    Numbers origin; // empty if each row is a sample
+    Numbers origin;       // empty if each row is a sample
+    int64_t identity = 0; // what it shares with its target, where its origin cannot tell
 };
 
 // What the process remembers of a kind. It outlasts engines, since many programs open a new one for each

@@ -5,11 +5,21 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <map>
+#include <optional>
 #include <set>
 #include <sys/mman.h>
 #include <unistd.h>
+#include <utility>
 
 #include "common.h"
+
+// ADIOS2's library exports this function, and no installed header declares it.
+namespace adios2::core {
+class Engine {
+  public:
+    bool BetweenStepPairs() const;
+};
+} // namespace adios2::core
 
 namespace headrace_adios2::internals {
 namespace {
@@ -85,6 +95,77 @@ void *plugin_engine_table() { return dlsym(RTLD_DEFAULT, "_ZTVN6adios26plugin12P
 
 void do_nothing() {}
 
+Mistake unknown_adios2() {
+    return Mistake(
+        "Use ADIOS2 2.12, and build the plugin against it: the objects of this one, " ADIOS2_VERSION_STR
+        ", are not laid out as the plugin expects.");
+}
+
+size_t slots_in(void *table) {
+    Dl_info library;
+    ElfW(Sym) *symbol = nullptr;
+    bool found = dladdr1(table, &library, reinterpret_cast<void **>(&symbol), RTLD_DL_SYMENT) && symbol;
+    return found ? symbol->st_size / sizeof(void *) : 0;
+}
+
+// Where a table of virtual functions has the function with this symbol.
+std::optional<size_t> slot_of(void *table, const char *name) {
+    void *function = dlsym(RTLD_DEFAULT, name);
+    auto **first = static_cast<void **>(table), **end = first + slots_in(table);
+    void **slot = function ? std::find(first, end, function) : end;
+    return slot == end ? std::optional<size_t>() : static_cast<size_t>(slot - first);
+}
+
+bool replace(void **slot, void *function) {
+    auto page_bytes = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+    void *page = reinterpret_cast<void *>(reinterpret_cast<uintptr_t>(slot) / page_bytes * page_bytes);
+    // The page stays writable, since it may also hold ADIOS2's variables.
+    if (mprotect(page, page_bytes, PROT_READ | PROT_WRITE)) return false;
+    *slot = function;
+    return true;
+}
+
+// Finds the byte of an engine that BetweenStepPairs() reads, by asking it of memory with one byte set.
+size_t between_steps_offset() {
+    alignas(std::max_align_t) std::array<char, 1024> engine{};
+    for (size_t offset = 0; offset < engine.size(); engine[offset++] = 0) {
+        engine[offset] = 1;
+        if (reinterpret_cast<const adios2::core::Engine *>(engine.data())->BetweenStepPairs()) return offset;
+    }
+    throw unknown_adios2();
+}
+
+// A plugin is never shown ADIOS2's own object for its engine, which has that flag. These stand before the
+// calls that are.
+size_t step_flag_at;
+adios2::StepStatus (*real_begin_step)(char *engine, adios2::StepMode, float);
+void (*real_end_step)(char *engine);
+
+adios2::StepStatus begin_step(char *engine, adios2::StepMode mode, float timeout_s) {
+    adios2::StepStatus status = real_begin_step(engine, mode, timeout_s);
+    engine[step_flag_at] = status == adios2::StepStatus::OK;
+    return status;
+}
+
+void end_step(char *engine) {
+    real_end_step(engine);
+    engine[step_flag_at] = false;
+}
+
+// There are three Puts for each type. None has over four arguments, each of which fits a register.
+constexpr size_t MOST_PUTS = 64;
+using PutCall = void (*)(char *engine, void *, void *, void *, void *);
+std::array<PutCall, MOST_PUTS> real_puts;
+
+template <size_t Number> void put(char *engine, void *one, void *two, void *three, void *four) {
+    engine[step_flag_at] = true;
+    real_puts[Number](engine, one, two, three, four);
+}
+
+template <size_t... Number> std::array<PutCall, MOST_PUTS> put_wrappers(std::index_sequence<Number...>) {
+    return {put<Number>...};
+}
+
 } // namespace
 
 bool is_in_our_adios2(const void *address) {
@@ -112,28 +193,45 @@ void check_layout() {
     if (fits) lend(variable, reinterpret_cast<char *>(memory), 0);
     fits = fits && &span[2] == &memory[2];
     engine.Close();
-    if (!fits)
-        throw Mistake(
-            "Use ADIOS2 2.12, and build the plugin against it: the objects of this one, " ADIOS2_VERSION_STR
-            ", are not laid out as the plugin expects.");
+    if (!fits) throw unknown_adios2();
 }
 
-void silence_missing_calls() {
-    auto **table = static_cast<void **>(plugin_engine_table());
-    Dl_info library;
-    ElfW(Sym) *symbol = nullptr;
-    if (!dladdr1(table, &library, reinterpret_cast<void **>(&symbol), RTLD_DL_SYMENT) || !symbol) return;
-    auto page_bytes = static_cast<uintptr_t>(sysconf(_SC_PAGESIZE));
+void supply_missing_calls() {
+    void **table = static_cast<void **>(plugin_engine_table());
     for (const char *name : {"_ZN6adios24core6Engine5FlushEi",
                              "_ZN6adios24core6Engine15DoPutStructSyncERNS0_14VariableStructEPKv",
-                             "_ZN6adios24core6Engine19DoPutStructDeferredERNS0_14VariableStructEPKv"}) {
-        void *throwing = dlsym(RTLD_DEFAULT, name), **end = table + symbol->st_size / sizeof *table;
-        void **slot = throwing ? std::find(table, end, throwing) : end;
-        void *page = reinterpret_cast<void *>(reinterpret_cast<uintptr_t>(slot) / page_bytes * page_bytes);
-        // The page stays writable, since it may also hold ADIOS2's variables.
-        if (slot != end && !mprotect(page, page_bytes, PROT_READ | PROT_WRITE))
-            *slot = reinterpret_cast<void *>(do_nothing);
+                             "_ZN6adios24core6Engine19DoPutStructDeferredERNS0_14VariableStructEPKv"})
+        if (auto slot = slot_of(table, name)) replace(table + *slot, reinterpret_cast<void *>(do_nothing));
+    // The linker gives all empty functions one address, so this one's slot is found in an engine that has it.
+    auto slot = slot_of(dlsym(RTLD_DEFAULT, "_ZTVN6adios24core6engine9BP5WriterE"),
+                        "_ZN6adios24core6engine9BP5Writer16PerformDataWriteEv");
+    void *perform_puts = dlsym(RTLD_DEFAULT, "_ZN6adios26plugin12PluginEngine11PerformPutsEv");
+    if (!slot || !perform_puts || !replace(table + *slot, perform_puts)) throw unknown_adios2();
+}
+
+void keep_between_step_pairs() {
+    step_flag_at = between_steps_offset();
+    void **table = static_cast<void **>(plugin_engine_table());
+    auto begin = slot_of(table, "_ZN6adios26plugin12PluginEngine9BeginStepENS_8StepModeEf"),
+         end = slot_of(table, "_ZN6adios26plugin12PluginEngine7EndStepEv");
+    if (!begin || !end) throw unknown_adios2();
+    real_begin_step = reinterpret_cast<decltype(real_begin_step)>(table[*begin]);
+    real_end_step = reinterpret_cast<decltype(real_end_step)>(table[*end]);
+    if (!replace(table + *begin, reinterpret_cast<void *>(begin_step)) ||
+        !replace(table + *end, reinterpret_cast<void *>(end_step)))
+        throw unknown_adios2();
+    auto wrappers = put_wrappers(std::make_index_sequence<MOST_PUTS>());
+    size_t count = 0;
+    for (size_t slot = 0; slot < slots_in(table) && count < MOST_PUTS; slot++) {
+        Dl_info function;
+        if (!dladdr(table[slot], &function) || !function.dli_sname) continue;
+        std::string name = function.dli_sname;
+        if (!starts_with(name, "_ZN6adios26plugin12PluginEngine") || name.find("DoPut") == name.npos)
+            continue;
+        real_puts[count] = reinterpret_cast<PutCall>(table[slot]);
+        if (!replace(table + slot, reinterpret_cast<void *>(wrappers[count++]))) throw unknown_adios2();
     }
+    if (!count) throw unknown_adios2();
 }
 
 bool is_column_major(const adios2::IO &io) {

@@ -15,8 +15,14 @@ bool is_in_our_adios2(const void *address);
 // Tries every use of the layout on objects of the plugin's own. Throws a Mistake if this ADIOS2 differs.
 void check_layout();
 
-// Makes Flush, and Puts of structs, do nothing in a plugin's engine. As it comes, ADIOS2 throws from them.
-void silence_missing_calls();
+// Supplies the calls that ADIOS2 does not pass on to a plugin's engine. Flush, and Puts of structs, would
+// throw, and are made to do nothing. PerformDataWrite would do nothing, though the program may then reuse its
+// arrays, and is made PerformPuts. Throws a Mistake if that cannot be done.
+void supply_missing_calls();
+
+// Makes BetweenStepPairs() of a plugin's engine say what it would of BP5: true from BeginStep, or from a Put
+// outside a step, until EndStep. As it comes, it is always false.
+void keep_between_step_pairs();
 
 bool is_column_major(const adios2::IO &io);
 

@@ -102,7 +102,7 @@ void Process::put(const Frame &frame, int64_t step) {
             std::vector<headrace_field> fields = fields_of(box);
             bool is_late = std::any_of(box.fields.begin(), box.fields.end(),
                                        [](auto &field) { return field.second.is_late; });
-            hr_note_gathering(out, {now_s() - since, is_late});
+            hr_note_gathering(out, {now_s() - since, is_late, box.identity});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),

@@ -25,10 +25,10 @@ typedef struct {
 } Put;
 
 /* As _box in producer/rank.py: what a paired put shares with its target. */
-static headrace_status find_box(Put *put) {
+static headrace_status find_box(Put *put, int64_t given) {
     const headrace_declaration *declared = &put->kind->declared;
-    put->entry.box = put->earlier_puts;
-    if (!declared->target_after || (declared->match && strcmp(declared->match, HEADRACE_BY_ROW)))
+    put->entry.box = given ? given : put->earlier_puts;
+    if (given || !declared->target_after || (declared->match && strcmp(declared->match, HEADRACE_BY_ROW)))
         return HEADRACE_OK;
     uint64_t hash = XXH3_64bits(put->origin, (size_t)hr_cut_axes(declared) * sizeof *put->origin);
     put->entry.box = (int64_t)(hash >> 1);
@@ -54,8 +54,8 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (kind->put_in == put->budget->number) put->earlier_puts = kind->puts, put->entry.first = kind->samples;
     if (put->earlier_puts == MAX_PUTS)
         return hr_fail(HEADRACE_BAD_ARGUMENT,
-                       "Put the kind '%s' at most %d times in step %ld: join its arrays.", kind->name, MAX_PUTS,
-                       step);
+                       "Put the kind '%s' at most %d times in step %ld: join its arrays.", kind->name,
+                       MAX_PUTS, step);
     const Series unknown = {0}, *series = &unknown;
     if (put->earlier_puts < kind->series_count) series = kind->series[put->earlier_puts];
     put->budget->spent_s += rank->gathering.spent_s;
@@ -71,7 +71,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     if (put->entry.samples > MAX_COUNT - put->entry.first)
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
-    TRY(find_box(put));
+    TRY(find_box(put, rank->gathering.box));
     TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
     TRY(hr_add_series(&rank->kinds, kind, put->earlier_puts));
     put->series = kind->series[put->earlier_puts];
@@ -153,7 +153,8 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
     }
     put->series->is_whole = true;
     int64_t keep = put->chain.ending ? 0 : entry->wanted;
-    double done = hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
+    double done =
+        hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
     if (rank->writer.chunk_count && declared->target_after)
         hr_extend_chain(&rank->chains, put->chain, declared, bytes, entry->kept > 0);
     return done;
@@ -191,7 +192,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     double share = hr_keep_rate(writer) * hr_weight(&rank->settings, put->kind->name), done = 1;
     entry->keep_share = MIN(1, share);
     Permutation permutation = hr_draw(rank->settings.seed, rank->settings.rank, entry, put->kind->name);
-    int64_t wanted = MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
+    int64_t wanted =
+        MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
     int64_t allowed = hr_allowed_pieces(&rank->room, put->series, need_of(put, wanted, is_target), writer);
 
     bool has_slot = hr_catch_up(writer, has_turn(writer, put) || is_target);
