@@ -15,7 +15,8 @@ test: setup docs
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
-	$(BIN)/pytest -n $(WORKERS)
+	$(BIN)/pytest -n $(WORKERS) --ignore tests/known
+	$(BIN)/pytest -n $(WORKERS) tests/known
 
 demo: .venv/.installed-demo
 	@$(ETCD)
