@@ -10,9 +10,11 @@ import threading
 import msgspec
 import pytest
 import torch
+from typer.testing import CliRunner
 
 import headrace
 from headrace import HeadraceError, Ledger
+from headrace.cli.main import app
 from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
@@ -171,16 +173,84 @@ def test_weights_come_from_the_latest_checkpoint_or_not_at_all(run):
     model, other = (torch.nn.Sequential(torch.nn.Linear(2, 2), torch.nn.BatchNorm1d(2)) for _ in range(2))
     saved = TorchReplica(model, torch.optim.Adam(model.parameters())).save()
     book = Book(weights=saved).update().commit(weights=saved)
-    book.store(run.keeper_directory(0))
+    for keeper in (0, 1):
+        book.store(run.keeper_directory(keeper))
     other.load_state_dict(Ledger.open(run.directory).state_dict())
     torch.testing.assert_close(other.state_dict(), model.state_dict())
 
-    (run.keeper_directory(0) / "checkpoint" / book.committed.file.name).write_bytes(saved[:-1])
+    for keeper in (0, 1):
+        (run.keeper_directory(keeper) / "checkpoint" / book.committed.file.name).write_bytes(saved[:-1])
     assert [violation.promise for violation in Ledger.open(run.directory).audit()] == ["P4"]
     with pytest.raises(HeadraceError, match="no good copy of checkpoint 1"):
         Ledger.open(run.directory).state_dict()
     with pytest.raises(HeadraceError, match="makes no sense"):
         Book().read().state_dict()
+
+
+def saved_weights(value):
+    model = torch.nn.Linear(1, 1, bias=False)
+    torch.nn.init.constant_(model.weight, value)
+    return TorchReplica(model, torch.optim.SGD(model.parameters())).save()
+
+
+def command(*words):
+    result = CliRunner().invoke(app, [*map(str, words)], catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def test_the_copy_of_a_keeper_that_dropped_out_is_read_only_on_request(run):
+    book = Book().update(span(0, 2)).commit(weights=saved_weights(1))
+    book.store(run.keeper_directory(0), time=1.0)
+    for verb in (["export"], ["audit"], ["ledger", "export"]):
+        with pytest.raises(HeadraceError, match=r"Only 1 of the 3 keepers' directories.*--at-hand"):
+            command(*verb, run.directory)
+        assert "may be behind" in command(*verb, run.directory, "--at-hand")
+    assert "may be behind" in headrace.overview(run.directory)["verdict"]["sentence"]
+    book.turn(Phase.CLOSED).store(run.keeper_directory(0))
+    assert "Only 1 of the 3" in command("export", run.directory)
+    book.store(run.keeper_directory(2))
+    assert Ledger.open(run.directory).caveats == [] and not headrace.status(run.directory)["may_be_behind"]
+
+
+def test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number(run, keepers):
+    active, _ = keepers
+    active.book.commit(weights=saved_weights(1))
+    serve = active.on_message
+
+    def commit_before_serving(link, message, payload):
+        if isinstance(message, WantFile) and message.file == active.book.committed.file not in served:
+            del active.book.files[message.file]
+            active.book.update().commit(weights=saved_weights(active.book.version))
+            served.append(active.book.committed.file)
+        serve(link, message, payload)
+
+    active.on_message, served = commit_before_serving, []
+    assert "version 2" in command("export", run.directory, "--optimizer")
+    exported = torch.load(run.directory / "model.pt")
+    assert exported["version"] == exported["model"]["weight"].item() == 2
+    served.clear()
+    ledger = Ledger.open(run.directory)
+    assert ledger.state_dict()["weight"].item() == ledger.committed == 3
+
+
+def test_a_keeper_that_is_only_silent_is_not_taken_for_a_crash(run):
+    book = Book().update(span(0, 2))
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+    with socket.create_server(("127.0.0.1", int(run.config.run.keepers[0].rpartition(":")[2]))):
+        ledger = Ledger.open(run.directory)
+    assert (ledger.totals()["used"], ledger.totals()["dropped"]) == (
+        2,
+        {"keep_rate": 4},
+    ) and "frozen" in ledger.caveats[0]
+    ledger = Ledger.open(run.directory)
+    assert ledger.totals()["dropped"]["rolled_back"] == 2 and "read as crashed" in ledger.caveats[0]
+
+
+def test_a_sample_that_may_still_be_in_its_ring_is_open_and_not_denied(run, keepers):
+    for sample in ("0:99:0", "7:0:0"):
+        assert "open; if it was offered" in command("ledger", "fate", run.directory, sample)
 
 
 def test_missing_empty_and_damaged_directories_get_one_clear_error(run):
@@ -198,7 +268,8 @@ def test_missing_empty_and_damaged_directories_get_one_clear_error(run):
 
 
 def test_reading_a_ledger_does_not_import_pytorch(run):
-    Book().store(run.keeper_directory(0))
+    for keeper in (0, 1):
+        Book().store(run.keeper_directory(keeper))
     script = "import headrace, sys; headrace.Ledger.open(sys.argv[1]).audit(); print('torch' in sys.modules)"
     assert subprocess.check_output([sys.executable, "-c", script, run.directory], text=True) == "False\n"
 

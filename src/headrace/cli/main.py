@@ -309,13 +309,14 @@ def export(
     optimizer: Annotated[
         bool, Option("--optimizer", help='A dictionary of "model", "optimizer", "scheduler" and "version".')
     ] = False,
+    at_hand: tables.AtHand = False,
 ) -> None:
     """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
     from headrace.cli.weights import write_weights
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir)), output or run_dir / "model.pt"
+    source, output = Source.with_records(Run.open(run_dir), at_hand), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
     if commit and commit.file.number == 0:
         raise HeadraceError(
@@ -324,10 +325,11 @@ def export(
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
+    commit, data = source.checkpoint(commit) if commit else (None, b"")
+    for caveat in source.caveats() if source.may_be_behind else ():
+        print(caveat)
     weights: Part = "ema" if ema else "model"
-    parts = parts_of(
-        commit, source.checkpoint, [weights, "optimizer", "scheduler"] if optimizer else [weights]
-    )
+    parts = parts_of(commit, lambda _: data, [weights, "optimizer", "scheduler"] if optimizer else [weights])
     assert commit is not None
     contents = parts.pop(weights)
     if optimizer:
@@ -345,13 +347,14 @@ def audit(
     run_dir: RunDir,
     sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    at_hand: tables.AtHand = False,
 ) -> None:
     """Check the run's records against the five promises. Exits with 1 on a violation."""
     from headrace.cli import report
     from headrace.ledger.facts import collect_garbage_rarely
 
     collect_garbage_rarely()
-    ledger, console = headrace.Ledger.open(run_dir), _console()
+    ledger, console = headrace.Ledger.open(run_dir, at_hand=at_hand), _console()
     held = report.audit(ledger, console)
     if sample:
         report.tell_fate(ledger, sample, kind, console)

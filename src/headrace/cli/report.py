@@ -19,6 +19,7 @@ BANDS = 6  # of ranks, and of steps, in the table of bias
 
 def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     """Print the audit, and return whether the promises held."""
+    tell_caveats(ledger, console)
     totals = ledger.totals()
     grid = Table.grid(padding=(0, 2))
     for justify in ("left", "right", "right"):
@@ -62,6 +63,11 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     return not violations
 
 
+def tell_caveats(ledger: "headrace.Ledger", console: Console) -> None:
+    for caveat in ledger.caveats:
+        console.print(caveat, style="yellow")
+
+
 def parse_sample(sample: str) -> tuple[int, int, int]:
     try:
         rank, step, index = map(int, sample.split(":"))
@@ -98,9 +104,7 @@ def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console:
         )
     if found or counted:
         return
-    ranges = ledger.open_ranges()
-    named = {gap.rank for gap in ranges} | ledger.named_ranks()
-    if not any(gap.rank == (rank if rank in named else ANY_RANK) and step >= gap.from_step for gap in ranges):
+    if not ledger.may_lack(rank, step):
         raise HeadraceError(f"The ledger has no sample {sample}: check the rank, step, index and kind.")
     console.print(f"{sample}: open; if it was offered, its record has not left its node")
 

@@ -13,6 +13,11 @@ from headrace.core.run import Run
 
 app = typer.Typer(help="Work with the run's ledger.", no_args_is_help=True)
 
+AtHand = Annotated[
+    bool,
+    Option("--at-hand", help="Read the keepers' directories that are here, though others may have more."),
+]
+
 
 @app.command()
 def export(
@@ -26,6 +31,7 @@ def export(
     spans_only: Annotated[
         bool, Option("--spans-only", help="Leave out the table with a row for each sample.")
     ] = False,
+    at_hand: AtHand = False,
 ) -> None:
     """Write every sample's fate, and every version, as Parquet for pandas or DuckDB."""
     from headrace.ledger.export import exporter
@@ -34,12 +40,13 @@ def export(
 
     collect_garbage_rarely()
     output = output or run_dir / "tables"
-    exported = exporter.export(Run.open(run_dir), output, Selection.parse(steps, ranks, versions), spans_only)
+    selection = Selection.parse(steps, ranks, versions)
+    exported = exporter.export(Run.open(run_dir), output, selection, spans_only, at_hand)
     for table, rows in exported.rows.items():
         print(f"{rows:>15,} rows in {output / table}.parquet")
-    if exported.crashed:
-        print("No keeper is up and the run has not closed, so it is read as crashed: see docs/ledger.md.")
-    elif not exported.closed:
+    for caveat in exported.caveats:
+        print(caveat)
+    if not exported.closed and not exported.crashed:
         print("The run has not closed, so fates can still change.")
     if exported.flaws:
         print(f"{exported.flaws:,} record(s) made no sense: `headrace audit {run_dir}` says which.")
@@ -50,6 +57,7 @@ def fate(
     run_dir: Annotated[Path, Argument(metavar="RUN_DIR", help="The run directory.", show_default=False)],
     sample: Annotated[str, Argument(metavar="RANK:STEP:INDEX", help="Such as 3:120:7.", show_default=False)],
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    at_hand: AtHand = False,
 ) -> None:
     """Tell one sample's fate. Unlike an audit, this takes no longer for a long run than for a short one."""
     from rich.console import Console
@@ -61,5 +69,7 @@ def fate(
     collect_garbage_rarely()
     console = Console(highlight=False, markup=False, emoji=False, soft_wrap=True)
     read = partial(headrace.Ledger.of, only_rank=report.parse_sample(sample)[0])
-    report.tell_fate(Source.with_records(Run.open(run_dir)).follow(read), sample, kind, console)
+    ledger = Source.with_records(Run.open(run_dir), at_hand).follow(read)
+    report.tell_caveats(ledger, console)
+    report.tell_fate(ledger, sample, kind, console)
     gc.freeze()  # or Python would walk everything that was read once more as it exits

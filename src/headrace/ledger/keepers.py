@@ -1,5 +1,6 @@
 """Sends a request to a run's keepers and gathers the replies. Any of them may be down or paused."""
 
+import errno
 import threading
 import time
 from queue import Empty, SimpleQueue
@@ -9,6 +10,8 @@ from headrace.core.messages import Answer, Message, Unavailable
 from headrace.core.run import Run
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import Refused
+
+NO_ROUTE = (errno.EHOSTUNREACH, errno.ENETUNREACH)
 
 
 class Replies(NamedTuple):
@@ -51,7 +54,7 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
             return Replies(reply, [index, *alive])
         if not isinstance(reply, OSError):
             alive.append(index)
-        silent |= isinstance(reply, TimeoutError)
+        silent |= isinstance(reply, TimeoutError) or getattr(reply, "errno", None) in NO_ROUTE
         if isinstance(reply, Refused):
             refusal = f"Refused {keepers[index]}: {reply}"
         if isinstance(reply, Unavailable):

@@ -18,7 +18,7 @@ from headrace.core.run import Run
 from headrace.core.samples import Holdout, Permutation, PutId, SampleId
 from headrace.ledger.audit import Violation, audit, longest_block_ms
 from headrace.ledger.facts import EVERY, Facts
-from headrace.ledger.fates import Fate, Fates, JudgedSpans, OpenRange
+from headrace.ledger.fates import ANY_RANK, Fate, Fates, JudgedSpans, OpenRange
 from headrace.ledger.history import CommitInfo, HeldOutLoss, History, VersionInfo
 from headrace.ledger.members import EnsembleMember, ensemble_members
 from headrace.ledger.skips import Skip, skips
@@ -58,7 +58,9 @@ class Ledger:
 
     Attributes:
         closed (bool): Whether the run has ended cleanly.
-        committed (int): The latest checkpoint's version.
+        committed (int): The latest checkpoint's version. If a live run has replaced that checkpoint by the
+            time that `state_dict` reads it, this becomes the version that was read.
+        caveats (list[str]): Sentences on what could not be reached, and what was assumed in its place.
     """
 
     def __init__(
@@ -94,28 +96,38 @@ class Ledger:
         self.crashed = down and not self.closed
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
+        self.caveats: list[str] = []
         self._fates = Fates(facts, self.crashed)
         self._last_lookup: tuple[range, range, JudgedSpans] | None = None  # ranks, steps, and their puts
 
     @staticmethod
-    def open(run_dir: str | os.PathLike[str] | None = None) -> "Ledger":
-        """Read a run's records, from the keepers if they are up and else from the disk."""
-        return Source.with_records(Run.open(run_dir)).follow(Ledger.of)
+    def open(run_dir: str | os.PathLike[str] | None = None, *, at_hand: bool = False) -> "Ledger":
+        """Read a run's records, from the keepers if they are up and else from the disk.
+
+        A run that has not closed, and of whose keepers' directories too few are in sight to be sure of the
+        latest records, is read only with `at_hand`.
+        """
+        return Source.with_records(Run.open(run_dir), at_hand).follow(Ledger.of)
 
     @staticmethod
-    def of(source: Source, crashed: bool | None = None, only_rank: int | None = None) -> "Ledger":
-        down = source.down if crashed is None else crashed
+    def of(source: Source, only_rank: int | None = None) -> "Ledger":
+        def read_checkpoint(commit: records.Commit) -> bytes:
+            found, data = source.checkpoint(commit)
+            ledger.committed = found.file.number
+            return data
+
         archive, traces = source.archive(), source.traces()
-        segments = (segment for _, segment in source.stream())
-        return Ledger(
-            segments,
+        ledger = Ledger(
+            (segment for _, segment in source.stream()),
             source.config,
-            source.checkpoint,
-            down=down,
+            read_checkpoint,
+            down=source.crashed,
             traces=traces,
             archive=archive,
             only_rank=only_rank,
         )
+        ledger.caveats = source.caveats()
+        return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
         """Each known `(rank, incarnation, step, kind, count)`, with all of a step's puts of that kind as one.
@@ -196,6 +208,19 @@ class Ledger:
         Incarnation 0, and rank -1, stand for any that was never heard of.
         """
         return self._fates.open_ranges(self._config.simulation.ranks)
+
+    def may_lack(self, rank: int, step: int) -> bool:
+        """Whether that rank may have put something in that step of which the ledger has no record."""
+        ranges = self.open_ranges()
+        named = {gap.rank for gap in ranges} | self.named_ranks()
+        if any(gap.rank == (rank if rank in named else ANY_RANK) and step >= gap.from_step for gap in ranges):
+            return True
+        if self.closed or self.crashed or rank < 0 or 0 < self._config.simulation.ranks <= rank:
+            return False
+        # While the run goes on, a put may be in the ring of a start that nobody has heard of yet.
+        lives = [incarnation for its_rank, incarnation in self.summary.incarnations if its_rank == rank]
+        waiting = any(self._fates.of_unknown_put(rank, life, step).state == "open" for life in lives)
+        return waiting or not self.lots(at=(rank, step))
 
     def unfinished_ranks(self) -> set[int]:
         """Those whose latest incarnation has not ended, or that were declared and never heard of."""

@@ -35,7 +35,12 @@ class Reading(NamedTuple):
 
 def read_records(run: Run, source: Source, exact: bool) -> Reading:
     """Read a run's status from its records. With `exact`, a ledger of any size is read whole."""
-    pointer, crashed = source.pointer or CommitPointer(), source.down and not source.silent
+    reading = _read(run, source, exact)
+    return reading._replace(status=reading.status | {"may_be_behind": source.may_be_behind})
+
+
+def _read(run: Run, source: Source, exact: bool) -> Reading:
+    pointer, crashed = source.pointer or CommitPointer(), source.crashed
     if crashed and source.pointer is None and any(run.directory.glob("keeper-*/segment/*")):
         raise HeadraceError(
             f"{run.directory} has a ledger but no keeper-N/head.json: start the keepers to write it again."
@@ -44,7 +49,7 @@ def read_records(run: Run, source: Source, exact: bool) -> Reading:
     entries = [entry for _, segment in segments for entry in segment.entries]
     metrics_history, time = MetricsHistory.recall(entries), segments[-1][1].time if segments else 0.0
     if exact or _is_small(source, segments):
-        ledger = Ledger.of(source, crashed)
+        ledger = Ledger.of(source)
         status = _status_of_ledger(ledger)
         status["members"] = describe_members(run.config, rank_states(ledger.summary))
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
@@ -52,7 +57,7 @@ def read_records(run: Run, source: Source, exact: bool) -> Reading:
         status = _status_of_log_state(log_state, metrics_history)
         status["members"] = describe_members(run.config, log_state.attendance.ranks)
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
-    return read_records(run, source, exact=True)
+    return _read(run, source, exact=True)
 
 
 def _is_small(source: Source, last: list[tuple[FileRef, Segment]]) -> bool:

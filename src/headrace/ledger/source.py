@@ -23,6 +23,7 @@ from headrace.core.records import (
     Commit,
     CommitPointer,
     FileRef,
+    Phase,
     Segment,
     previous_in_start,
     previous_segment,
@@ -76,17 +77,23 @@ class Source:
     def __init__(self, run: Run, replies: Replies, pointer: CommitPointer | None = None) -> None:
         self._run, self.config = run, run.config
         self.down, self.silent = not replies.alive, replies.silent
+        self.crashed = self.down and not self.silent  # a keeper that is frozen or out of reach may go on
         pointers = (
             [pointer] if pointer else [replies.answer.pointer] if replies.answer else pointers_on_disk(run)
         )
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
         everyone = range(len(run.config.run.keepers))
+        self.is_leaders = bool(pointer or replies.answer)
+        self._directories = len(pointers)
+        # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
+        self.may_be_behind = not self.is_leaders and 0 < len(pointers) < len(everyone) - 1
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
 
     @staticmethod
-    def with_records(run: Run) -> "Source":
+    def with_records(run: Run, at_hand: bool = False) -> "Source":
+        """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
         check_settled(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:
@@ -94,7 +101,36 @@ class Source:
                 f"No keeper is in charge and {run.directory} holds no records: "
                 "start the run, or read it on a keeper's machine."
             )
+        if source.may_be_behind and source.pointer.phase is not Phase.CLOSED and not at_hand:
+            raise HeadraceError(
+                f"{source._in_sight()}, and the run is not closed there, so the others may have later "
+                "records: read it on another keeper's machine, start the keepers, copy their directories "
+                "here, or take what is here with --at-hand (in Python, at_hand=True)."
+            )
         return source
+
+    def caveats(self) -> list[str]:
+        """What a reader of this source could not reach, and what it takes for granted."""
+        is_closed = self.pointer is not None and self.pointer.phase is Phase.CLOSED
+        said = []
+        if self.may_be_behind and is_closed:
+            said.append(f"{self._in_sight()}. If the run was resumed without it, the others have more.")
+        elif self.may_be_behind:
+            said.append(f"{self._in_sight()}, so this may be behind the others.")
+        if self.crashed and not is_closed:
+            said.append(
+                "No keeper is up and the run has not closed, so it is read as crashed: see docs/ledger.md."
+            )
+        elif not self.is_leaders and not is_closed:
+            said.append(
+                "No keeper answers for the run, but one may be only frozen, out of reach or waiting for the "
+                "others. So it is read from the disk, as a run that goes on."
+            )
+        return said
+
+    def _in_sight(self) -> str:
+        keepers = len(self.config.run.keepers)
+        return f"Only {self._directories} of the {keepers} keepers' directories can be read here"
 
     @staticmethod
     def at(run: Run, pointer: CommitPointer, keeper: int) -> "Source":
@@ -160,11 +196,11 @@ class Source:
     def traces(self) -> set[int]:
         return traced_feeders(self._run.directory)
 
-    def checkpoint(self, commit: Commit) -> bytes:
-        """Read this checkpoint or, if the run has moved on and deleted it, a later one."""
+    def checkpoint(self, commit: Commit) -> tuple[Commit, bytes]:
+        """Reads this checkpoint or, if the run has moved on and deleted it, a later one, and says which."""
         try:
             with closing(self):
-                return self._read(commit.file)
+                return commit, self._read(commit.file)
         except MissingFile:
             now = Source(self._run, await_keepers(self._run))
             if now.pointer and now.pointer.commit and now.pointer.commit.file.number > commit.file.number:

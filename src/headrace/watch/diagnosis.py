@@ -58,6 +58,8 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """The verdict on a run that has not closed, and has no leader."""
     keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
     old = f"these figures are {duration(seen['age_s'])} old"
+    if seen.get("may_be_behind"):
+        old += " and may be behind, as too few of the keepers' directories are here to tell"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
     if replies.refusal and not answering:
@@ -75,7 +77,8 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     if 2 * answering > len(run.config.run.keepers) and seen["age_s"] < HANDOVER_S:
         evidence = f"the keepers are choosing one to take charge, and {old}"
         return _verdict("waiting", Finding("handover", "Changing keeper", evidence, "look again in a moment"))
-    evidence = f"the run is unfinished, no keeper is in charge at {keepers}, and {old}"
+    state = "is not closed here" if seen.get("may_be_behind") else "is unfinished"
+    evidence = f"the run {state}, no keeper is in charge at {keepers}, and {old}"
     advice = "start the keepers again"
     if answering or replies.silent:
         advice = f"{answering} of {len(run.config.run.keepers)} answer, so restart any that is down or frozen"

@@ -61,11 +61,14 @@ class Exported(NamedTuple):
     closed: bool
     crashed: bool
     flaws: int
+    caveats: list[str]
 
 
-def export(run: Run, output: Path, selection: Selection, spans_only: bool = False) -> Exported:
+def export(
+    run: Run, output: Path, selection: Selection, spans_only: bool = False, at_hand: bool = False
+) -> Exported:
     """An earlier export in `output` is replaced only once this one is whole."""
-    ledger = Source.with_records(run).follow(Ledger.of)
+    ledger = Source.with_records(run, at_hand).follow(Ledger.of)
     try:
         output.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(prefix=".exporting-", dir=output) as name:
@@ -106,7 +109,7 @@ def _write(ledger: Ledger, seed: int, chosen: Selection, directory: Path, spans_
         for table in tables.values():
             table.flush()
         written = {name: table.written for name, table in tables.items()}
-    return Exported(written, ledger.closed, ledger.crashed, len(ledger.history.flaws))
+    return Exported(written, ledger.closed, ledger.crashed, len(ledger.history.flaws), ledger.caveats)
 
 
 def _add_spans(table: Table, judged: JudgedSpans, seed: int, chosen: Selection, ledger: Ledger) -> None:

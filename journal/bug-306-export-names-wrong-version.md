@@ -1,0 +1,11 @@
+# Bug 306: an export had one version's weights under another's number
+
+**How it showed.** A live run committed again while `export` was opening the checkpoint. It wrote the newer weights, and printed and stored the older number.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** `Source.checkpoint` went on to a later commit without saying so.
+
+**Fix.** It returns the commit with the bytes. The export takes its number from that, and so does `Ledger.committed` after `state_dict`.
+
+**Test.** `test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number` in `tests/ledger/test_reading.py`.
