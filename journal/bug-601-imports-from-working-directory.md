@@ -6,7 +6,7 @@
 
 **Cause.** `python -m` puts the working directory first on the path.
 
-**Fix.** Roles, the compactor and a stager that starts again have `PYTHONSAFEPATH`. Slurm's script and its step on each node have `-P`, because the user's programs inherit their environment.
+**Fix.** Roles, the compactor and Slurm's step on each node have `PYTHONSAFEPATH`, which the user's programs do not inherit. The batch script has `-P`.
 A `job.sbatch` from before needs `-P` added by hand.
 
 **Test.** `test_a_run_in_a_shared_directory_imports_nothing_from_it_and_leaves_nothing_open` in `tests/hostile/test_private_files.py`. The Slurm test of [bug 118](bug-118-copied-job-script.md) plants such a file too.

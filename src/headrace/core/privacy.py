@@ -10,13 +10,19 @@ from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 
-# `python -m` looks for every module in the working directory first, where others may be able to write. A
-# role's environment has this against it. A process that starts the user's programs has `-P` instead, since
-# they would inherit the variable, and need their own directories on the path.
-SAFE_PATH = {"PYTHONSAFEPATH": "1"}
+# `python -m` looks for every module in the working directory first, where others may be able to write. Our own
+# processes have this against it. Any value would do, and this one tells it from the user's.
+SAFE_PATH = {"PYTHONSAFEPATH": "headrace"}
 
 OPEN_TO_OTHERS = stat.S_IRWXG | stat.S_IRWXO
 WRITABLE_BY_OTHERS = stat.S_IWGRP | stat.S_IWOTH
+
+
+def drop_safe_path() -> None:
+    """For a process that starts the user's programs, which need their own directories on the path."""
+    for name, value in SAFE_PATH.items():
+        if os.environ.get(name) == value:
+            del os.environ[name]
 
 
 def make_private(directory: Path) -> None:

@@ -18,6 +18,7 @@ import msgspec
 
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run
 from headrace.launch.slurm.allocation import Allocation
 from headrace.launch.slurm.node import FAILED, SPEC_FILE, NodeSpec
@@ -126,9 +127,9 @@ class Nodes(JobStep):
         (self._directory / SPEC_FILE).write_bytes(msgspec.json.encode(spec))
         options = "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--whole", "--mpi=none", "--cpu-bind=none"
         srun = allocation.srun("headrace", allocation.nodes, 1, *options)
-        tend = [sys.executable, "-P", "-m", "headrace", "slurm-node", str(self._directory)]
+        tend = [sys.executable, "-m", "headrace", "slurm-node", str(self._directory)]
         argv = [*srun, "sh", "-c", AGAIN_IF_KILLED, "sh", *tend]
-        super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, allocation.env)
+        super().__init__(supervisor, run, f"nodes{spec.suffix}", argv, SAFE_PATH | allocation.env)
 
     def look(self) -> None:
         """Read the nodes' notes. Call it often: it also shows them that the batch script is alive."""

@@ -14,6 +14,7 @@ from typing import Annotated
 from typer import Argument, Option
 
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import drop_safe_path
 from headrace.transport.logs import start_logging
 
 SCRIPT_FILE = "job.sbatch"
@@ -140,6 +141,7 @@ def slurm(
 def slurm_node(job_dir: Path) -> None:
     from headrace.launch.slurm.node import run_node
 
+    drop_safe_path()
     run_node(job_dir)
 
 
