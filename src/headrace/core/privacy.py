@@ -10,8 +10,8 @@ from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 
-# `python -m` looks for every module in the working directory first, where others may be able to write. Our own
-# processes have this against it. Any value would do, and this one tells it from the user's.
+# `python -m` looks for every module in the working directory first, where others may be able to write. Our
+# own processes have this against it. Any value would do, and this one tells it from the user's.
 SAFE_PATH = {"PYTHONSAFEPATH": "headrace"}
 
 OPEN_TO_OTHERS = stat.S_IRWXG | stat.S_IRWXO
