@@ -74,7 +74,7 @@ void Blocks::copy_borrowed() {
 
 void Blocks::copy(Block &block) {
     block.is_borrowed = false;
-    if ((block.is_late = now_s() >= stop_at)) return;
+    if ((block.is_late = hr_own_now_s() >= stop_at)) return;
     char *buffer = buffers.take(block.bytes());
     Route route = hr_plan_route(static_cast<int>(block.count.size()), block.count.data(),
                                 block.strides.data(), block.type.bytes);

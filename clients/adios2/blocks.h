@@ -47,7 +47,7 @@ class Blocks {
     std::map<std::string, std::vector<Block>> by_variable; // without the empty ones
     std::map<std::string, int64_t> puts;                   // with them
     Buffers buffers;
-    double stop_at = 0; // when copying must stop
+    double stop_at = 0; // when copying must stop, by hr_own_now_s
 
     void add(const std::string &variable, Block block, bool is_deferred);
     void copy_borrowed();

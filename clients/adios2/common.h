@@ -10,6 +10,7 @@
 extern "C" {
 #include "copy.h"
 #include "gathered.h"
+#include "stopwatch.h"
 #include "text.h"
 }
 

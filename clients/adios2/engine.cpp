@@ -66,6 +66,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         iterations.clear();
         single_values.erase(settings.step);
         process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
+        process.excused_s = std::max(0.0, process.excused_s - std::exchange(excused_s, 0));
         adios2_step++;
         process.steps++;
         step_id = ++step_ids;
@@ -95,16 +96,16 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     template <class Work> void attempt(Work work, bool even_if_given_up = false) noexcept {
         std::lock_guard lock(process.mutex);
         if (process.has_given_up() && !even_if_given_up) return;
-        double began = now_s();
-        process.since = began - process.spent_s;
+        hr_start(&process.stopwatch);
+        Stopwatch call = process.stopwatch;
         try {
-            blocks.stop_at = process.since + process.gathering_allowance_s(settings);
+            blocks.stop_at = hr_own_now_s() - process.spent_s + process.gathering_allowance_s(settings);
             work();
         } catch (const std::exception &error) {
             process.give_up(error.what());
         }
-        process.spent_s = now_s() - process.since;
-        spent_s += now_s() - began;
+        process.lap();
+        spent_s += hr_lap(&call, &excused_s);
     }
 
     // Notes which iteration the variable is in, and says whether any kind needs it.
@@ -193,6 +194,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     size_t adios2_step = 0;
     size_t step_id = ++step_ids; // unlike adios2_step, it differs between the engines that an IO has had
     double spent_s = 0;          // in this engine's calls of this step
+    double excused_s = 0;        // likewise
 };
 
 } // namespace

@@ -87,7 +87,7 @@ Block positions(int64_t first, int64_t rows, Blocks &blocks) {
     block.data = reinterpret_cast<char *>(values);
     for (int64_t row = 0; row < rows && !block.is_late; row++) {
         values[row] = first + row;
-        block.is_late = row % ROWS_BETWEEN_LOOKS == 0 && now_s() >= blocks.stop_at;
+        block.is_late = row % ROWS_BETWEEN_LOOKS == 0 && hr_own_now_s() >= blocks.stop_at;
     }
     return block;
 }

@@ -82,7 +82,7 @@ Block absolute(adios2::IO io, const std::string &position_path, const Block &pos
     for (int64_t row = 0; row < sum.count[0] && !sum.is_late; row++) {
         values[row] = position.type.as_double(position.data + row * position.strides[0]) * position_unit +
                       offset.type.as_double(offset.data + row * offset.strides[0]) * offset_unit;
-        sum.is_late = row % ROWS_BETWEEN_LOOKS == 0 && now_s() >= blocks.stop_at;
+        sum.is_late = row % ROWS_BETWEEN_LOOKS == 0 && hr_own_now_s() >= blocks.stop_at;
     }
     return sum;
 }

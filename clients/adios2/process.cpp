@@ -55,10 +55,12 @@ void Process::open(const Settings &settings) {
             nullptr);
     }
     if (settings.reserve_mb <= reserved_mb) return;
-    double began = now_s();
+    lap();
     check(headrace_reserve(out, (reserved_mb = settings.reserve_mb) * MB));
-    since += now_s() - began; // reserving is exempt from the deadline
+    hr_start(&stopwatch); // reserving is exempt from the deadline
 }
+
+void Process::lap() { spent_s += hr_lap(&stopwatch, &excused_s); }
 
 void Process::close(headrace_ending how) {
     if (out) headrace_close(out, how);
@@ -102,14 +104,16 @@ void Process::put(const Frame &frame, int64_t step) {
             std::vector<headrace_field> fields = fields_of(box);
             bool is_late = std::any_of(box.fields.begin(), box.fields.end(),
                                        [](auto &field) { return field.second.is_late; });
-            hr_note_gathering(out, {now_s() - since, is_late, box.identity});
+            lap();
+            hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity});
             for_kind(kind, step, [&] {
                 check(headrace_put_at(out, step, kind.name.c_str(),
                                       box.origin.empty() ? nullptr : box.origin.data(),
                                       static_cast<int>(box.origin.size()), fields.data(),
                                       static_cast<int>(fields.size()), nullptr));
             });
-            since = now_s();
+            spent_s = excused_s = 0;
+            hr_start(&stopwatch);
         }
     }
 }

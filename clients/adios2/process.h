@@ -18,8 +18,9 @@ class Process {
     size_t steps = 0; // that all its engines have ended
 
     // The engines' own time that the producer has not been told of. The next put counts it towards its step.
-    double spent_s = 0;
-    double since = 0; // during a call: when that time would have begun, had it been spent in one stretch
+    double spent_s = 0, excused_s = 0;
+    Stopwatch stopwatch{}; // during a call: for what is not yet in those
+    void lap();            // adds it
 
     void open(const Settings &settings);
 

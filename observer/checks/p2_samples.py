@@ -7,7 +7,6 @@ from collections import Counter
 from collections.abc import Iterator
 
 from observer import records
-from observer.checks.p1_blocking import LIMIT_MS
 from observer.claims import Claims, Fate
 from observer.history import History
 from observer.records import Lot, Sample
@@ -15,11 +14,8 @@ from observer.truth import Truth
 
 
 def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
-    # The audit cannot excuse a frozen rank. Where our raw time is over too, P1 judges the excuse.
-    frozen = any(block.raw_ms > LIMIT_MS for _, block in history.of(records.Blocked))
     for violation in claims.audit:
-        if not (frozen and violation.startswith("P1") and "block" in violation):
-            yield f"the audit says: {violation}"
+        yield f"the audit says: {violation}"
     for lot, count in Counter(sample[:4] for sample in unaccounted(history, claims)).items():
         yield f"{count} of {lot} are unaccounted for"
     yield from _lots(history, claims, truth)

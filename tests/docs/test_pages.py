@@ -44,15 +44,6 @@ def totals(run_dir):
     return ledger.totals()
 
 
-def is_all(used, expected, run_dir):
-    """A rank that waits for a core past its deadline drops that step, and the samples whose target it was."""
-    ledger = headrace.Ledger.open(run_dir)
-    waited = ledger.max_block_ms() >= 400 and ledger.max_block_ms(raw=False) < 200
-    dropped = ledger.totals()["dropped"]
-    late = waited * sum(dropped.get(reason, 0) for reason in ("deadline", "target_dropped"))
-    return used > 0 and used <= expected <= used + late
-
-
 def run(here, simulation, training, commands=RUN):
     """Returns what was printed, and how many samples were used."""
     (here / "simulate.py").write_text(IMPORTS + simulation)
@@ -67,7 +58,7 @@ def readme(here):
     model += "optimizer = torch.optim.Adam(model.parameters())\n"
     simulation, training = page.blocks("python")
     _, used = run(here, solver + simulation, model + training, page.block_with("headrace run"))
-    assert is_all(used, 2 * 10 * 4, here / "my-run") and (here / "model.pt").exists()
+    assert used == 2 * 10 * 4 and (here / "model.pt").exists()
 
 
 def tutorial_and_its_results(here):
@@ -119,26 +110,22 @@ def python_guides_rollouts(here):
     loss = indent(PYTHON.block_with("unbind"), "    ")
     training = re.sub(r"    now, later = .*\n.*\n", loss, PYTHON.block_with("headrace.Trainer"))
     assert "unbind" in training
-    assert is_all(run(here, simulation, training)[1], (16 - 6) * 4, here / "my-run")
+    assert run(here, simulation, training)[1] == (16 - 6) * 4
 
 
 def loader(here):
-    assert is_all(
-        run(here, PAIRS, MODEL + FRAMEWORKS.block_with("def transform"))[1], PAIRS_USED, here / "my-run"
-    )
+    assert run(here, PAIRS, MODEL + FRAMEWORKS.block_with("def transform"))[1] == PAIRS_USED
 
 
 def lightning(here):
-    assert is_all(
-        run(here, PAIRS, TRANSFORM + FRAMEWORKS.block_with("LightningModule"))[1], PAIRS_USED, here / "my-run"
-    )
+    assert run(here, PAIRS, TRANSFORM + FRAMEWORKS.block_with("LightningModule"))[1] == PAIRS_USED
 
 
 def accelerate(here):
     (diff,) = FRAMEWORKS.blocks("diff")
     after = "".join(line[1:] for line in diff.splitlines(keepends=True) if line[0] != "-")
     scheduler = "scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 5)\n"
-    assert is_all(run(here, PAIRS, MODEL + scheduler + TRANSFORM + after)[1], PAIRS_USED, here / "my-run")
+    assert run(here, PAIRS, MODEL + scheduler + TRANSFORM + after)[1] == PAIRS_USED
 
 
 def habits(here):
@@ -159,7 +146,7 @@ for batch in trainer.batches(16):
 {HABITS.block_with("ema_state_dict").splitlines()[-1]}
 """
     said, used = run(here, PAIRS, training)
-    assert is_all(used, PAIRS_USED, here / "my-run") and re.search(r"\| \d+ {'loss': \S+, 'error': ", said)
+    assert used == PAIRS_USED and re.search(r"\| \d+ {'loss': \S+, 'error': ", said)
 
 
 def separate_machines(here):
@@ -178,7 +165,7 @@ def separate_machines(here):
             "wait",
         ]
         shell("\n".join(commands), here)
-    assert is_all(totals(here / "run")["used"], PAIRS_USED, here / "run")
+    assert totals(here / "run")["used"] == PAIRS_USED
 
 
 def bridge(here):
@@ -186,7 +173,7 @@ def bridge(here):
     for name in ("sim.py", "openpmd.toml", "bridge.toml", "train.py"):
         (here / name).write_text(re.search(rf"(?ms)^`{name}`.*?```\w+\n(.*?)```", page.text)[1])
     assert "1e+19 [0.5, 0.5]" in shell(page.block_with("python sim.py &"), here)
-    assert is_all(totals(here / "runs/first")["used"], 20 * 16, here / "runs/first")
+    assert totals(here / "runs/first")["used"] == 20 * 16
 
 
 def sizing(here):

@@ -2,28 +2,15 @@
 
 import os
 import signal
-from contextlib import contextmanager
 
 import headrace
-from tests.watch.rig import dashboard, finish, launch, see
+from tests.watch.rig import dashboard, finish, launch
 
 SETTINGS = {"staging": {"unseen_mb": 0.25}, "training": {"held_out_share": 0.2, "evaluate_every": 5}}
 
 
 def cell(name, state):
     return f'#trainers .cell.{state}[data-name="{name}"]'
-
-
-@contextmanager
-def full_buffers(run):
-    """Live figures count what a dead stager had reported holding, which at full speed may be nothing."""
-    drags = [run.directory.with_name(f"drag-trainer-{index}") for index in range(3)]
-    for drag in drags:
-        drag.touch()
-    see(run, lambda seen: seen["buffers"]["unseen"]["mean"] > 0.68, in_a_row=4)  # so none is empty
-    yield
-    for drag in drags:
-        drag.unlink()
 
 
 def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_its_server(tmp_path, page):
@@ -42,10 +29,9 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
 
         page.wait_for_selector('#clock figure.own[data-name="mean input"] polyline', state="attached")
 
-        with full_buffers(run):
-            os.kill(run.pid("trainer-1"), signal.SIGSTOP)
-            run.hold("stager-2")
-            os.kill(run.pid("stager-2"), signal.SIGKILL)
+        os.kill(run.pid("trainer-1"), signal.SIGSTOP)
+        run.hold("stager-2")
+        os.kill(run.pid("stager-2"), signal.SIGKILL)
         page.wait_for_selector(cell("trainer-1", "late"))
         page.wait_for_selector(cell("trainer-2", "gone"))
         page.wait_for_selector('#phases .bar[data-name="trainer-1"][data-tip*="late or behind"]')

@@ -12,7 +12,7 @@ enum { PLACES = 256 }; /* in the order of turns. Kinds may share one, so that a 
 typedef struct {
     int64_t number;
     double deadline_s, spent_s, most_s;
-    double excused_s;           /* a part of `spent_s`: see stopwatch.h */
+    double excused_s;           /* the rest of the block: see stopwatch.h */
     double needed_s, longest_s; /* by this step so far, and by any before it */
     double part;                /* of their needs that the kinds are owed */
     bool starved;               /* some kind got no time */

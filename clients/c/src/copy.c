@@ -2,6 +2,8 @@
 
 #include <string.h>
 
+#include "stopwatch.h"
+
 /* A short run counts as a long one: it may cost a cache miss or a page fault, however little it moves. */
 enum { CREDIT_BYTES = MB, LEAST_COST_BYTES = 256 };
 
@@ -56,7 +58,7 @@ int64_t hr_count_runs(int64_t count, int64_t stride, const Route *route) {
 static bool may_spend(Copier *copier, int64_t cost) {
     if ((copier->credit -= cost) >= 0) return true;
     copier->credit = CREDIT_BYTES;
-    return now_s() < copier->stop_at;
+    return hr_own_now_s() < copier->stop_at;
 }
 
 static bool copy_run(Copier *copier, const char *from, int64_t bytes) {

@@ -4,6 +4,7 @@
 #include <string.h>
 
 #include "status.h"
+#include "stopwatch.h"
 #include "text.h"
 
 enum { OFFSETS_BETWEEN_LOOKS = 1 << 16 };
@@ -59,7 +60,8 @@ static headrace_status check_offsets(Field *field, double stop_at) {
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give `%s` from 0 to %d samples, and one more offset.", name,
                        MAX_COUNT);
     bool sound = 0 <= offsets[0] && offsets[0] <= offsets[samples] && offsets[samples] <= rows;
-    for (int64_t i = 1; sound && i <= samples && (i % OFFSETS_BETWEEN_LOOKS || now_s() < stop_at); i++) {
+    for (int64_t i = 1; sound && i <= samples && (i % OFFSETS_BETWEEN_LOOKS || hr_own_now_s() < stop_at);
+         i++) {
         sound = offsets[i - 1] <= offsets[i];
         if (sound && offsets[i] - offsets[i - 1] > UINT32_MAX)
             return hr_fail(HEADRACE_BAD_ARGUMENT,

@@ -4,7 +4,7 @@
 #include "headrace.h"
 
 typedef struct {
-    double spent_s;
+    double spent_s, excused_s; /* see stopwatch.h */
     bool is_late; /* the arrays were not gathered in time: none is read, and the samples are dropped as
                      `deadline` */
     int64_t box;  /* unless 0, what the put shares with its target: a local block's origin is made up */

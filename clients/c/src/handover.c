@@ -13,6 +13,7 @@
 #include <unistd.h>
 
 #include "status.h"
+#include "stopwatch.h"
 
 static void close_descriptor(int *descriptor) {
     if (*descriptor >= 0) close(*descriptor);
@@ -105,13 +106,14 @@ static bool offer(Handover *handover) {
 bool hr_ring_doorbell(Handover *handover) {
     if (handover->socket >= 0) {
         if (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN) return true;
-        close_descriptor(&handover->socket);
     }
+    hr_may_sleep(true); /* it should not, but then the audit must see it */
+    close_descriptor(&handover->socket);
     return handover->file >= 0 && offer(handover);
 }
 
 void hr_hang_up(Handover *handover) {
-    close_descriptor(&handover->socket);
     close_descriptor(&handover->sign);
+    close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */
     close_descriptor(&handover->file);
 }

@@ -62,9 +62,8 @@ static void spend(Rank *rank) {
     Budget *budget = &rank->budget;
     Header *header = &rank->writer.ring->header;
     budget->spent_s += hr_lap(&rank->stopwatch, &budget->excused_s);
-    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s, rank->step);
-    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s - budget->excused_s,
-                 rank->step);
+    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s + budget->excused_s, rank->step);
+    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s, rank->step);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -113,6 +112,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
                                          int64_t rank, const char *node) {
     Stopwatch stopwatch = {0};
     hr_start(&stopwatch);
+    hr_may_sleep(true); /* it reads files */
     if (!opened) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `headrace *`, not NULL.");
     *opened = NULL;
     if (abi != HEADRACE_ABI)
@@ -189,7 +189,10 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     hr_ring_doorbell(&out->handover);
     hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, out->rank.stopwatch.since);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
-    if (idle.bytes) madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+    if (idle.bytes) {
+        hr_may_sleep(true);
+        madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+    }
     spend(&out->rank);
     return HEADRACE_OK;
 }
@@ -209,12 +212,16 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (!out) return status;
     double give_up_at = hr_start(&out->rank.stopwatch) + hr_left_s(out) - 2 * RETRY_S;
     store(&out->rank.writer.ring->header.closed, how);
-    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at)
+    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at) {
+        hr_may_sleep(false); /* so short a nap is never taken for a freeze */
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
+    }
     spend(&out->rank);
+    hr_may_sleep(true);
     /* The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);
+    spend(&out->rank);
     return status;
 }
 

@@ -59,7 +59,9 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     const Series unknown = {0}, *series = &unknown;
     if (put->earlier_puts < kind->series_count) series = kind->series[put->earlier_puts];
     put->budget->spent_s += rank->gathering.spent_s;
-    put->stop_at = rank->gathering.is_late ? 0 : put->entry.put_at + hr_allowance_s(put->budget, series);
+    put->budget->excused_s += rank->gathering.excused_s;
+    double began = rank->stopwatch.since - rank->stopwatch.excused_s; /* by hr_own_now_s */
+    put->stop_at = rank->gathering.is_late ? 0 : began + hr_allowance_s(put->budget, series);
     TRY(hr_check_fields(&put->fields, given, count, put->stop_at));
     const headrace_declaration *declared = &kind->declared;
     if (!name && !kind->schema && !hr_cut_axes(declared) && !declared->attributes)
@@ -211,9 +213,9 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     for (int i = 0; i < writer->chunk_count && !put->kind->declared.target_after; i++)
         rank->passing_bytes += writer->chunks[i].bytes;
     hr_finish_copying();
-    double elapsed_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
-    hr_charge(&rank->budget, put->series, elapsed_s, done);
-    entry->blocked_ms = rank->budget.spent_s * 1e3;
+    double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
+    hr_charge(&rank->budget, put->series, own_s, done);
+    entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
     entry->excused_ms = rank->budget.excused_s * 1e3;
 
     headrace_receipt receipt = make_receipt(rank->settings.rank, entry, &permutation);

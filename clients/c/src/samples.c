@@ -4,6 +4,8 @@
 #include <string.h>
 #include <xxhash.h>
 
+#include "stopwatch.h"
+
 enum { MAX_CHUNK_RUNS = 1 << 17 }; /* a few milliseconds, even if each misses the cache */
 enum { AHEAD_SAMPLES = 6 };
 
@@ -101,7 +103,7 @@ void hr_copy_samples(Writer *writer, const Fields *fields, const Permutation *pe
                      int64_t allowed, double stop_at) {
     entry->cut_reason = CUT_RING_FULL;
     while (entry->kept < allowed) {
-        if (now_s() >= stop_at) {
+        if (hr_own_now_s() >= stop_at) {
             entry->cut_reason = CUT_DEADLINE;
             return;
         }

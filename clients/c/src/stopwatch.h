@@ -1,14 +1,21 @@
-/* Times a rank's calls, and its waits for a core, by the rules of producer/budget.py. */
+/* Times a rank's calls, and says how much of that is excused, by the rules of producer/budget.py.
+ *
+ * The kernel's counts are a thread's, so each thread has one account of what it was excused. */
 #pragma once
-#include <pthread.h>
+#include <stdbool.h>
 
 typedef struct {
-    double since, read_at, waited_s;
-    pthread_t thread;
+    double since, excused_s; /* the time, and the thread's account, when the lap began */
 } Stopwatch;
 
-/* Returns the time. A stopwatch begins as zeros. */
+/* Begins a call. Returns the time. */
 double hr_start(Stopwatch *watch);
 
-/* Returns the seconds since the start or the last lap, and adds those that are excused to `excused_s`. */
+/* For deadlines within one call: a clock that stands still while the thread is excused. */
+double hr_own_now_s(void);
+
+/* While the call may sleep, no time is taken for a freeze. That holds to the end of the lap. */
+void hr_may_sleep(bool may);
+
+/* Returns our own seconds since the start or the last lap, and adds the rest to `excused_s`. */
 double hr_lap(Stopwatch *watch, double *excused_s);

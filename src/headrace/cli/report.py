@@ -45,7 +45,7 @@ def audit(ledger: "headrace.Ledger", console: Console) -> bool:
     console.print(f"{len(ranges) or 'No'} open range(s).")
     console.print(
         f"The longest step blocked a rank for {ledger.max_block_ms():,.0f} ms; "
-        f"less waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
+        f"less freezes and waits for a core, {ledger.max_block_ms(raw=False):,.0f} ms."
     )
     _tell_of_ranks(ledger, console)
     _tell_of_members(ledger, console)

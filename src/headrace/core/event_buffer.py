@@ -3,12 +3,14 @@
 A batch is kept, and sent again now and then, until the leader says that it is durable.
 """
 
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 
 from headrace.core.records import (
+    Correction,
     Dropped,
     Evaluated,
     EventBatch,
+    Handoff,
     Put,
     RankClosed,
     RankOpened,
@@ -38,6 +40,8 @@ class EventBuffer:
         self.signed_off = False
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
+        self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
+        self._corrections: defaultdict[tuple[int, int], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[EventBatch] = deque()
         self._waiting_bytes = 0
         self._sent = 0
@@ -61,6 +65,21 @@ class EventBuffer:
         self.counts[f"dropped/{reason}"] += len(span)
         self.counts[f"dropped_bytes/{reason}"] += nbytes
 
+    def note_sent(self, receiver: int, link: int, samples: int, taken: bool) -> None:
+        """Call it beside the Held or Doubted row."""
+        handoff = self._handoff(self.writer, receiver, link)
+        handoff.sent += samples
+        handoff.doubted += 0 if taken else samples
+        self.counts["holding"] -= samples
+
+    def note_received(self, sender: int, link: int, samples: int, offered_in: int) -> None:
+        self._handoff(sender, self.writer, link, offered_in).received += samples
+        self.counts["holding"] += samples
+
+    def correct(self, feeder: int, batch: int, counts: dict[str, int]) -> None:
+        """See Correction."""
+        self._corrections[feeder, batch].update(counts)
+
     def note_put(self, rank: int, step: int, offered: int, kept: int, blocked_ms: float) -> None:
         """For the metrics, which do not tell a step's kinds apart. Call it beside the put's rows."""
         _, _, more_offered, more_kept, worst_ms = self._puts.get((rank, step), (rank, step, 0, 0, 0.0))
@@ -76,7 +95,7 @@ class EventBuffer:
         """Closes the open batch. Returns the new batches, or all if none was confirmed for a while."""
         if not self._waiting:
             self._progress_at = now
-        if self._rows:
+        if self._rows or (self._handoffs and not self.signed_off):
             self._close_batch()
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
@@ -94,6 +113,10 @@ class EventBuffer:
             batch = self._waiting.popleft()
             self._waiting_bytes -= len(batch.rows) + BATCH_OVERHEAD_BYTES
             self.durable, self._progress_at, self._resend_after_s = batch.number, now, FIRST_RESEND_S
+
+    def _handoff(self, sender: int, receiver: int, link: int, offered_in: int = 0) -> Handoff:
+        new = Handoff(sender, receiver, link, offered_in=offered_in)
+        return self._handoffs.setdefault((sender, receiver, link, offered_in), new)
 
     def _close_batch(self) -> None:
         # A rank that finished and opened again in one event batch is open.
@@ -132,8 +155,12 @@ class EventBuffer:
             complete_to=self.complete_to,
             failed_ranks=tuple(sorted(failed)),
             trainers=tuple(trainers.items()),
+            handoffs=tuple(self._handoffs.values()),
+            corrections=tuple(Correction(*key, dict(counts)) for key, counts in self._corrections.items()),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
+        self._handoffs.clear()
+        self._corrections.clear()
         self.open_batch += 1

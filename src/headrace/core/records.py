@@ -62,7 +62,7 @@ class Offered(Record):
     nbytes: int
     keep_share: float  # each sample's chance under the keep rate and the policy
     blocked_ms: float  # the rank's time in our calls for this step, up to and including this put
-    excused_ms: float = 0.0  # of that, what it spent waiting for a core
+    excused_ms: float = 0.0  # of that, what it spent frozen or waiting for a core
 
 
 class Held(Record):
@@ -145,7 +145,7 @@ class Stalled(Record):
     rank: int
     step: int
     blocked_ms: float
-    raw: bool = False  # with its waits for a core. The longest step without them may be another.
+    raw: bool = False  # with what is excused. The longest step without that may be another.
 
 
 class Relayed(Record):
@@ -194,6 +194,26 @@ Row = (
 Put = tuple[Int31, int, Tally, Tally, Amount]  # rank, step, samples offered and kept, milliseconds blocked
 
 
+class Handoff(Struct, array_like=True, gc=False):
+    """How many samples have crossed one link, as one of its ends has seen it since its last event batch."""
+
+    sender: int
+    receiver: int
+    link: Natural  # the sender numbers them
+    sent: Tally = 0  # and no longer held: answered, or in doubt
+    doubted: Tally = 0  # of those
+    received: Tally = 0
+    offered_in: Natural = 0  # as in Block, for those received
+
+
+class Correction(Struct, array_like=True):
+    """Counts to add in the name of a dead feeder, whose heir has taken over some of its puts."""
+
+    feeder: int
+    batch: Natural  # they apply only once this event batch of that feeder is filed
+    counts: dict[Name, Tally]
+
+
 class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     writer: int
     number: int  # from 1
@@ -213,6 +233,8 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     complete_to: Natural = 0
     failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again in this event batch
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
+    handoffs: tuple[Handoff, ...] = ()
+    corrections: tuple[Correction, ...] = ()
 
 
 # Entries, written by the leader.

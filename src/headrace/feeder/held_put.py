@@ -72,6 +72,7 @@ class HeldPut:
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
         chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
         self.chance = min(1.0, max(LEAST_CHANCE, chance))
+        self.offered_in = event_buffer.open_batch
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
@@ -128,12 +129,13 @@ class HeldPut:
         while self._chunks:
             self._drop_chunk(reason)
 
-    def answered(self, outgoing: OutgoingBlock, stager: int, taken: bool) -> None:
+    def answered(self, outgoing: OutgoingBlock, stager: int, link: int, taken: bool) -> None:
         if taken:
             self._event_buffer.write(Held(outgoing.span, 1, stager))
             self._event_buffer.counts["staged"] += len(outgoing.span)
         else:
             self._event_buffer.write(Doubted(outgoing.span, 1, stager))
+        self._event_buffer.note_sent(stager, link, len(outgoing.span), taken)
         outgoing.chunk.unanswered -= 1
         self._let_go(outgoing.chunk, outgoing.span, taken)
 
@@ -142,6 +144,7 @@ class HeldPut:
         nbytes = chunk.unsent_bytes
         span = self._advance(chunk.entry.hi - chunk.sent)
         self._event_buffer.drop(span, nbytes, reason)
+        self._event_buffer.counts["holding"] -= len(span)
         self._let_go(chunk, span, taken=False)
 
     def _advance(self, count: int) -> Span:
@@ -156,7 +159,6 @@ class HeldPut:
         return span
 
     def _let_go(self, chunk: HeldChunk, span: Span, taken: bool) -> None:
-        self._event_buffer.counts["holding"] -= len(span)
         self._held -= len(span)
         self._all_taken &= taken
         if chunk.sent == chunk.entry.hi and not chunk.unanswered and not chunk.whole:

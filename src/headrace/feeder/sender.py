@@ -35,6 +35,7 @@ GOLDEN_RATIO = 0.6180339887498949
 class _Lane:
     link: Link
     stager: int
+    number: int  # among this feeder's links
     heard_at: float  # or when we began to wait
     up: bool = False
     retired: bool = False  # gets no more blocks
@@ -64,7 +65,7 @@ class Sender(Receiver):
         self._group_of: dict[int, int] = {}
         self._demand_weights: list[float] = []
         self._suspected: set[int] = set()
-        self._trainers = self._feeders = 0
+        self._trainers = self._feeders = self._dials = 0
         self._turns: dict[int, list[Member]] = {}  # by group: the members that have yet to have theirs
         self._points: dict[int, float] = {}  # by group, or for direct blocks by stager: see backlog.py
         self._failures: dict[int, tuple[int, float]] = {}  # by stager: how many in a row, and when to retry
@@ -134,7 +135,7 @@ class Sender(Receiver):
             outgoing = lane.unanswered.popleft()
             lane.taken += 1
             lane.unanswered_bytes -= outgoing.nbytes
-            outgoing.put.answered(outgoing, lane.stager, taken=True)
+            outgoing.put.answered(outgoing, lane.stager, lane.number, taken=True)
             self._failures.pop(lane.stager, None)
         lane.heard_at, lane.credit = now, message.credit
         if lane.retired:
@@ -212,6 +213,7 @@ class Sender(Receiver):
             age_s,
             direct,
             outgoing.put.chance,
+            outgoing.put.offered_in,
         )
         lane.link.send(block, *outgoing.parts)
         return outgoing.chunk.whole
@@ -234,8 +236,9 @@ class Sender(Receiver):
 
     def _dial(self, member: Member) -> None:
         link = self._host.dial(member.intake, self, bulk=True)
-        link.send(Hello(self._feeder, member.id, "samples"))
-        self._lanes[link] = _Lane(link, member.id, self._clock())
+        self._dials += 1
+        link.send(Hello(self._feeder, member.id, "samples", self._dials))
+        self._lanes[link] = _Lane(link, member.id, self._dials, self._clock())
 
     def _active(self) -> int:
         return sum(not lane.aside for lane in self._lanes.values())
@@ -312,4 +315,4 @@ class Sender(Receiver):
         lane.link.close()
         del self._lanes[lane.link]
         for outgoing in lane.unanswered:
-            outgoing.put.answered(outgoing, lane.stager, taken=False)
+            outgoing.put.answered(outgoing, lane.stager, lane.number, taken=False)

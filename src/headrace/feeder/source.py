@@ -225,7 +225,12 @@ class RingSource:
         self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
 
         unsent = self._claim(put, chunks, whole=recipe is not None)
-        all_here = sum(chunk.entry.hi - chunk.sent for chunk in unsent) == entry.kept
+        here = sum(chunk.entry.hi - chunk.sent for chunk in unsent)
+        all_here = here == entry.kept
+        # What has been sent is in the dead feeder's books, and the rest in ours.
+        unbooked = 0 if reader.is_recorded(place) or not chunks else chunks[-1][1].hi
+        if self._predecessor and unbooked != here:
+            event_buffer.correct(self._predecessor, 0, {"holding": unbooked - here})
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -243,24 +248,25 @@ class RingSource:
         """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
-        counted = reader.is_recorded(place)
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
         self._note_block(entry.blocked_ms, entry.blocked_ms - entry.excused_ms)
-        if not counted:
-            event_buffer.counts.update(offered=put.count, offered_bytes=entry.nbytes)
-            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms)
+        counts = {"offered": put.count, "offered_bytes": entry.nbytes}
         dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for chunk in chunks))
         for lo, hi, reason in (
             (intact, entry.kept, Reason.CORRUPT),
             (entry.kept, entry.wanted, CUT_REASONS[entry.cut_reason]),
             (entry.wanted, put.count, Reason.KEEP_RATE),
         ):
-            if lo < hi and counted:
+            if lo < hi:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
-            elif lo < hi:
-                event_buffer.drop(
-                    Span(put, lo, hi), dropped_bytes * (hi - lo) // (put.count - intact), reason
-                )
+                counts[f"dropped/{reason}"] = hi - lo
+                counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
+        if not reader.is_recorded(place):
+            event_buffer.counts.update(counts)
+            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms)
+            if earlier := reader.counted_in(place):  # only the leader knows whether that batch was filed
+                event_buffer.correct(*earlier, {key: -n for key, n in (counts | {"holding": intact}).items()})
+            reader.mark_counted_in(place, event_buffer.writer, event_buffer.open_batch)
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
 
     def _take_whole(

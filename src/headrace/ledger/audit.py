@@ -72,7 +72,7 @@ def _long_blocks(history: History, survey: Survey) -> Iterator[str]:
         if not unexcused_ms <= MAX_BLOCK_MS:
             yield (
                 f"The simulation was blocked for {raw_ms:.0f} ms at rank {rank}, step {step}: "
-                f"{unexcused_ms:.0f} ms, less its waits for a core."
+                f"{unexcused_ms:.0f} ms, less its freezes and waits for a core."
             )
 
 

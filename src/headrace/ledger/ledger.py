@@ -257,7 +257,7 @@ class Ledger:
         return skips(self.summary, self.history.relayed, self.open_ranges())
 
     def max_block_ms(self, raw: bool = True) -> float:
-        """The longest that a step blocked a rank. If not `raw`, less the rank's waits for a core."""
+        """The longest that a step blocked a rank. If not `raw`, less its freezes and waits for a core."""
         return longest_block_ms(self.history, self._survey, raw)
 
     def used_by_lot(self) -> dict[PutId, int]:

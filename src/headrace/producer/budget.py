@@ -3,7 +3,9 @@
 import ctypes
 import math
 import os
+import resource
 import threading
+import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -11,6 +13,7 @@ from random import Random
 
 BRIEF_S = 1e-3
 MOST_READINGS = 3
+GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock in the kernel
 
 # Its calls keep the interpreter lock. After each of `os`'s, a busy thread could hold up the put for 5 ms.
 _libc = ctypes.PyDLL(None)
@@ -30,45 +33,88 @@ def core_waits_s() -> float:
     return int(words[1]) / 1e9 if len(words) > 1 else math.nan
 
 
-class Stopwatch:
-    """Times a rank's calls, and says how much of that the thread only waited for a core, which P1 excuses.
+def work_done() -> tuple[float, int]:
+    """The processor time of all threads, since any may hold the interpreter, and this one's major faults."""
+    return time.process_time(), resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
 
-    The kernel's count of those waits takes three system calls, so it is read about once a millisecond.
-    Whatever is in doubt is not excused: a brief call, the time since the last reading, a kernel with no
-    count.
+
+class Stopwatch:
+    """Times a rank's calls, and says how much of that P1 excuses: waits for a core, and freezes.
+
+    The kernel counts the waits. It does not tell a freeze from a sleep, so we go by what the call was doing.
+    Most of a put only computes. If time passes there in which the process did not run, wait for a core or
+    read a page from a disk, it was frozen. Whatever could sleep must call `may_sleep` first.
+
+    The counts take system calls, so they are read about once a millisecond. Whatever is in doubt is not
+    excused: the time since the last reading, and the first GRACE_S of each freeze.
     """
 
-    def __init__(self, now: Callable[[], float], waits_s: Callable[[], float] | None = None) -> None:
-        """With no `waits_s`, nothing is excused."""
-        self.now, self._waits_s = now, waits_s
-        self.since = self._read_at = -math.inf
-        self._waited_s, self._thread = math.nan, 0
+    def __init__(
+        self,
+        now: Callable[[], float],
+        waits_s: Callable[[], float] | None = None,
+        work: Callable[[], tuple[float, int]] | None = None,
+    ) -> None:
+        """With no `waits_s`, nothing is excused, and with no `work`, no freeze."""
+        self._now, self._waits_s, self._work = now, waits_s, work
+        self.since = self._read_at = self._judged_to = -math.inf
+        self._waited_s, self._worked_s, self._faults, self._thread = math.nan, 0.0, 0, 0
+        self._excused_s = 0.0  # in this lap
+        self._may_sleep = False
 
     def start(self) -> float:
-        self.since = self.now()
+        self.since = self._judged_to = self._now()
+        self._excused_s, self._may_sleep = 0.0, False
         if self.since - self._read_at > BRIEF_S or self._thread != threading.get_ident():
             self._read(self.since)
+            # A wait that began before this reading is in no difference of two. But a reading is no work.
+            if self._work and (now := self._now()) - self.since > GRACE_S:
+                self._excused_s, self._judged_to = now - self.since - GRACE_S, now
+                self._read(now)
         return self.since
+
+    def own_now(self) -> float:
+        """For deadlines: the time, less what has been excused in this lap."""
+        return self._look() - self._excused_s
+
+    def may_sleep(self, may: bool = True) -> None:
+        """While the call may sleep, no time is taken for a freeze. That holds to the end of the lap."""
+        if self._work and may != self._may_sleep:
+            self._look()
+            self._may_sleep = may
 
     def lap(self) -> tuple[float, float]:
         """The seconds since the start or the last lap, and how many of them are excused."""
-        now, excused_s = self.now(), 0.0
-        if self._waits_s and now - self.since > BRIEF_S:
-            before_s = self._waited_s + (self.since - self._read_at)
-            # The thread may lose its core just after the count, so a reading that took long is repeated.
-            for _ in range(MOST_READINGS):
-                self._read(now)
-                now = self.now()  # after the count, so that no later wait is excused
-                if now - self._read_at <= BRIEF_S:
-                    break
-            if self._waited_s > before_s:  # not if either is NaN
-                excused_s = self._waited_s - before_s
-        elapsed_s, self.since = now - self.since, now
-        return elapsed_s, min(excused_s, elapsed_s)
+        now = self._look()
+        lap = now - self.since, self._excused_s
+        self.since, self._excused_s, self._may_sleep = now, 0.0, False
+        return lap
+
+    def _look(self) -> float:
+        now = self._now()
+        if not self._waits_s or now - self._read_at <= BRIEF_S:
+            return now
+        waited_s, worked_s, faults = self._waited_s, self._worked_s, self._faults
+        in_doubt_s = self._judged_to - self._read_at
+        # The thread may lose its core just after the count, so a reading that took long is repeated.
+        for _ in range(MOST_READINGS):
+            self._read(now)
+            now = self._now()  # after the count, so that no later wait is excused
+            if now - self._read_at <= BRIEF_S:
+                break
+        elapsed_s, self._judged_to = now - self._judged_to, now
+        waits_s = self._waited_s - waited_s if self._waited_s > waited_s else 0.0  # not if either is NaN
+        excused_s = max(0.0, waits_s - in_doubt_s)
+        if self._work and not self._may_sleep and self._faults == faults:
+            excused_s += max(0.0, elapsed_s - waits_s - (self._worked_s - worked_s) - GRACE_S)
+        self._excused_s += min(excused_s, elapsed_s)
+        return now
 
     def _read(self, now: float) -> None:
         if self._waits_s:
             self._read_at, self._waited_s, self._thread = now, self._waits_s(), threading.get_ident()
+        if self._work:
+            self._worked_s, self._faults = self._work()
 
 
 Series = tuple[str, int]  # a kind, and how many puts of it come earlier in the step
@@ -102,7 +148,7 @@ class TimeBudget:
 
     def __init__(self, deadline_s: float, number: int = 0, past: BudgetHistory | None = None) -> None:
         self._deadline_s, self._number, self._past = deadline_s, number, past or BudgetHistory()
-        self.spent_s = self.excused_s = 0.0  # the second is a part of the first: see Stopwatch
+        self.spent_s = self.excused_s = 0.0  # our own time, and the rest of the block: see Stopwatch
         self._needs_s: dict[Series, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
         self._starved = 0  # kinds that got no time
@@ -115,6 +161,10 @@ class TimeBudget:
     @property
     def left_s(self) -> float:
         return self._deadline_s - self.spent_s
+
+    @property
+    def blocked_s(self) -> float:
+        return self.spent_s + self.excused_s
 
     @property
     def puts(self) -> int:

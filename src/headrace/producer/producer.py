@@ -20,7 +20,7 @@ from headrace.core.memory_budget import ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
 from headrace.producer import declaration
-from headrace.producer.budget import Stopwatch, core_waits_s
+from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
@@ -82,8 +82,9 @@ class Producer:
         node: str | None = None,
         member: int | None = None,
     ) -> None:
-        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s)
+        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s, work_done)
         stopwatch.start()
+        stopwatch.may_sleep()  # it reads files
         require_ordering()
         opened = Run.open(run)
         rank = (_number_in(*RANK_VARIABLES) or 0) if rank is None else operator.index(rank)
@@ -225,9 +226,10 @@ class Producer:
         """
         receipt = self._rank.put(step, kind, fields)
         if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
-            self._doorbell.ring()
+            self._doorbell.ring(self._stopwatch.may_sleep)
         self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
+            self._stopwatch.may_sleep()
             self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         self._rank.spend()
         return receipt
@@ -267,11 +269,14 @@ class Producer:
             began = self._stopwatch.start()
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
-            while not self._doorbell.ring() and time.monotonic() < give_up_at:
+            while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
+                self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)
             self._rank.spend()
+            self._stopwatch.may_sleep()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             self._disown("This Producer is closed: put before closing it, or open a new one.")
+            self._rank.spend()
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal

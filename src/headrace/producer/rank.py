@@ -42,6 +42,8 @@ RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
 UNDECLARED = Declaration()
 DEFAULT_KIND = "default"
 MAX_PUTS = 4096  # of one kind in a step. The ring has records for fewer.
+PLAIN = (np.ndarray, np.generic, int, float, complex)
+MOST_INSPECTED = 1 << 16  # values of a list
 
 
 class Earlier:
@@ -127,7 +129,7 @@ class Rank:
     ) -> None:
         """`remind` is called whenever a receipt is found not to be staged yet."""
         self._config, self._random, self._remind = config, random, remind
-        self._stopwatch, self._now = stopwatch, stopwatch.now
+        self._stopwatch, self._now = stopwatch, stopwatch.own_now
         self.rank, self.incarnation = rank, new_id(random)
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
@@ -154,6 +156,7 @@ class Rank:
 
     def put(self, step: int, kind: str | None, values: Mapping[str, Any]) -> Receipt:
         began = self._stopwatch.start()
+        self._stopwatch.may_sleep(not all(map(_is_plain, (step, *values.values()))))
         step = checked_step(step)
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
         if not isinstance(kind, str):
@@ -186,6 +189,7 @@ class Rank:
         name_at, weight = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
+        self._stopwatch.may_sleep(False)
         writer = self.writer
         writer.begin()
         if self._step is not None and step < self._step:
@@ -256,7 +260,8 @@ class Rank:
         self._charge(series, done)
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began, budget.excused_s * 1e3, put.first, box,
+            name_at, ring.NO_SLOT, share, budget.blocked_s * 1e3, began, budget.excused_s * 1e3, put.first,
+            box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
@@ -265,7 +270,7 @@ class Rank:
     def spend(self) -> None:
         """Count the stopwatch's lap, which the caller spent outside `put`, towards the present step."""
         elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.spent_s += elapsed_s
+        self.budget.spent_s += elapsed_s - excused_s
         self._note_blocked(excused_s)
 
     def close(self, how: Ending) -> None:
@@ -273,12 +278,12 @@ class Rank:
 
     def _charge(self, series: Series, done: float) -> None:
         elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.charge(series, elapsed_s, done)
+        self.budget.charge(series, elapsed_s - excused_s, done)
         self._note_blocked(excused_s)
 
     def _note_blocked(self, excused_s: float) -> None:
         self.budget.excused_s += excused_s
-        self.writer.note_blocked(self.budget.spent_s, self.budget.excused_s, self._step)
+        self.writer.note_blocked(self.budget.blocked_s, self.budget.excused_s, self._step)
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
@@ -416,6 +421,15 @@ class Rank:
             return True
         self._remind()
         return False
+
+
+def _is_plain(value: Any) -> bool:
+    """Whether reading it runs none of the caller's code, which could wait for a file or a GPU."""
+    if type(value) is Ragged:
+        return _is_plain(value.values) and _is_plain(value.offsets)
+    if type(value) in (list, tuple):
+        return len(value) <= MOST_INSPECTED and all(issubclass(each, PLAIN) for each in set(map(type, value)))
+    return isinstance(value, PLAIN)
 
 
 def _box(fields: Whole, earlier_puts: int) -> int:

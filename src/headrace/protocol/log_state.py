@@ -21,9 +21,11 @@ from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import (
     Commit,
+    Correction,
     Entry,
     Evaluated,
     EventBatch,
+    Handoff,
     Joined,
     Lost,
     Phase,
@@ -33,6 +35,7 @@ from headrace.core.records import (
     Version,
     inflate,
 )
+from headrace.protocol.losses import LOST, Balance, LinkId
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
 # processes. Every node of a job needs it at the close, and none can afford to read the ledger for it. So the
@@ -108,6 +111,11 @@ class Account(Struct, array_like=True, gc=False):
     signed_off: bool = False
     ended_at: int = 0  # the segment
     used: list[int] = field(default_factory=list)  # its partial sums in the last version that had any
+    corrections: list[Correction] = field(default_factory=list)  # that wait for its event batches
+    # Samples that stagers have had from it, by its event batch that offers them, until that is filed.
+    ahead: dict[int, int] = field(default_factory=dict)
+    has_heir: bool = False  # which counts such puts in its place
+    strays: int = 0  # those that `_count_strays` has booked
 
     @property
     def live(self) -> bool:
@@ -142,6 +150,7 @@ class LogState(Struct):
     furthest_step: int = 0  # that any rank has put
     metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
     forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
+    balances: dict[LinkId, Balance] = field(default_factory=dict)  # of links whose ends do not agree
 
     @property
     def closed(self) -> bool:
@@ -162,7 +171,7 @@ class LogState(Struct):
     def figures(self) -> dict[str, Any]:
         """The running totals, under the keys of `headrace.status`."""
         counts, score = self.counts, self.score
-        dropped = {key.partition("/")[2]: n for key, n in counts.items() if key.startswith("dropped/") and n}
+        dropped = {key.split("/")[1]: n for key, n in counts.items() if key.startswith("dropped/") and n > 0}
         samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
         in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
         return {
@@ -228,14 +237,11 @@ class LogState(Struct):
             case EventBatch():
                 self._enter_batch(entry)
             case Joined(process, role, _):
-                account = self.accounts.setdefault(process, Account(role == "stager"))
-                if account.lost:
-                    self._add({f"dropped/{Reason.LOST}": -max(0, account.holding)})
-                account.lost = False
+                self.accounts.setdefault(process, Account(role == "stager")).is_stager = role == "stager"
+                self._set_lost(process, False)
             case Lost(process):
-                account = self.accounts[process]
-                account.lost, account.ended_at = True, self.segments
-                self._add({f"dropped/{Reason.LOST}": max(0, account.holding)})
+                self.accounts[process].ended_at = self.segments
+                self._set_lost(process, True)
             case Version():
                 self._enter_version(entry)
             case Commit(file):
@@ -250,18 +256,33 @@ class LogState(Struct):
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
         members = {member.id for member in self.layout.members()}
+        self.balances = {
+            link: balance
+            for link, balance in self.balances.items()
+            if balance.changed_at >= horizon
+            or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
+        }
+        needed = members | {end for link in self.balances for end in link[:2]}
         for process, account in list(self.accounts.items()):
-            if not account.live and account.ended_at < horizon and process not in members:
+            if not account.live and account.ended_at < horizon and process not in needed:
                 del self.accounts[process]
         self.attendance.forget_names(keep=set(self.last_applied))
 
     def _enter_batch(self, batch: EventBatch) -> None:
         account = self.accounts[batch.writer]
         account.last_batch = batch.number
-        account.holding += batch.counts.get("holding", 0)
         if batch.last:
             account.signed_off, account.ended_at = True, self.segments
-        self._add(batch.counts)
+        self._book(account, batch.counts)
+        for handoff in batch.handoffs:
+            self._enter_handoff(handoff)
+        waiting, account.corrections = account.corrections, []
+        for correction in batch.corrections:
+            (dead := self._account(correction.feeder)).has_heir = True
+            self._count_strays(dead)
+        self._count_strays(account)
+        for correction in (*waiting, *batch.corrections):
+            self._enter_correction(correction)
         self.attendance.enter(batch)
         self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
         for score in batch.scores:
@@ -275,6 +296,59 @@ class LogState(Struct):
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _account(self, process: int) -> Account:
+        """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
+        return self.accounts.setdefault(process, Account(False, lost=True, ended_at=self.segments))
+
+    def _book(self, account: Account, counts: dict[str, int]) -> None:
+        account.holding += (more := counts.get("holding", 0))
+        self._add(counts)
+        self._add({LOST: more * account.lost})
+
+    def _set_lost(self, process: int, lost: bool) -> None:
+        account = self.accounts[process]
+        if account.lost != lost:
+            links = [link for link in self.balances if process in link[:2]]
+            self._count_losses(links, -1)
+            account.lost = lost
+            self._count_losses(links, +1)
+            self._add({LOST: account.holding if lost else -account.holding})
+            self._count_strays(account)
+
+    def _count_strays(self, account: Account) -> None:
+        """Samples that outlived the record of their offer. Their links take them out of a holding that
+        never had them, so they are put in."""
+        account.ahead = {batch: n for batch, n in account.ahead.items() if batch > account.last_batch}
+        strays = sum(account.ahead.values()) if account.lost and not account.has_heir else 0
+        more, account.strays = strays - account.strays, strays
+        self._book(account, {"offered": more, "holding": more})
+
+    def _count_losses(self, links: list[LinkId], sign: int) -> None:
+        for link in links:
+            losses = self.balances[link].losses(self._account(link[0]).lost, self._account(link[1]).lost)
+            self._add({key: sign * samples for key, samples in losses.items()})
+
+    def _enter_handoff(self, handoff: Handoff) -> None:
+        link = handoff.sender, handoff.receiver, handoff.link
+        balance = self.balances.setdefault(link, Balance())
+        self._count_losses([link], -1)
+        balance.samples += handoff.sent - handoff.received
+        balance.doubted, balance.changed_at = balance.doubted + handoff.doubted, self.segments
+        self._count_losses([link], +1)
+        if not balance.samples:
+            del self.balances[link]
+        if handoff.offered_in > (sender := self._account(handoff.sender)).last_batch:
+            sender.ahead[handoff.offered_in] = sender.ahead.get(handoff.offered_in, 0) + handoff.received
+            self._count_strays(sender)
+
+    def _enter_correction(self, correction: Correction) -> None:
+        """A dead feeder's last event batch may come after its heir's first, or never."""
+        account = self._account(correction.feeder)
+        if account.last_batch >= correction.batch:
+            self._book(account, correction.counts)
+        else:
+            account.corrections.append(correction)
 
     def _enter_score(self, score: Evaluated) -> None:
         restored_at, checkpoint = self.restore
@@ -300,7 +374,7 @@ class LogState(Struct):
             used.setdefault(partial.stager, []).append(partial.id)
             counts["used"] += partial.fresh
             counts["used_bytes"] += partial.fresh_bytes
-            self.accounts[partial.stager].holding -= partial.fresh
+            self._book(self.accounts[partial.stager], {"holding": -partial.fresh})
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number

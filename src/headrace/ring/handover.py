@@ -18,7 +18,7 @@ import os
 import re
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from headrace.core.run import Run
@@ -54,8 +54,11 @@ class Doorbell:
         self._socket: socket.socket | None = None
         self._sign: socket.socket | None = None
 
-    def ring(self) -> bool:
-        """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now."""
+    def ring(self, may_sleep: Callable[[], None] = lambda: None) -> bool:
+        """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now.
+
+        It calls `may_sleep` before it does more than send a byte, so that the audit would see it block.
+        """
         if self._socket is not None:
             try:
                 self._socket.send(b"\0", socket.MSG_NOSIGNAL)
@@ -63,13 +66,15 @@ class Doorbell:
             except BlockingIOError:
                 return True  # it is paused, and has been rung enough
             except OSError:
-                self._hang_up()
+                pass
+        may_sleep()
+        self._hang_up()
         return not self._file.closed and self._offer()
 
     def close(self) -> None:
-        self._hang_up()
         if self._sign is not None:
             self._sign.close()
+        self._hang_up()  # second, so that the feeder is still looking at the ring if that took long
         self._file.close()
 
     def _put_up_sign(self) -> None:

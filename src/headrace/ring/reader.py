@@ -162,6 +162,19 @@ class RingReader:
     def is_recorded(self, place: Place) -> bool:
         return self._ring.get(place.slot, ring.RECORDED) == place.serial
 
+    def counted_in(self, place: Place) -> tuple[int, int] | None:
+        """The feeder and event batch that counted a put, if the put is not yet known to be recorded."""
+        feeder, batch = -self._ring.get(place.slot, ring.STAGED), -self._ring.get(place.slot, ring.RECORDED)
+        return (feeder, batch) if min(feeder, batch) > 0 and max(feeder, batch) <= 1 << 62 else None
+
+    def mark_counted_in(self, place: Place, feeder: int, batch: int) -> None:
+        """In the words of two later marks, and negated, so that neither can equal a serial."""
+        self._ring.set(
+            place.slot, ring.RECORDED, 0
+        )  # so that dying here pairs no feeder with another's batch
+        self._ring.set(place.slot, ring.STAGED, -feeder)
+        self._ring.set(place.slot, ring.RECORDED, -batch)
+
     def mark_recorded(self, place: Place) -> None:
         self._ring.set(place.slot, ring.RECORDED, place.serial)
 

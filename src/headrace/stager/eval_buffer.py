@@ -35,6 +35,7 @@ class EvalBuffer:
         view = self._view
         view.event_buffer.write(HeldOut(span))
         view.event_buffer.counts["held_out"] += len(span)
+        view.event_buffer.counts["holding"] -= len(span)
         self._pool.add(StoredBlock(span, columns, 0, 0.0, 0.0, view.host.random.random(), []))
         for block in self._pool.overflow():
             self._pool.remove(block)

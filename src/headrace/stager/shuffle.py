@@ -42,8 +42,9 @@ GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock
 class Inlet(Receiver):
     """A link on which blocks arrive. Each is answered once it is shuffled, which paces the sender."""
 
-    def __init__(self, shuffler: "Shuffler", view: View, link: Link, sender: int) -> None:
+    def __init__(self, shuffler: "Shuffler", view: View, link: Link, sender: int, number: int) -> None:
         self._shuffler, self._view, self.link, self._sender = shuffler, view, link, sender
+        self._number = number
         self._taken = self._answered = self._window = 0
         link.receiver = self
         self._answer()
@@ -88,7 +89,8 @@ class Inlet(Receiver):
         self.link.close()
         self.on_down(self.link)
 
-    def take(self) -> None:
+    def take(self, block: Block) -> None:
+        self._view.event_buffer.note_received(self._sender, self._number, len(block.span), block.offered_in)
         if self._taken == self._answered:
             self._view.host.after(0, self._answer)
         self._taken += 1
@@ -110,9 +112,9 @@ class Arrival:
 class Outlet(Receiver):
     """A link on which we send blocks to another stager."""
 
-    def __init__(self, view: View, peer: int, on_room: Callable[[], None]) -> None:
-        self._view, self._peer, self._on_room = view, peer, on_room
-        self._link: Link | None = view.dial(peer, "samples", self)
+    def __init__(self, view: View, peer: int, number: int, on_room: Callable[[], None]) -> None:
+        self._view, self._peer, self._number, self._on_room = view, peer, number, on_room
+        self._link: Link | None = view.dial(peer, "samples", self, number)
         self._answered = -1
         self._unanswered_bytes = self._window = self._credit = 0
         self.unanswered: deque[tuple[Span, int, int]] = deque()  # with the hop and the bytes
@@ -150,6 +152,7 @@ class Outlet(Receiver):
             span, hop, nbytes = self.unanswered.popleft()
             self._unanswered_bytes -= nbytes
             self._view.event_buffer.write(Held(span, hop, self._peer))
+            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
         self._window, self._credit = message.window, message.credit
         self._on_room()
@@ -164,6 +167,7 @@ class Outlet(Receiver):
         while self.unanswered:
             span, hop, _ = self.unanswered.popleft()
             self._view.event_buffer.write(Doubted(span, hop, self._peer))
+            self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=False)
 
 
 class Shuffler:
@@ -175,6 +179,7 @@ class Shuffler:
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._inlets: dict[Link, Inlet] = {}
         self._outlets: dict[int, Outlet] = {}
+        self._dials = 0
         self._balances: dict[int, float] = {}  # bytes that each member is owed
         self._retry_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
@@ -201,12 +206,12 @@ class Shuffler:
         """What our trainers use in this time; 0 if that is not known."""
         return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
-    def accept(self, link: Link, sender: int) -> None:
+    def accept(self, link: Link, sender: int, number: int) -> None:
         if self._view.closing:
             link.close()
         else:
             self.gate.watch(link)
-            self._inlets[link] = Inlet(self, self._view, link, sender)
+            self._inlets[link] = Inlet(self, self._view, link, sender, number)
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -271,9 +276,9 @@ class Shuffler:
                 self._keep(arrival)
                 continue
             block = arrival.block
-            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False)
+            onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False, offered_in=0)
             self._outlets[peer].send(onward, arrival.columns.data)
-            arrival.inlet.take()
+            arrival.inlet.take(block)
 
     def _wants_more(self) -> bool:
         """Whether to keep a direct block. It is a random choice, so what is kept is as mixed as the rest."""
@@ -324,17 +329,17 @@ class Shuffler:
 
     def _outlet(self, peer: int) -> Outlet:
         if peer not in self._outlets:
-            self._outlets[peer] = Outlet(self._view, peer, self._shuffle)
+            self._dials += 1
+            self._outlets[peer] = Outlet(self._view, peer, self._dials, self._shuffle)
         return self._outlets[peer]
 
     def _keep(self, arrival: Arrival) -> None:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         if not self.eval_buffer.claim(block.span, arrival.columns):
-            event_buffer.counts["holding"] += len(block.span)
             self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance)
             self._stocked_at = self._view.clock()
-        arrival.inlet.take()
+        arrival.inlet.take(block)
         self._on_samples()
 
     def _thin(self) -> None:
@@ -356,7 +361,6 @@ class Shuffler:
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
-                view.event_buffer.counts["holding"] -= draw.hi - draw.lo
 
     def _drop(self, draw: Draw, reason: Reason) -> None:
         self._view.event_buffer.drop(draw.span, draw.nbytes, reason)

@@ -91,7 +91,7 @@ class Stager(Receiver):
             return link.close()
         match message.lane:
             case "samples":
-                self._shuffler.accept(link, message.sender)
+                self._shuffler.accept(link, message.sender, message.number)
             case "gradients":
                 self._reducer.links.accept(link, message.sender)
             case "catch_up":

@@ -105,10 +105,10 @@ class View:
             self.routes,
         )
 
-    def dial(self, peer: int, lane: Lane, receiver: Receiver) -> Link:
+    def dial(self, peer: int, lane: Lane, receiver: Receiver, number: int = 0) -> Link:
         """Open a link to another stager: for samples, for gradients, or to catch up."""
         link = self.host.dial(self.members[peer].address, receiver, bulk=True)
-        link.send(Hello(self.me, peer, lane))
+        link.send(Hello(self.me, peer, lane, number))
         return link
 
 

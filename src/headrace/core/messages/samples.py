@@ -42,6 +42,7 @@ class Hello(Message):
     sender: int
     to: int
     lane: Lane
+    number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
 
 
 class Block(Cargo):
@@ -51,6 +52,7 @@ class Block(Cargo):
     age_s: Amount
     direct: bool = False  # its feeder goes round every stager, so it need not be shuffled
     chance: Chance = 1.0  # that each sample had of being kept so far
+    offered_in: Natural = 0  # from a feeder: its event batch that counts the put, which may never be filed
 
 
 class Taken(Message):
