@@ -204,3 +204,32 @@ def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
         cwd=ROOT,
     )
     assert int(re.search(r"(\d+) passed", printed)[1]) > 40
+
+
+TRAPPING = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <fenv.h>
+#include <headrace.h>
+#include <sys/resource.h>
+static float phi[2048][2048];
+int main(int count, char **arguments) {
+    feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+    headrace *out;
+    if (headrace_open(&out, arguments[1], 0, "node")) return 3;
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64});
+    while (open("/dev/null", O_RDONLY) >= 0) {} /* so that the count of waits cannot be read */
+    headrace_field field = {.name = "phi", .dtype = HEADRACE_FLOAT32, .data = phi, .ndim = 2};
+    field.shape[0] = field.shape[1] = 2048;
+    for (int step = 0; step < 3; step++)
+        if (headrace_put(out, step, "fields", &field, 1, 0)) return 3;
+    return headrace_close(out, HEADRACE_FINISHED);
+}
+"""
+
+
+def test_a_simulation_that_traps_invalid_operations_survives_a_kernel_with_no_count(world, clients, tmp_path):
+    (tmp_path / "trapping.c").write_text(TRAPPING)
+    flags = *clients.flags("headrace"), "-lm", f"-Wl,-rpath,{clients.library.parent}"
+    run("cc", tmp_path / "trapping.c", "-o", tmp_path / "trapping", *flags)
+    finish(world, tmp_path / "trapping", world.directory)

@@ -1,17 +1,22 @@
-"""Waits for a core are excused as the kernel counts them, and nothing else is."""
+"""Freezes and waits for a core are excused, and nothing else is."""
 
 import math
 import os
+import signal
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
-from headrace.core.records import Offered, RankClosed, Stalled
-from headrace.producer.budget import Stopwatch, core_waits_s
+from headrace.core.records import Offered, RankClosed, RankOpened, Stalled
+from headrace.producer.budget import GRACE_S, Stopwatch, core_waits_s
+from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 from tests.producer.test_limits import SLOW
 
@@ -108,3 +113,114 @@ def test_a_put_that_shares_its_core_is_excused_what_its_own_thread_waited(make_w
     assert shared.excused_ms < shared.blocked_ms and after.excused_ms < after.blocked_ms
     for row in world.keeper.of(Stalled):
         assert row.raw or row.step != 1 or not shared.excused_ms or row.blocked_ms < shared.blocked_ms
+
+
+class Kernel:
+    """Counts that a test moves by hand."""
+
+    def __init__(self):
+        self.now = self.waited_s = self.worked_s = 0.0
+        self.faults, self.in_next_reading = 0, {}
+        self.watch = Stopwatch(lambda: self.now, self._waits_s, lambda: (self.worked_s, self.faults))
+
+    def spend(self, waiting=0.0, working=0.0, standing=0.0, faults=0):
+        self.now += waiting + working + standing
+        self.waited_s, self.worked_s = self.waited_s + waiting, self.worked_s + working
+        self.faults += faults
+
+    def _waits_s(self):
+        self.spend(**self.in_next_reading)
+        self.in_next_reading = {}
+        return self.waited_s
+
+
+@pytest.mark.parametrize(
+    ("how", "may_sleep", "excused_s"),
+    [
+        ({"standing": 1}, False, 1 - GRACE_S),
+        ({"standing": 0.5, "waiting": 0.3, "working": 0.2}, False, 0.8 - GRACE_S),
+        ({"working": 1}, False, 0),
+        ({"standing": 1, "faults": 1}, False, 0),
+        ({"standing": 1}, True, 0),
+        ({"standing": 0.7, "waiting": 0.3}, True, 0.3),
+    ],
+    ids=["frozen", "a bit of each", "computing", "reading a mapped file", "asleep", "asleep, then waiting"],
+)
+def test_a_freeze_is_excused_and_a_sleep_is_not(how, may_sleep, excused_s):
+    kernel = Kernel()
+    kernel.watch.start()
+    kernel.watch.may_sleep(may_sleep)
+    kernel.spend(**how)
+    kernel.watch.may_sleep(False)
+    assert kernel.watch.own_now() == pytest.approx(1 - excused_s)
+    assert kernel.watch.lap() == pytest.approx((1, excused_s))
+
+
+@pytest.mark.parametrize("how", ["waiting", "standing"])
+def test_a_wait_or_freeze_before_the_first_reading_is_excused_once(how):
+    kernel = Kernel()
+    kernel.in_next_reading = {how: 0.6}
+    kernel.watch.start()
+    kernel.spend(working=0.1)
+    assert kernel.watch.lap() == pytest.approx((0.7, 0.6 - GRACE_S))
+
+
+def finished(world):
+    """The complaints of the audit, and the longest raw block."""
+    world.until(lambda: world.keeper.of(RankClosed))
+    world.until(lambda: not any(service.feeder._sources for service, _ in world.feeders.values()))
+    world.run_for(0.2)
+    book = Book()
+    book.write(FEEDER, *world.keeper.of(Offered | Stalled))
+    ledger = book.read()
+    return [said for said in map(str, ledger.audit()) if "blocked" in said], ledger.max_block_ms()
+
+
+# The kernel stops it, since a handler in Python would not run inside C. Only time on a core counts.
+FROZEN_RANK = """
+import ctypes, signal, sys, time, numpy as np
+x, out = np.ones((48, 1 << 18), "f4"), Producer(sys.argv[1], node="node")
+out.reserve(3 * x.nbytes)
+out.put(0, x=x[:1])
+libc, timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
+libc.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, signal.SIGSTOP, 0), ctypes.byref(timer))
+libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 2_000_000), None)
+receipt = out.put(1, x=x)
+out.close()
+assert not receipt.dropped, receipt
+"""
+
+
+@each_client
+def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world):
+    world.feeder()
+    rank = world.spawn_rank(FROZEN_RANK)
+    world.until(lambda: Path(f"/proc/{rank.pid}/stat").read_text().split()[2] == "T")
+    world.run_for(0.7)
+    rank.send_signal(signal.SIGCONT)
+    world.until(lambda: rank.poll() is not None)
+    complaints, raw_ms = finished(world)
+    assert (rank.returncode, complaints) == (0, []) and raw_ms > 700
+
+
+class Lazy:
+    def __array__(self, *_, **__):
+        time.sleep(0.6)
+        return np.ones(4)
+
+
+@pytest.mark.parametrize("where", ["argument", "list", "offer", "close"])
+def test_a_call_that_sleeps_fails_the_audit(world, monkeypatch, where):
+    world.feeder()
+    out = world.producer()
+    world.until(lambda: world.keeper.of(RankOpened))
+    if where == "offer":
+        offer = out._doorbell._offer
+        monkeypatch.setattr(out._doorbell, "_offer", lambda: time.sleep(0.6) or offer())
+        out._doorbell._hang_up()
+    elif where == "close":
+        sign = out._doorbell._sign
+        out._doorbell._sign = SimpleNamespace(close=lambda: time.sleep(0.6) or sign.close())
+    out.put(0, x={"argument": Lazy(), "list": [Lazy()]}.get(where, np.ones(4)))
+    out.close()
+    assert finished(world)[0]

@@ -10,6 +10,7 @@ from headrace.core.records import CommitPointer, FileRef, Joined, Lost, Phase
 from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
+from headrace.protocol.log_state import LogState
 from tests.simulator.compactor import read, records_of
 from tests.simulator.model import digest_of
 from tests.simulator.site import Site
@@ -42,7 +43,7 @@ class Checks:
 
     def violations(self) -> list[Broken]:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
-        checkers |= {"Held out": self.held_out, "Reuse": self.reuse}
+        checkers |= {"Held out": self.held_out, "Reuse": self.reuse, "Live counts": self.live_counts}
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
         return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
 
@@ -172,6 +173,21 @@ class Checks:
             for other, put in self._truth.puts.items()
             if (other.rank, other.incarnation, other.kind) == (put_id.rank, put_id.incarnation, put_id.kind)
         )
+
+    def live_counts(self) -> Iterator[str]:
+        """The leader's running totals of losses end as the ledger's."""
+        log_state = LogState()
+        for entry in self._entries:
+            log_state.enter(entry)
+        live, exact = log_state.figures()["samples"], self.ledger.totals()
+        if live["in_flight"]:
+            yield f"{live['in_flight']} samples stay in flight"
+        # Counts cannot place a sample if neither its offer nor its arrival was ever filed.
+        unoffered = exact["offered"] - exact["open"] - live["offered"] if self.ledger.open_ranges() else 0
+        for reason, most_missed in (("lost", max(0, unoffered)), ("link_lost", 0)):
+            shown, true = live["dropped"].get(reason, 0), exact["dropped"].get(reason, 0)
+            if not true - most_missed <= shown <= true:
+                yield f"status has {shown} samples {reason}, and the ledger {true}"
 
     def p2(self) -> Iterator[str]:
         """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""
