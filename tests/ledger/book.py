@@ -130,6 +130,6 @@ class Book:
     def store(self, directory, time=0.0):
         (directory / "segment").mkdir(parents=True, exist_ok=True)
         (directory / "checkpoint").mkdir(exist_ok=True)
-        (directory / "head.json").write_bytes(msgspec.json.encode(self.pointer(time)))
+        (directory / "head.json").write_bytes(self.pointer(time).to_json())
         for file, data in self.files.items():
             (directory / file.kind / file.name).write_bytes(data)

@@ -20,6 +20,7 @@ from headrace.core.host import Receiver
 from headrace.core.messages import Assignment, Begin, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.swap import POINTER_KEY
+from headrace.storage.checked_store import unseal
 from tests.simulator.checks import Checks
 from tests.simulator.network import End
 from tests.simulator.scenario import Scenario
@@ -304,7 +305,10 @@ def story(
     def swap_or_hold(
         store: Store, revision: int, puts: dict[str, bytes], deletes: list[str], done: Any
     ) -> None:
-        held, pointer = run.wanted_swap, msgspec.msgpack.decode(puts[POINTER_KEY], type=CommitPointer)
+        held, pointer = (
+            run.wanted_swap,
+            msgspec.msgpack.decode(unseal(puts[POINTER_KEY])[0], type=CommitPointer),
+        )
         if held is None or not held.where(pointer):
             return swap(store, revision, puts, deletes, done)
         run.wanted_swap, held.pointer = None, pointer

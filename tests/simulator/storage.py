@@ -8,6 +8,7 @@ import numpy as np
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import CommitPointer, FileRef
 from headrace.protocol.swap import POINTER_KEY, Contents
+from headrace.storage.checked_store import unseal
 from headrace.storage.interfaces import Mark
 from tests.simulator.network import Network
 from tests.simulator.world import Action, Process
@@ -41,14 +42,15 @@ class Consensus:
         for key in deletes:
             self.keys.pop(key, None)
         self.keys.update(puts)
-        self._on_swap(puts)
+        self._on_swap(puts | {POINTER_KEY: unseal(puts[POINTER_KEY])[0]})
         return self.revision
 
 
 class Store:
-    """Implements keeper.interfaces.Store."""
+    """Implements storage.interfaces.StoreMembers, with etcd as a whole for its one member."""
 
     leader: int | None = None
+    count, current = 1, 0
 
     def __init__(self, consensus: Consensus, process: Process) -> None:
         self._consensus, self._process = consensus, process
@@ -56,6 +58,12 @@ class Store:
 
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
         self._call(lambda: self._consensus.read(prefix), done)
+
+    def read_from(self, member: int, done: Callable[[Contents | None], None]) -> None:
+        self.read("", done)
+
+    def prefer(self, member: int) -> None:
+        assert member == self.current
 
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
@@ -129,7 +137,6 @@ class Disk:
         def work() -> Bytes | None:
             if self._platter.holds(file):
                 return np.frombuffer(self._platter.files[file], np.uint8)
-            self._platter.files.pop(file, None)
             return None
 
         self._queue(f"read {file.kind}", work, done)

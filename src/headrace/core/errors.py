@@ -3,3 +3,6 @@
 
 class HeadraceError(Exception):
     """Something that the user must put right. The message is one sentence that names the fix."""
+
+
+INCOMPLETE = 3  # a keeper's exit status if the run has closed, and its own copy of it is not whole

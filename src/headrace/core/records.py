@@ -15,6 +15,7 @@ import msgspec
 from msgspec import Struct
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Tally
+from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.measures import Maxima, Measures
 from headrace.core.samples import MAX_COUNT, PutId, Span
 
@@ -387,6 +388,7 @@ class CommitPointer(Struct, frozen=True):
     segment: FileRef | None = None
     archive: ArchiveRef | None = None
     attendance: bytes = b""  # while the run is closed: see protocol/log_state.py
+    others: int = 0  # the checksum of etcd's other keys: see protocol/swap.py
 
     @property
     def first_segment(self) -> int:
@@ -395,13 +397,17 @@ class CommitPointer(Struct, frozen=True):
 
     def to_json(self) -> bytes:
         """A loss may be NaN or infinite, which msgspec's JSON would turn into a null that it cannot read."""
-        return json.dumps(msgspec.to_builtins(self), separators=(",", ":")).encode()
+        return seal_json(json.dumps(msgspec.to_builtins(self), separators=(",", ":")).encode())
 
     @staticmethod
     def from_json(content: bytes) -> "CommitPointer":
-        """Raises ValueError if it is not one."""
+        """Raises ValueError if it is not one, or is damaged."""
         try:
-            return msgspec.convert(json.loads(content), CommitPointer)
+            fields = json.loads(content)
+            # Runs from before there were checksums had neither of these keys. No one flipped bit hides both.
+            if isinstance(fields, dict) and fields.keys() & {"checksum", "others"}:
+                unseal_json(content)
+            return msgspec.convert(fields, CommitPointer)
         except (msgspec.ValidationError, RecursionError) as error:
             raise ValueError(str(error)) from None
 

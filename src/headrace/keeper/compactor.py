@@ -1,8 +1,8 @@
 """Runs ledger/compaction.py in a process of its own, at low priority.
 
 So it shares no interpreter lock and no memory with the keeper, which never loads its libraries, and if it
-crashes or is ended for taking too much memory, the keeper goes on. It exits when the keeper dies, which
-closes its input. It takes a second to start, so it is kept for as long as there is work every few seconds.
+crashes or is ended for taking too much memory, the keeper goes on. The kernel kills it when the keeper dies.
+It takes a second to start, so it is kept for as long as there is work every few seconds.
 """
 
 import logging
@@ -18,6 +18,7 @@ import msgspec
 from headrace.core.archive import Generation
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run
+from headrace.storage.etcd.process import DIE_WITH_PARENT
 from headrace.transport.host import RealHost
 
 log = logging.getLogger(__name__)
@@ -70,7 +71,7 @@ class CompactorProcess:
         self._job = self._idle = None
 
     def close(self) -> None:
-        """Call as the keeper exits. One that is still loading its libraries would not notice for seconds."""
+        """Call as the keeper exits, so that none is at work once the keeper's lock is free."""
         with self._starting:
             self._closed = True
             for process in self._started:
@@ -84,8 +85,9 @@ class CompactorProcess:
     def _start_and_ask(self, process: Process | None, pointer: CommitPointer) -> Process | None:
         try:
             if process is None or process.poll() is not None:
+                # That goes by the thread that starts it, and the loop's workers last as long as the keeper.
                 process = subprocess.Popen(
-                    self._command,
+                    [sys.executable, "-I", "-S", "-c", DIE_WITH_PARENT, str(os.getpid()), *self._command],
                     bufsize=0,
                     stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,

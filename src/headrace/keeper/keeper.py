@@ -19,7 +19,7 @@ from headrace.core.messages import (
     WantFile,
     WantTrace,
 )
-from headrace.core.records import CommitPointer
+from headrace.core.records import CommitPointer, Phase
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
@@ -36,7 +36,8 @@ from headrace.protocol.election import (
 from headrace.protocol.peers import Advertise, Learn
 from headrace.protocol.swap import CompareAndSwap, ReadStore, StoreRead
 from headrace.storage.blobs import BlobStore
-from headrace.storage.interfaces import Compactor, ConsensusStore, Disk
+from headrace.storage.checked_store import CheckedStore
+from headrace.storage.interfaces import Compactor, Disk, StoreMembers
 from headrace.storage.repair import CheckpointRepair, LedgerRepair
 
 log = logging.getLogger(__name__)
@@ -48,7 +49,7 @@ class Keeper(Receiver):
     def __init__(
         self,
         host: Host,
-        store: ConsensusStore,
+        store: StoreMembers,
         disk: Disk,
         config: Config,
         index: int,
@@ -57,18 +58,22 @@ class Keeper(Receiver):
         store_error: Callable[[], str] = lambda: "",
         held_open: Callable[[], bool] = lambda: False,
         compactor: Compactor | None = None,
+        mend_store: Callable[[], None] = lambda: None,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge."""
         self._compactor = compactor
         self._store_error, self._held_open = store_error, held_open
-        self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
+        self._host, self._config, self._on_closed = host, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index)
+        self._store = CheckedStore(host, store, self._peers, mend_store)
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._election = Election(self._peers.machine, resume, self._peers.clock())
         self.leader: Leader | None = None
+        self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
+        self._closed_at: float | None = None  # when we learnt that the run had closed
         self._tick()
 
     @property
@@ -90,15 +95,29 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
-                    turn_away(link, message, self._store_error() or self._election.error)
+                    turn_away(link, message, self._store_error() or self._store.error or self._election.error)
             case _:
                 link.close()
 
     def _tick(self) -> None:
-        leader, caught_up = self.leader, self._repair.caught_up and self._ledger.caught_up
-        self._step(KeeperTicked(bool(leader and leader.ended), bool(leader and leader.deaf), caught_up))
+        leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
+        resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
+        self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, self._store.own_is_sound))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
+
+    def _is_whole(self) -> bool:
+        """Only a closed run's copy can be. It is checked afresh, since nobody will check it again."""
+        pointer, noted = self._peers.pointer, self._peers.noted
+        if pointer.phase is not Phase.CLOSED:
+            self._closed_at = None
+            return False
+        if self._closed_at is None:
+            self._closed_at = self._host.now()
+            self._ledger.check_again()
+        is_noted = (noted.segment, noted.archive) == (pointer.segment, pointer.archive)
+        looked = self._repair.has_looked(since=self._closed_at)
+        return is_noted and looked and self._repair.caught_up and self._ledger.caught_up
 
     def _step(self, event: ElectionEvent) -> None:
         for effect in self._election.step(event, self._peers.clock()):
@@ -115,8 +134,8 @@ class Keeper(Receiver):
                     assert self.leader is not None
                     self.leader.end()
                     self.leader = None
-                case ExitKeeper():
-                    self._exiting = True
+                case ExitKeeper(whole):
+                    self._exiting, self.incomplete = True, not whole
                     self._on_closed()
                 case Notice(level, text):
                     log.log(level, "%s", text)

@@ -12,6 +12,7 @@ from random import Random
 
 from headrace.core.config import Config
 from headrace.core.ensemble import describe_members
+from headrace.core.files import transfer_time_s
 from headrace.core.host import AwakeClock, Host, Link, Receiver, T
 from headrace.core.messages import (
     Answer,
@@ -180,6 +181,7 @@ class Leader:
         self._serving = False  # from when the commit pointer that began the term is published
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = 0.0
+        self._checking_since = float("inf")  # see _has_checked_last_commit
 
     @property
     def ended(self) -> bool:
@@ -276,13 +278,25 @@ class Leader:
                 statuses=self._membership.answering(now.awake),
                 keepers=[self._peers.index, *self._peers.fresh()],
                 ruined=self._repair.ruined,
+                missing=self._repair.missing,
                 frozen=shutdown.frozen,
                 final=shutdown.needs_final_commit,
                 patient=not shutdown.is_out_of_patience(now),
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
-        self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, self._checkpoints.saved))
+        saved = self._checkpoints.saved and self._has_checked_last_commit()
+        self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved))
+
+    def _has_checked_last_commit(self) -> bool:
+        """One more look before the close, while trainers can still save a lost checkpoint again."""
+        commit, now = self.commit_log.pointer.commit, self._host.now()
+        if commit is None or not self._shutdown.needs_final_commit:
+            return commit is None
+        self._checking_since = since = min(self._checking_since, now)
+        return self._repair.has_looked(since) or now > since + transfer_time_s(
+            commit.file.nbytes
+        )  # a hung disk
 
     # Stepping the machines. Where a step returns True, assignments are due, and the caller sends them once.
 

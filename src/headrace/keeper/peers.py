@@ -47,6 +47,10 @@ class PeerLinks(Receiver):
     def noted(self) -> CommitPointer:
         return self.machine.noted
 
+    @property
+    def confirmed(self) -> bool:
+        return self.machine.confirmed
+
     def fresh(self) -> dict[int, str]:
         return {peer: self.others[peer] for peer in self.machine.fresh(self.clock())}
 

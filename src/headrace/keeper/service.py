@@ -8,7 +8,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from headrace.core.errors import HeadraceError
+from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.run import Run, locked, node_name, settle
 from headrace.keeper.admission import FANOUT
@@ -40,40 +40,68 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
 
 
 def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
+    held = run.keeper_lock(index).stat()
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
     store = EtcdClient(run, index, world)
     compactor = CompactorProcess(run, index, world)
     keeper = Keeper(
-        world, store, disk, run.config, index, resume, world.stop, lambda: member.error, held_open, compactor
+        world,
+        store,
+        disk,
+        run.config,
+        index,
+        resume,
+        world.stop,
+        lambda: member.error,
+        held_open,
+        compactor,
+        mend_store=member.replace_member,
     )
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
-    _exit_without(run.keeper_lock(index), world, keeper)
+    _exit_without(run.keeper_lock(index), held, world, keeper)
     member.start()
     try:
         world.run()
     finally:
         compactor.close()
         member.stop()
+    if keeper.incomplete:
+        print(
+            f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
+            "make room on its disk or put back what this log names, and start all the keepers together.",
+            file=sys.stderr,
+        )
+        sys.exit(INCOMPLETE)
 
 
-def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
-    """With its directory deleted, etcd would go on vouching for files that no longer exist."""
+def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:
+    """Ends the keeper once the file at its lock's path is not the one that it holds.
 
-    def look() -> bool:
-        with contextlib.suppress(OSError):  # a disk that only fails for a while has lost nothing
-            return lock.exists()
-        return True
+    With its directory deleted, etcd would go on vouching for files that no longer exist. One that was put in
+    its place is not this process's to write in.
+    """
 
-    def looked(there: bool) -> None:
-        if there:
-            return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world, keeper))
+    def look() -> os.stat_result | None:
+        try:
+            return lock.stat()
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except OSError:  # a disk that only fails for a while has lost nothing
+            return held
+
+    def looked(found: os.stat_result | None) -> None:
+        if found and os.path.samestat(found, held):
+            return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, held, world, keeper))
+        if found:
+            sys.exit(f"{lock.parent} was replaced under this keeper: start it again to use the new one.")
         # If the others' are gone too, the commit pointer keeps them all from beginning a new run.
         with contextlib.suppress(OSError):
             lock.parent.mkdir(mode=0o700, exist_ok=True)
-        replace_durably(lock.with_name(POINTER_FILE), memoryview(keeper.pointer.to_json()))
+        if not os.path.exists(note := lock.with_name(POINTER_FILE)):
+            replace_durably(note, memoryview(keeper.pointer.to_json()))
         sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
 
     world.in_thread(look, looked)

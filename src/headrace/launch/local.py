@@ -396,7 +396,7 @@ class LocalRun:
         return [child for name, child in self._supervisor.children.items() if name.startswith(role)]
 
     def _keeper_finished(self) -> bool:
-        return any(keeper.code == 0 for keeper in self._all("keeper"))
+        return any(keeper.finished for keeper in self._all("keeper"))
 
     def _follow(self, run: Run) -> None:
         """End the stream once the ranks have exited, and stop the run if it does not then end by itself."""

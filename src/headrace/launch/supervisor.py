@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from headrace.core.errors import INCOMPLETE
 from headrace.launch import parent_death
 
 TICK_S = 0.05
@@ -59,6 +60,11 @@ class Child:
 
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
+
+    @property
+    def finished(self) -> bool:
+        """It exited because its work was over. A keeper's is once the run has closed, whatever it lacks."""
+        return self.code == 0 or (self.is_role and self.code == INCOMPLETE)
 
     def failure(self) -> str:
         """How it last exited, if that was by itself and not with 0."""
@@ -184,7 +190,7 @@ class Supervisor:
         settled_s = ROLE_SETTLED_S if child.is_role and child.code != 2 else SETTLED_S
         child.strikes = 0 if by_signal or lived_s > settled_s else child.strikes + 1
         child.due_at = time.monotonic() + 0.1 * 2**child.strikes
-        child.done = child.code == 0
+        child.done = child.finished
         if not child.done and child.strikes >= STRIKES:
             child.done = True
             self.failure = self.failure or child.complaint()

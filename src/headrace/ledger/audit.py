@@ -122,6 +122,7 @@ def _rival_states(history: History) -> Iterator[str]:
 def _bad_commits(history: History) -> Iterator[str]:
     committed = restored_at = -1
     latest: Decision | None = None
+    last: Commit | None = None
     for entry in history.timeline():
         if isinstance(entry, Version):
             latest = entry.decision
@@ -134,11 +135,13 @@ def _bad_commits(history: History) -> Iterator[str]:
                     )
         elif isinstance(entry, Commit):
             version = entry.file.number
-            if version <= committed:
+            # A checkpoint that was lost may be saved again, as another file with the same state.
+            again = last and (version, entry.state) == (committed, last.state) and entry.file != last.file
+            if version <= committed and not again:
                 yield f"Checkpoint {version} was committed after checkpoint {committed}."
             elif latest is None or not restored_at <= version <= latest.version:
                 yield f"Checkpoint {version} is of a version that was undone, or not yet decided."
-            committed = version
+            committed, last = version, entry
         elif isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED and latest:
             saved = latest.version == committed or (latest.restores is not None and committed >= 0)
             if not saved:

@@ -166,9 +166,12 @@ def _covering(ranges: Iterable[Range | None]) -> Range | None:
     return (min(ends), max(ends)) if ends else None
 
 
-def compact_for_keeper(run: Run, keeper: int, pointer: CommitPointer) -> Generation:
-    """Leaves the new files, synced, in that keeper's archive directory."""
-    own, scratch = run.keeper_directory(keeper) / "archive", run.keeper_directory(keeper) / SCRATCH
+def compact_for_keeper(
+    run: Run, keeper: int, pointer: CommitPointer, directory: Path | None = None
+) -> Generation:
+    """Leaves the new files, synced, in that keeper's archive. `directory` is another way to its directory."""
+    directory = directory or run.keeper_directory(keeper)
+    own, scratch = directory / "archive", directory / SCRATCH
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir()
     try:
@@ -202,8 +205,10 @@ def main(directory: str, keeper: str) -> None:
     threading.Thread(target=_take_requests, args=(requests,), daemon=True).start()
     try:
         run = Run.open(directory)
+        # As in storage/disk.py, a directory that is moved to the keeper's path is never written in.
+        own = Path(f"/proc/self/fd/{os.open(run.keeper_directory(int(keeper)), os.O_RDONLY)}")
         while True:
-            generation = compact_for_keeper(run, int(keeper), CommitPointer.from_json(requests.get()))
+            generation = compact_for_keeper(run, int(keeper), CommitPointer.from_json(requests.get()), own)
             print(msgspec.json.encode(generation).decode(), flush=True)
     except (HeadraceError, OSError) as error:
         sys.exit(f"Cannot compact the ledger: {error}")

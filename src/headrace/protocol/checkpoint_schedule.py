@@ -72,6 +72,7 @@ class Outlook:
     frozen: bool  # no further update will be made
     final: bool  # the run closes once the current version is saved or, failing that, undone
     patient: bool  # and meanwhile may wait for a trainer that is only busy, as nobody is kept from training
+    missing: FileRef | None = None  # a checkpoint of which no keeper in reach has a good copy
 
 
 @dataclass(slots=True)
@@ -172,6 +173,9 @@ class CheckpointSchedule:
         self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
         self._suspects: list[int] = []  # the donors that the last failure was put down to
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
+        self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
+        self._can_save_again = False  # a trainer may still have its state
+        self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
@@ -190,6 +194,9 @@ class CheckpointSchedule:
             return False
         if pointer.decision is None or pointer.commit is None:
             return True
+        # I16: a run does not close on a checkpoint that is gone while a trainer can save it again.
+        if pointer.commit.file == self._missing and self._can_save_again:
+            return False
         return pointer.commit.file.number in (pointer.decision.version, pointer.decision.restores)
 
     @property
@@ -209,7 +216,10 @@ class CheckpointSchedule:
     def _newest_saved(self) -> int:
         """The latest version that a checkpoint has the state of."""
         restored_at, _ = self._commit_log.log_state.restore
-        return max(self._entered.file.number, restored_at) if self._entered else -1
+        if self._entered is None:
+            return -1
+        newest = max(self._entered.file.number, restored_at)
+        return newest - 1 if self._entered.file == self._missing else newest
 
     def step(self, event: ScheduleEvent, now: Instant) -> list[ScheduleEffect]:
         match event:
@@ -243,6 +253,8 @@ class CheckpointSchedule:
         awaited = final and outlook.patient and any(status.trainers > status.active for status in statuses)
         if donors or awaited or not (final or any(status.active or status.model for status in statuses)):
             self._replica_seen_at = now.awake
+        self._missing = outlook.missing if now.awake >= self._missing_from else None
+        self._can_save_again = bool(donors or awaited)
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
         committed = pointer.commit.file.number if pointer.commit else -1
         due = final or self._is_ruined(outlook) or now.monotonic >= self._due_at
@@ -345,6 +357,9 @@ class CheckpointSchedule:
         effects: list[ScheduleEffect] = [ReleaseDonors()]
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects
+        if snapshot.file == self._missing:  # the very file is back, so its commit stands
+            self._missing, self._missing_from = None, now.awake + transfer_time_s(snapshot.file.nbytes)
+            return [*effects, Notice(logging.WARNING, f"Checkpoint {snapshot.file.name} was saved again")]
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         self._entered = Commit(snapshot.file, snapshot.state, now.wall)

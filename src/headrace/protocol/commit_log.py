@@ -65,7 +65,15 @@ from headrace.protocol.commit_log_events import (
 from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.log_state import LogState
 from headrace.protocol.peers import Learn, PointerCopied
-from headrace.protocol.swap import POINTER_KEY, CompareAndSwap, Contents, SwapEnded, SwapTiming
+from headrace.protocol.swap import (
+    POINTER_KEY,
+    CompareAndSwap,
+    Contents,
+    SwapEnded,
+    SwapTiming,
+    checksums_of,
+    combined,
+)
 
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
@@ -128,6 +136,7 @@ class CommitLog:
         self._queued: list[Change | _Filing] = []
         self._in_swap: list[Change | _Filing] = []
         self._next_pointer, self._swap_began_at = self.pointer, now
+        self._checksums = checksums_of(keys)  # as the latest swap leaves etcd. If that fails, the term ends.
         self._timer_is_set = False
         versions = sorted(key for key in keys if key.startswith(VERSION_PREFIX))
         for key in versions:
@@ -314,6 +323,10 @@ class CommitLog:
                     pointer = _with_segment(pointer, change)
                     puts |= change.log_state
                     deletes += change.archived
+        for key in deletes:
+            self._checksums.pop(key, None)
+        self._checksums |= checksums_of(puts)
+        pointer = replace(pointer, others=combined(self._checksums))
         self._next_pointer, puts[POINTER_KEY] = pointer, msgpack.encode(pointer)
         return [CompareAndSwap(self._revision, puts, deletes)]
 

@@ -7,6 +7,8 @@
 
 It is always safe to try, because the swap that names a new leader fences the old one (I1). So the timers here
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
+
+Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 """
 
 import logging
@@ -16,10 +18,19 @@ from enum import Enum, auto
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from headrace.core.files import transfer_time_s
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.effects import Notice
 from headrace.protocol.peers import Advertise, Learn, Peers
-from headrace.protocol.swap import POINTER_KEY, CompareAndSwap, Contents, ReadStore, StoreRead, SwapEnded
+from headrace.protocol.swap import (
+    POINTER_KEY,
+    CompareAndSwap,
+    Contents,
+    ReadStore,
+    StoreRead,
+    SwapEnded,
+    checksum_of_others,
+)
 
 SILENCE_S = 0.22
 STAGGER_S = 0.08  # between standbys, so that they do not all try at once
@@ -32,7 +43,8 @@ UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
 JOINING_S = 1.0
 LINGER_S = 1.5  # after the run has closed, to tell everybody
-LONGEST_LINGER_S = 10.0
+LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
+TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
 FORGOTTEN = "etcd has forgotten part of this run: put back the keepers' latest etcd directories."
 
 
@@ -44,6 +56,8 @@ class KeeperTicked:
     resigned: bool  # our term has ended by itself
     deaf: bool  # we lead, and have heard from no stager with a trainer for a while
     caught_up: bool  # our disk has the latest checkpoint and the whole ledger
+    progress: int = 0  # grows for as long as it gets on with that
+    member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
 
 
 @dataclass(slots=True)
@@ -72,6 +86,8 @@ class StepDown:
 class ExitKeeper:
     """The run is over."""
 
+    whole: bool  # our copy of it is
+
 
 ElectionEffect = ReadStore | CompareAndSwap | Learn | Advertise | Lead | StepDown | ExitKeeper | Notice
 
@@ -97,6 +113,8 @@ class Election:
         self._bid, self._keys = CommitPointer(), dict[str, bytes]()
         self._seen_open = self._term_reopens = False
         self._open_at = now  # when the run was last known to be open, or about to be
+        self._lacked_at = now  # when our copy was last not whole
+        self._progress, self._progress_at = 0, now  # of all keepers' copies
 
     def step(self, event: ElectionEvent, now: float) -> list[ElectionEffect]:
         match self.phase, event:
@@ -124,24 +142,38 @@ class Election:
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
-        effects.append(self._advertise(tick.deaf))
+        whole = not is_open and tick.caught_up and tick.member_is_sound
+        effects.append(self._advertise(tick.deaf, whole, tick.progress))
         if self.phase is ElectionPhase.STANDING_BY and self._is_time_to_read(now):
             self.phase, self._read_at = ElectionPhase.READING, now
             self._known, self._heard_at = peers.pointer, peers.leader_heard_at
             effects.append(ReadStore(""))
         if resuming or is_open:
             self._open_at = now
-        if now - self._open_at > (LINGER_S if peers.confirmed and tick.caught_up else LONGEST_LINGER_S):
-            effects.append(ExitKeeper())
+        if not whole:
+            self._lacked_at = now
+        if (progress := tick.progress + peers.progress) > self._progress:
+            self._progress, self._progress_at = progress, now
+        if self._is_time_to_exit(now):
+            effects.append(ExitKeeper(tick.caught_up))
         return effects
+
+    def _is_time_to_exit(self, now: float) -> bool:
+        peers = self._peers
+        if now - self._lacked_at > TELL_S and not peers.any_lacking(since=now - LONGEST_LINGER_S):
+            return now - self._open_at > (LINGER_S if peers.confirmed else LONGEST_LINGER_S)
+        # Reading a checkpoint through shows no progress until it is done.
+        nbytes = peers.pointer.commit.file.nbytes if peers.pointer.commit else 0
+        patience_s = LONGEST_LINGER_S + transfer_time_s(nbytes) - transfer_time_s(0)
+        return now - max(self._open_at, self._progress_at) > patience_s
 
     def _is_resuming(self, now: float) -> bool:
         """One keeper that was told to resume is enough, but only until the run has been seen open."""
         return not self._seen_open and (self._told_to_resume or self._peers.any_resuming(now))
 
-    def _advertise(self, deaf: bool) -> Advertise:
+    def _advertise(self, deaf: bool, whole: bool = False, progress: int = 0) -> Advertise:
         leads = self.phase is ElectionPhase.LEADING
-        return Advertise(leads, leads and deaf, self._told_to_resume and not self._seen_open)
+        return Advertise(leads, leads and deaf, self._told_to_resume and not self._seen_open, whole, progress)
 
     def _is_time_to_read(self, now: float) -> bool:
         peers = self._peers
@@ -176,6 +208,7 @@ class Election:
             return [Learn(pointer)]
         self.phase = ElectionPhase.SWAPPING
         self._bid = replace(pointer, serial=pointer.serial + 1, term=pointer.term + 1, keeper=peers.index)
+        self._bid = replace(self._bid, others=checksum_of_others(keys))
         puts = {POINTER_KEY: msgpack.encode(self._bid)}
         self._keys = keys | puts
         return [Learn(pointer), CompareAndSwap(revision, puts, [])]

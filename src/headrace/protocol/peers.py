@@ -49,6 +49,8 @@ class Advertise:
     leads: bool = False
     deaf: bool = False
     resume: bool = False
+    whole: bool = False
+    progress: int = 0
 
 
 @dataclass(slots=True)
@@ -110,6 +112,7 @@ class Peers:
         self.longest_delay_s = 0.0  # that the network has lately added to any keeper's heartbeat
         self._own = Advertise()
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
+        self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
         self._awaited: int | None = None  # the segment of the latest `CopiesWanted`, until it is answered
         self._noting = False  # one note is written at a time
         self._notes_s: deque[float] = deque(maxlen=9)
@@ -127,9 +130,20 @@ class Peers:
         """Whether another keeper was told to open a closed run."""
         return any(self._heard[keeper][0].resume for keeper in self.fresh(now))
 
+    def any_lacking(self, since: float) -> bool:
+        """Whether another keeper has been heard from since then, and last said that its copy is not whole."""
+        return any(at > since and not heartbeat.whole for heartbeat, at in self._heard.values())
+
+    @property
+    def progress(self) -> int:
+        """Grows for as long as any other keeper gets on with its copy."""
+        return sum(self._progress.values())
+
     def heartbeat(self, sent_at: float) -> Heartbeat:
         own, noted = self._own, _last_segment(self.noted)
-        return Heartbeat(self.index, own.leads, self.pointer, noted, own.deaf, own.resume, sent_at)
+        return Heartbeat(
+            self.index, own.leads, self.pointer, noted, own.deaf, own.resume, sent_at, own.whole, own.progress
+        )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
@@ -163,6 +177,7 @@ class Peers:
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
                 self.longest_delay_s = max(self.longest_delay_s, delay_s)
         self._heard[heartbeat.keeper] = heartbeat, now
+        self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []
         if heartbeat.pointer.serial >= self.pointer.serial:
             effects = self._learn(heartbeat.pointer, confirmed=heartbeat.leads)
@@ -174,8 +189,9 @@ class Peers:
         return effects
 
     def _learn(self, pointer: CommitPointer, confirmed: bool) -> list[PeersEffect]:
-        self.confirmed |= confirmed
-        if pointer.serial <= self.pointer.serial:
+        first, self.confirmed = confirmed and not self.confirmed, self.confirmed or confirmed
+        # The first that is confirmed takes the place of a disk's copy of it.
+        if pointer.serial < self.pointer.serial or (pointer.serial == self.pointer.serial and not first):
             return []
         if pointer.term > self.pointer.term:
             self.leader_heard_at, self.longest_gap_s, self.leader_is_deaf = float("-inf"), 0.0, False

@@ -8,8 +8,11 @@ pointer itself says whether an earlier copy got in.
 """
 
 from collections import deque
+from collections.abc import Mapping
 from dataclasses import dataclass
 from statistics import median
+
+from headrace.core.columns import checksum
 
 POINTER_KEY = "head"
 GIVE_UP_AFTER_S = 3.0
@@ -19,6 +22,20 @@ REMEMBERED = 9
 
 # The revision at which POINTER_KEY last changed (0 if never), and keys.
 Contents = tuple[int, dict[str, bytes]]
+
+
+def checksums_of(keys: Mapping[str, bytes]) -> dict[str, int]:
+    """Of each key but the commit pointer, with its value."""
+    return {key: checksum(key.encode(), b"\0", value) for key, value in keys.items() if key != POINTER_KEY}
+
+
+def combined(checksums: Mapping[str, int]) -> int:
+    return sum(checksums.values()) % 2**64
+
+
+def checksum_of_others(keys: Mapping[str, bytes]) -> int:
+    """The commit pointer carries this, so a key that is damaged, missing or old shows at the next read."""
+    return combined(checksums_of(keys))
 
 
 # Events.

@@ -29,6 +29,9 @@ from headrace.storage.interfaces import Disk, PeerView
 
 RETRY_S = 0.1
 
+# The bytes; whether every keeper has said that it has none; and whether they are on our disk.
+ReadDone = Callable[[Bytes | None, bool, bool], None]
+
 
 class BlobStore:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
@@ -46,29 +49,34 @@ class BlobStore:
 
         With None comes whether every keeper has said that it has no good copy.
         """
+        self._read(file, lambda data, denied, stored: done(data, denied))
+
+    def keep(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
+        """As `get`, but None also if a peer's copy could not be written on our disk."""
+        self._read(file, lambda data, denied, stored: done(data if stored else None, denied))
+
+    def _read(self, file: FileRef, done: ReadDone) -> None:
         untried = list(self._peers.fresh().values())
 
         def read(data: Bytes | None) -> None:
             if data is None:
                 self._fetch(file, done, untried, denials=1)
             else:
-                done(data, False)
+                done(data, False, True)
 
         self._disk.read(file, read)
 
-    def _fetch(
-        self, file: FileRef, done: Callable[[Bytes | None, bool], None], untried: list[str], denials: int
-    ) -> None:
+    def _fetch(self, file: FileRef, done: ReadDone, untried: list[str], denials: int) -> None:
         def downloaded(data: Bytes | None, denied: bool) -> None:
             if data is None:
                 self._fetch(file, done, untried, denials + denied)
             else:
-                self._disk.write(file, data, lambda ok: done(data, False))
+                self._disk.write(file, data, lambda stored: done(data, False, stored))
 
         if untried:
             Download(self._host, untried.pop(), file, downloaded)
         else:
-            done(None, denials > len(self._peers.others))
+            done(None, denials > len(self._peers.others), False)
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
         link.receiver = FileServer(self._host, self._disk)
@@ -182,6 +190,8 @@ class CheckpointFiles:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
         self._host, self._disk, self._peers = host, disk, peers
         self._collection: CheckpointCopy | None = None
+        self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
+        self.progress = 0  # grows whenever such a copy gets further than any before it
 
     def is_collecting(self, file: FileRef) -> bool:
         return self._collection is not None and self._collection.file == file and not self._collection.ended
@@ -211,24 +221,33 @@ class CheckpointFiles:
 
         `done` hears whether a good one was read, and if not, whether every keeper has said that it has none.
         """
+        self.keep(file, lambda found, denied, stored: done(found, denied))
+
+    def keep(self, file: FileRef, done: Callable[[bool, bool, bool], None]) -> None:
+        """As `find`, and `done` also hears whether a good copy is now on our disk."""
         untried = list(self._peers.fresh().values())
-        self._disk.verify(file, lambda good: done(True, False) if good else self._ask(file, done, untried, 1))
+        self._disk.verify(
+            file, lambda good: done(True, False, True) if good else self._ask(file, done, untried, 1)
+        )
 
     def _ask(
-        self, file: FileRef, done: Callable[[bool, bool], None], untried: list[str], denials: int
+        self, file: FileRef, done: Callable[[bool, bool, bool], None], untried: list[str], denials: int
     ) -> None:
         def copied(outcome: Outcome, synced: bool) -> None:
             if outcome == "whole":
-                done(True, False)
+                done(True, False, synced)
             else:
                 self._ask(file, done, untried, denials + (outcome == "denied"))
 
         if untried:
-            CheckpointCopy(self._host, self._disk, file, copied).start(
-                [(untried.pop(), 0)], only_to_store=False
-            )
+            copy = CheckpointCopy(self._host, self._disk, file, copied, partial(self._on_written, file))
+            copy.start([(untried.pop(), 0)], only_to_store=False)
         else:
-            done(False, denials > len(self._peers.others))
+            done(False, denials > len(self._peers.others), False)
+
+    def _on_written(self, file: FileRef, nbytes: int) -> None:
+        if file != self._furthest[0] or nbytes > self._furthest[1]:
+            self._furthest, self.progress = (file, nbytes), self.progress + 1
 
     def serve(self, link: Link, message: Collect | WantChunk, payload: Bytes) -> None:
         if message.file.kind != "checkpoint" or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
@@ -248,9 +267,17 @@ def _answer(link: Link, file: FileRef, synced: bool) -> None:
 class CheckpointCopy:
     """One file on its way from its sources to our disk."""
 
-    def __init__(self, host: Host, disk: Disk, file: FileRef, done: Callable[[Outcome, bool], None]) -> None:
+    def __init__(
+        self,
+        host: Host,
+        disk: Disk,
+        file: FileRef,
+        done: Callable[[Outcome, bool], None],
+        on_written: Callable[[int], None] = lambda nbytes: None,
+    ) -> None:
         """`done` hears how the reading went, and whether the file is synced here."""
         self._host, self._disk, self.file = host, disk, file
+        self._on_written, self._written_bytes = on_written, 0
         self._done: Callable[[Outcome, bool], None] | None = done
         self._fetch: Fetch | None = None
 
@@ -286,9 +313,12 @@ class CheckpointCopy:
             done(outcome, synced)
 
     def _take(self, chunk: Bytes) -> None:
-        self._writer.add(chunk, self._written)
+        self._writer.add(chunk, partial(self._written, len(chunk)))
 
-    def _written(self, ok: bool) -> None:
+    def _written(self, nbytes: int, ok: bool) -> None:
+        if ok:
+            self._written_bytes += nbytes
+            self._on_written(self._written_bytes)
         if self._fetch and not ok and self._only_to_store:
             self.fail()
         elif self._fetch:

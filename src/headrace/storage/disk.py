@@ -3,15 +3,21 @@
 A file is written under a temporary name, synced, renamed, and its directory synced, so it is there whole
 or not at all. The work is done on threads, in queues: each keeps its order, and none waits for another,
 so a segment never queues behind a checkpoint, nor a write behind a read.
+
+A copy that does not match its name is never served, and never destroyed: it may be the last, or a good one
+that somebody is still copying in. It stays where it is until a good copy or a later file takes its place, and
+is then set aside in damaged/.
+
+The directory is reached through a descriptor, so one that is moved to its path meanwhile is never touched.
 """
 
 import contextlib
-import errno
 import itertools
 import logging
 import os
 import re
 import time
+import weakref
 from collections import defaultdict, deque
 from collections.abc import Callable
 from pathlib import Path
@@ -21,6 +27,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.columns import Bytes, checksum
 from headrace.core.records import CommitPointer, FileRef
 from headrace.storage.interfaces import LedgerKind, Mark
@@ -33,6 +40,8 @@ Kind = Literal["segment", "checkpoint", "archive"]
 KINDS: tuple[Kind, ...] = ("segment", "checkpoint", "archive")
 NAME = re.compile(r"([0-9]{10,20})-([0-9a-f]{16})")
 TEMPORARY = ".partial"
+SET_ASIDE = "damaged"
+MOST_SET_ASIDE, MOST_SET_ASIDE_BYTES = 16, 256 << 20  # the latest stays, whatever its size
 CHUNK_BYTES = 4 << 20
 MAX_QUEUED_BYTES = 512 << 20  # for each kind; a larger file is taken only when none is waiting
 
@@ -56,9 +65,47 @@ class JobQueue:
         done(result)
 
 
+class DamagedFiles:
+    """The copies that were found damaged, and are still in place. Its methods run on the queues' threads."""
+
+    def __init__(self, aside: Path) -> None:
+        self._aside, self._paths = aside, set[Path]()
+
+    def __contains__(self, path: Path) -> bool:
+        return path in self._paths
+
+    def clear(self, path: Path) -> None:
+        self._paths.discard(path)
+
+    def look_again(self, path: Path, file: FileRef) -> bool:
+        """Call it in the writers' queue, as a good copy may have just arrived. Whether any copy is there."""
+        if not os.path.lexists(path):
+            self.clear(path)
+            return False
+        # A caller may have asked with a wrong size, which says nothing against the copy.
+        if path not in self and not _has_digest(path, file.digest):
+            log.error("%s is damaged or incomplete, and will not be used as it is", os.path.realpath(path))
+            self._paths.add(path)
+        return True
+
+    def set_aside(self, path: Path) -> None:
+        """Only if it is damaged. The oldest that were set aside make room."""
+        if path not in self:
+            return
+        self.clear(path)
+        _remake_directory(self._aside)
+        with contextlib.suppress(OSError):
+            path.replace(self._aside / f"{time.time_ns()}-{path.parent.name}-{path.name}")
+            nbytes = 0
+            for count, kept in enumerate(sorted(self._aside.iterdir(), reverse=True)):
+                nbytes += kept.stat().st_size
+                if count and (count >= MOST_SET_ASIDE or nbytes > MOST_SET_ASIDE_BYTES):
+                    _unlink(kept)
+
+
 class FileDisk:
     def __init__(self, directory: Path, host: RealHost) -> None:
-        self._directory, self._host = directory, host
+        self._host = host
         self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
@@ -71,6 +118,10 @@ class FileDisk:
         # A keeper that was killed between a rename and its sync left a file that is not durable yet.
         for made in (*(directory / kind for kind in KINDS), directory, directory.parent):
             _sync_directory(made)
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        weakref.finalize(self, os.close, descriptor).atexit = False  # threads may outlast the loop
+        self._directory = Path(f"/proc/self/fd/{descriptor}")
+        self._damaged = DamagedFiles(self._directory / SET_ASIDE)
         # Segments are only ever asked for by name. A list of them would grow for as long as the run lasts.
         self._checkpoints = {self._path(file): file for file in list_files(directory, "checkpoint")}
         self._noted = read_pointer(directory)
@@ -91,61 +142,41 @@ class FileDisk:
             self._host.after(0, lambda: done(False))
             return
         self._queued_bytes[file.kind] += data.nbytes
-        self._queues[file.kind].add(lambda: _store(path, file, data), written)
+        self._queues[file.kind].add(lambda: _store(path, file, data, self._damaged), written)
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
-        path = self._path(file)
-
         def loaded(data: Bytes | None) -> None:
-            if data is not None:
-                done(data)
-            else:  # look again in the writers' queue, lest a good copy that has just arrived be discarded
-                self._queues[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
+            self._on_read(file, data is not None, lambda: done(data))
 
-        def checked(gone: bool) -> None:
-            if gone:
-                self._checkpoints.pop(path, None)
-            done(None)
-
-        self._queues[f"read {file.kind}"].add(lambda: _load(path, file), loaded)
+        self._queues[f"read {file.kind}"].add(lambda: _load(self._path(file), file), loaded)
 
     def begin(self, file: FileRef) -> "FileWriter":
-        path = self._path(file)
-        return FileWriter(path, file, self._queues[file.kind], lambda: self._checkpoints.update({path: file}))
+        path, queue = self._path(file), self._queues[file.kind]
+        return FileWriter(path, file, queue, self._damaged, lambda: self._checkpoints.update({path: file}))
 
     def verify(self, file: FileRef, done: Callable[[bool], None]) -> None:
-        path = self._path(file)
-
         def looked(good: bool) -> None:
-            if good:
-                done(True)
-            else:  # as in `read`
-                self._queues[file.kind].add(lambda: _discard_if_damaged(path, file), checked)
+            self._on_read(file, good, lambda: done(good))
 
-        def checked(gone: bool) -> None:
-            if gone:
-                self._checkpoints.pop(path, None)
-            done(False)
-
-        self._queues[f"read {file.kind}"].add(lambda: _is_good(path, file), looked)
+        self._queues[f"read {file.kind}"].add(lambda: _is_good(self._path(file), file), looked)
 
     def read_chunk(
         self, file: FileRef, offset: int, nbytes: int, done: Callable[[Bytes | None], None]
     ) -> None:
-        self._queues["read chunks"].add(lambda: _load_chunk(self._path(file), offset, nbytes), done)
+        path, damaged = self._path(file), self._damaged
+        self._queues["read chunks"].add(
+            lambda: None if path in damaged else _load_chunk(path, offset, nbytes), done
+        )
 
     def remove(self, file: FileRef) -> None:
         path = self._path(file)
 
         def unlink() -> None:
-            with contextlib.suppress(OSError):
-                # A truncated copy is listed with its own size, and may have been repaired since.
-                if path.stat().st_size == file.nbytes:
-                    path.unlink()
+            self._damaged.set_aside(path)
+            _unlink(path)
 
         def forget(_: None) -> None:
-            if self._checkpoints.get(path) == file:
-                del self._checkpoints[path]
+            self._checkpoints.pop(path, None)
 
         forget(None)
         self._queues[file.kind].add(unlink, forget)  # again, in case a write of it was still queued
@@ -163,17 +194,36 @@ class FileDisk:
         self._queues["listing"].add(lambda: list_files(self._directory, kind), done)
 
     def prune(self, kind: LedgerKind, below: int, keep: list[FileRef]) -> None:
-        self._queues["listing"].add(lambda: _prune(self._directory / kind, below, keep), lambda _: None)
+        self._queues["listing"].add(
+            lambda: _prune(self._directory / kind, below, keep, self._damaged), lambda _: None
+        )
 
     def mark(self, mark: Mark, done: Callable[[bool], None]) -> None:
-        content = memoryview(msgspec.json.encode(mark))
+        content = memoryview(seal_json(msgspec.json.encode({"mark": mark})))
         self._host.in_thread(lambda: replace_durably(self._directory / MARK_FILE, content), done)
 
     def marked(self) -> Mark:
         try:
-            return msgspec.json.decode((self._directory / MARK_FILE).read_bytes(), type=Mark)
-        except (OSError, ValueError, msgspec.MsgspecError):
+            content = unseal_json((self._directory / MARK_FILE).read_bytes())
+            return msgspec.json.decode(content, type=dict[str, Mark])["mark"]
+        except (OSError, ValueError, KeyError, msgspec.MsgspecError):
             return Mark()
+
+    def _on_read(self, file: FileRef, good: bool, done: Callable[[], None]) -> None:
+        path = self._path(file)
+
+        def looked(there: bool) -> None:
+            if there and file.kind == "checkpoint":  # somebody may have put it there by hand
+                self._checkpoints[path] = file
+            else:
+                self._checkpoints.pop(path, None)
+            done()
+
+        if good:
+            self._damaged.clear(path)
+            looked(True)
+        else:
+            self._queues[file.kind].add(lambda: self._damaged.look_again(path, file), looked)
 
     def _write_note(self) -> None:
         if self._noting or not self._next_note:
@@ -198,7 +248,10 @@ class FileWriter:
 
     _numbers = itertools.count()  # two writers may be at work on one file
 
-    def __init__(self, path: Path, file: FileRef, queue: JobQueue, on_stored: Callable[[], None]) -> None:
+    def __init__(
+        self, path: Path, file: FileRef, queue: JobQueue, damaged: DamagedFiles, on_stored: Callable[[], None]
+    ) -> None:
+        self._damaged = damaged
         self._path, self._file, self._queue, self._on_stored = path, file, queue, on_stored
         self._temporary = path.with_name(f"{path.name}.{next(self._numbers)}{TEMPORARY}")
         self._stream: BinaryIO | None = None
@@ -223,7 +276,7 @@ class FileWriter:
             if not self._failed:
                 work(*arguments)
         except OSError as error:
-            log.error("Cannot write %s: %s", self._path, error.strerror)
+            log.error("Cannot write %s: %s", os.path.realpath(self._path), error.strerror)
             self._discard()
         return not self._failed
 
@@ -245,6 +298,7 @@ class FileWriter:
             return self._discard()
         os.fsync(self._stream)
         self._stream.close()
+        self._damaged.set_aside(self._path)
         self._temporary.replace(self._path)
         _sync_directory(self._path.parent)
 
@@ -267,10 +321,11 @@ def list_files(directory: Path, kind: Kind) -> list[FileRef]:
     return sorted(files, key=lambda file: (file.number, file.digest))
 
 
-def _prune(directory: Path, below: int, keep: list[FileRef]) -> None:
+def _prune(directory: Path, below: int, keep: list[FileRef], damaged: DamagedFiles) -> None:
     with contextlib.suppress(OSError):
         for name in set(os.listdir(directory)).difference(file.name for file in keep):
             if (match := NAME.fullmatch(name)) and int(match[1]) < below:
+                damaged.set_aside(directory / name)
                 _unlink(directory / name)
 
 
@@ -285,9 +340,12 @@ def _matches(file: FileRef, data: Bytes) -> bool:
     return data.nbytes == file.nbytes and checksum(data) == file.digest
 
 
-def _store(path: Path, file: FileRef, data: Bytes) -> bool:
+def _store(path: Path, file: FileRef, data: Bytes, damaged: DamagedFiles) -> bool:
+    if not _matches(file, data):
+        return False
     _remake_directory(path.parent)
-    return _matches(file, data) and replace_durably(path, data.data)
+    damaged.set_aside(path)
+    return replace_durably(path, data.data)
 
 
 def _remake_directory(directory: Path) -> None:
@@ -321,23 +379,18 @@ def _checksum_of(path: Path) -> int:
     return running.intdigest()
 
 
+def _has_digest(path: Path, digest: int) -> bool:
+    try:
+        return _checksum_of(path) == digest
+    except OSError:
+        return False
+
+
 def _is_good(path: Path, file: FileRef) -> bool:
     try:
         return path.stat().st_size == file.nbytes and _checksum_of(path) == file.digest
     except OSError:
         return False
-
-
-def _discard_if_damaged(path: Path, file: FileRef) -> bool:
-    """Whether there is no usable copy now. One that merely could not be read stays on the disk."""
-    try:
-        if _checksum_of(path) == file.digest:
-            return False
-    except OSError as error:
-        return error.errno in (errno.ENOENT, errno.EIO)
-    log.error("%s is damaged, and was discarded", path)
-    _unlink(path)
-    return True
 
 
 def replace_durably(path: Path, content: memoryview) -> bool:
@@ -353,7 +406,7 @@ def replace_durably(path: Path, content: memoryview) -> bool:
         temporary.replace(path)
         _sync_directory(path.parent)
     except OSError as error:
-        log.error("Cannot write %s: %s", path, error.strerror)
+        log.error("Cannot write %s: %s", os.path.realpath(path), error.strerror)
         _unlink(temporary)
         return False
     return True

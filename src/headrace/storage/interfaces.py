@@ -16,12 +16,15 @@ class Mark(NamedTuple):
 
     whole_to: int = 0  # it had a good copy of every segment that keepers keep, up to this one
     scrub_next: FileRef | None = None
+    archive_to: int = 0  # and of every file of the archive, up to this generation
 
 
 class ConsensusStore(Protocol):
     """etcd. Every call ends within a few seconds, with None if there was no answer."""
 
-    leader: int | None  # the keeper whose member leads, as far as is known
+    @property
+    def leader(self) -> int | None:
+        """The keeper whose member leads, as far as is known."""
 
     def read(self, prefix: str, done: Callable[[Contents | None], None]) -> None:
         """One linearizable view of the keys with this prefix, which is "" or POINTER_KEY."""
@@ -34,6 +37,22 @@ class ConsensusStore(Protocol):
         Gives the new revision; 0 if POINTER_KEY had moved on; None if it may or may not have happened,
         or may yet.
         """
+
+
+class StoreMembers(ConsensusStore, Protocol):
+    """etcd as its members answer, unchecked. They have their keepers' indices."""
+
+    count: int
+
+    @property
+    def current(self) -> int:
+        """The member that `read` and `swap` go to."""
+
+    def prefer(self, member: int) -> None:
+        """Make it the current one, for as long as it answers."""
+
+    def read_from(self, member: int, done: Callable[[Contents | None], None]) -> None:
+        """As `read`, of all keys."""
 
 
 class ChunkWriter(Protocol):
@@ -58,7 +77,7 @@ class Disk(Protocol):
         """False if the data does not match the digest, or the disk fails."""
 
     def read(self, file: FileRef, done: Callable[[Bytes | None], None]) -> None:
-        """None if it is missing or does not match its digest; a damaged copy leaves `files`."""
+        """None if it is missing or does not match its digest. A damaged copy is left where it is."""
 
     def begin(self, file: FileRef) -> ChunkWriter:
         """This and the next two are for checkpoints, which are too large to hold."""
@@ -106,6 +125,10 @@ class PeerView(Protocol):
     @property
     def noted(self) -> CommitPointer:
         """The one on our own disk."""
+
+    @property
+    def confirmed(self) -> bool:
+        """Whether a pointer has come from etcd or from a leader, and not only from a disk."""
 
     def fresh(self) -> dict[int, str]:
         """The addresses of the others that have been heard from lately."""

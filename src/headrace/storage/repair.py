@@ -5,8 +5,9 @@ file of the archive that it lacks. So a keeper with an old or empty disk catches
 that missed a single file. A durable *mark* says how far the chain was whole, so that a restart reads only
 what came after. Damage behind the mark is found by the scrubber.
 
-A keeper deletes segments and replaced files only once the commit pointer on its own disk names an archive
-that replaces them, and it holds all of that archive. Whoever had a copy of a record therefore still has one.
+A keeper deletes a file only once it has read a good copy of what replaces it on its own disk, the commit
+pointer there names that, and etcd or a leader has confirmed the pointer. Whoever had a checkpoint, or a copy
+of a record, therefore still has one.
 """
 
 import bisect
@@ -36,48 +37,70 @@ class CheckpointRepair:
 
     def __init__(self, host: Host, disk: Disk, peers: PeerView, blobs: BlobStore) -> None:
         self._host, self._disk, self._peers, self._blobs = host, disk, peers, blobs
-        self.ruined: FileRef | None = None  # the latest checkpoint, if no keeper has a good copy
+        self.missing: FileRef | None = None  # the latest checkpoint, if no keeper in reach has a good copy
+        self.ruined: FileRef | None = None  # likewise, if every keeper has said so
+        self._held: FileRef | None = None  # the checkpoint that was last read, if our copy was good
+        self._looked: tuple[FileRef | None, float] = None, 0.0  # the last that was looked for, and from when
+        self._refused: FileRef | None = None  # by our disk, so that it is not fetched again at once
         self._scrubbing = False
-        self._scrubbed: FileRef | None = None
         self._scrub_at = 0.0
         self._tick()
 
     @property
     def caught_up(self) -> bool:
-        pointer = self._peers.noted
-        return self._scrubbed == (pointer.commit and pointer.commit.file)
+        commit = self._peers.pointer.commit
+        return self._held == (commit and commit.file)
+
+    def has_looked(self, since: float) -> bool:
+        """Whether the latest checkpoint has been looked for since then. If not, that is begun now."""
+        commit, (file, began) = self._peers.pointer.commit, self._looked
+        if commit is None or (file == commit.file and began >= since):
+            return True
+        self._scrub(commit.file)
+        return False
 
     def _tick(self) -> None:
         self._host.after(CHECKPOINT_TICK_S, self._tick)
-        pointer = self._peers.pointer
-        due = self._host.now() > self._scrub_at
-        if pointer.commit and not self._scrubbing and (due or pointer.commit.file != self._scrubbed):
-            self._scrub(pointer.commit.file)
+        commit = self._peers.pointer.commit
+        if commit and (self._host.now() > self._scrub_at or commit.file not in (self._held, self._refused)):
+            self._scrub(commit.file)
+        self._remove_old_checkpoints()
 
     def _scrub(self, file: FileRef) -> None:
-        def checked(found: bool, denied: bool) -> None:
-            self._scrubbing = False
+        began = self._host.now()
+
+        def checked(found: bool, denied: bool, stored: bool) -> None:
+            self._scrubbing, self._looked, self._held = False, (file, began), file if stored else None
             # A later commit may have come while we looked, and keepers then delete the earlier checkpoint.
             latest = self._peers.pointer.commit
             missing = not found and latest is not None and latest.file == file
             if missing and denied and self.ruined != file:
                 log.error("No keeper has a good copy of checkpoint %s", file.name)
+            self.missing = file if missing else None
             self.ruined = file if missing and (denied or self.ruined == file) else None
-            if found:
-                self._scrubbed = file
-                self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
+            self._scrub_at = self._host.now() + max(SCRUB_S, file.nbytes / SCRUB_BYTES_PER_S)
+            self._refused = file if found and not stored else None
             self._remove_old_checkpoints()
 
-        if not self._blobs.checkpoints.is_collecting(file):
+        if not self._scrubbing and not self._blobs.checkpoints.is_collecting(file):
             self._scrubbing = True
-            self._blobs.checkpoints.find(file, checked)
+            self._blobs.checkpoints.keep(file, checked)
 
     def _remove_old_checkpoints(self) -> None:
-        """Only those behind the commit pointer on our own disk: a later one may be about to be committed."""
-        if commit := self._peers.noted.commit:
-            for file in self._disk.checkpoints():
-                if file.number <= commit.file.number and file != commit.file:
-                    self._disk.remove(file)
+        """Those behind a good copy of a commit, and behind the commit pointer on our own disk.
+
+        A later one may be about to be committed.
+        """
+        held, noted = self._held, self._peers.noted.commit
+        if held is None or noted is None or not self._peers.confirmed:
+            return
+        for file in self._disk.checkpoints():
+            # By name, since a copy that was cut short is listed with its own size.
+            if file.number <= min(held.number, noted.file.number) and file.name not in (
+                held.name,
+                noted.file.name,
+            ):
+                self._disk.remove(file)
 
 
 # The ledger.
@@ -100,22 +123,45 @@ class LedgerRepair:
         self._to_check: list[FileRef] = []
         self._archive: ArchiveRef | None = None  # the latest whose manifest has been read
         self._files: list[FileRef] = []  # of that archive
-        self._found_at_start: set[FileRef] = set()  # of the archive, by name and size
+        self._found_at_start: set[FileRef] = set()  # of the archive and behind the mark, by name and size
         self._lacking: dict[FileRef, None] = {}  # those of `_files` that are to be fetched, in turn
         self._swept: ArchiveRef | None = None  # the last for which deleting has been set in motion
         self._reported: set[FileRef] = set()  # as being on no keeper
+        self._found_damage = False  # which stays in place, so the mark must tell a restart of it at once
         self._walking = self._fetching = self._sweeping = self._marking = False
         self._mark, self._marked_at, self._unmarked_bytes = disk.marked(), host.now(), 0
         self._scrubber = Scrubber(host, blobs, settings, self._mark.scrub_next, self._on_damage)
         self._started, self._next_manifest_at = False, 0.0
+        self._listings = 0  # that `check_again` is waiting for
+        self.progress = 0  # grows with each file that was lacking or unchecked, and is now good
         disk.listing("segment", self._trust_mark)
 
     @property
     def caught_up(self) -> bool:
-        pointer = self._peers.noted
+        pointer = self._peers.pointer
         whole = not pointer.segment or self._whole_to(pointer.first_segment) >= pointer.segment.number
-        archived = self._archive == self._peers.pointer.archive and not self._lacking
-        return self._started and whole and archived and self._scrubber.has_made_a_start
+        archived = self._archive == pointer.archive and not self._lacking
+        return self._started and whole and archived and not self._listings and self._scrubber.has_made_a_start
+
+    def check_again(self) -> None:
+        """As at a start: see that no file has gone, and have the scrubber read a part."""
+        good, files = self._good.copy(), self._files
+
+        def listed_segments(present: list[FileRef]) -> None:
+            self._listings -= 1
+            gone = good - BitMap(file.number for file in present)
+            if gone and gone.max() >= self._peers.pointer.first_segment:
+                self._good = BitMap()  # only the chain has their names
+
+        def listed_archive(present: list[FileRef]) -> None:
+            self._listings -= 1
+            gone = set(files).difference(present)
+            self._lacking |= dict.fromkeys(file for file in self._files if file in gone)
+
+        self._listings += 2
+        self._disk.listing("segment", listed_segments)
+        self._disk.listing("archive", listed_archive)
+        self._scrubber.start_again()
 
     def _trust_mark(self, segments: list[FileRef]) -> None:
         """Only if no segment has gone from behind it. Otherwise the chain is walked to its start."""
@@ -127,7 +173,8 @@ class LedgerRepair:
         self._disk.listing("archive", self._start)
 
     def _start(self, archived: list[FileRef]) -> None:
-        self._found_at_start, self._started = set(archived), True
+        self._found_at_start = {file for file in archived if file.number <= self._mark.archive_to}
+        self._started = True
         self._tick()
 
     def _tick(self) -> None:
@@ -151,12 +198,13 @@ class LedgerRepair:
         self._walking = bool(self._to_check)
         if self._walking:
             file = self._to_check[-1]
-            self._blobs.get(file, lambda data, denied: self._on_segment(file, data, denied))
+            self._blobs.keep(file, lambda data, denied: self._on_segment(file, data, denied))
 
     def _on_segment(self, file: FileRef, data: Bytes | None, denied: bool) -> None:
         self._walking = False
         if data is not None:
             self._good.add(file.number)
+            self.progress += 1
             self._unmarked_bytes += file.nbytes
             if previous := previous_segment(data.data):
                 self._to_check.append(previous)
@@ -179,6 +227,7 @@ class LedgerRepair:
             wanted = file in self._lacking
             self._lacking.pop(file, None)
             if data is not None:
+                self.progress += 1
                 if latest and file == latest.manifest and latest != self._archive:
                     self._take_manifest(latest, msgspec.msgpack.decode(data.data, type=Manifest))
                 return self._fetch()
@@ -188,7 +237,7 @@ class LedgerRepair:
                 self._report(file)
 
         self._fetching = True
-        self._blobs.get(file, fetched)
+        self._blobs.keep(file, fetched)
 
     def _take_manifest(self, archive: ArchiveRef, manifest: Manifest) -> None:
         # A manifest names no file of an earlier generation that the manifests in between did not.
@@ -204,6 +253,7 @@ class LedgerRepair:
 
     def _on_damage(self, file: FileRef) -> None:
         """The scrubber found no good copy here, and got none from another keeper."""
+        self._found_damage = True
         if file.kind == "segment":
             self._good.discard(file.number)
             self._to_check.insert(0, file)
@@ -222,18 +272,18 @@ class LedgerRepair:
         if self._sweeping or self._lacking or archive in (None, self._swept) or not noted:
             return
         assert archive is not None
-        if noted.manifest.number < archive.manifest.number:
+        if noted.manifest.number < archive.manifest.number or not self._peers.confirmed:
             return
 
         def delete() -> None:
             self._sweeping = False
             # Files of later generations may be about to be named.
             self._disk.prune("archive", archive.manifest.number + 1, keep=files)
-            self._disk.prune("segment", archive.keep_from, keep=[])
+            self._disk.prune("segment", min(archive.keep_from, self._peers.pointer.first_segment), keep=[])
 
-        # The disk has the last word: `blobs.get` also succeeds if it could not store what was fetched.
+        # A file may have gone, or been found damaged, since it was read.
         def check(present: list[FileRef]) -> None:
-            missing = set(files).difference(present)
+            missing = set(files).difference(present) | set(files).intersection(self._lacking)
             if not missing:
                 return delete()
             self._sweeping, self._swept = False, None
@@ -250,10 +300,12 @@ class LedgerRepair:
 
     def _save_mark(self) -> None:
         due = self._unmarked_bytes >= MARK_EVERY_BYTES or self._host.now() >= self._marked_at + MARK_EVERY_S
-        if self._marking or not due:
+        if self._marking or not (due or self._found_damage):
             return
-        mark = Mark(self._whole_to(self._peers.pointer.first_segment), self._scrubber.next)
-        self._marked_at, self._unmarked_bytes = self._host.now(), 0
+        archive_to = self._archive.manifest.number if self._archive else self._mark.archive_to
+        archive_to = min([archive_to, *(file.number - 1 for file in self._lacking)])
+        mark = Mark(self._whole_to(self._peers.pointer.first_segment), self._scrubber.next, archive_to)
+        self._marked_at, self._unmarked_bytes, self._found_damage = self._host.now(), 0, False
 
         def saved(ok: bool) -> None:
             self._marking, self._mark = False, mark if ok else self._mark
@@ -267,7 +319,7 @@ class LedgerRepair:
 
 REST_S = 60.0  # between passes, or a small ledger would be read without pause
 LEAST_BYTES = 16 << 10  # that a file counts for
-START_BYTES = 16 * MB
+START_BYTES, LONGEST_START_S = 16 * MB, 8.0
 
 
 class Scrubber:
@@ -294,12 +346,17 @@ class Scrubber:
         # The archive's files, in order, once this pass has come to them.
         self._pass: list[FileRef] | None = None
         self._whole_pass = self._busy = self._finished_one = False
-        self._rest_until, self._read_bytes = 0.0, 0
+        self._rest_until, self._read_bytes, self._started_at = 0.0, 0, host.now()
 
     @property
     def has_made_a_start(self) -> bool:
-        """A keeper waits for this before it exits, so each start checks all of a small ledger."""
-        return self._finished_one or self._read_bytes >= START_BYTES
+        """A keeper waits for this before it exits, so it checks all of a small ledger."""
+        overdue = self._host.now() > self._started_at + LONGEST_START_S
+        return self._finished_one or self._read_bytes >= START_BYTES or overdue
+
+    def start_again(self) -> None:
+        self._whole_pass = self._finished_one = False
+        self._rest_until, self._read_bytes, self._started_at = 0.0, 0, self._host.now()
 
     def tick(self, pointer: CommitPointer, archive: list[FileRef]) -> None:
         """Call it often, with the latest commit pointer and the files of its archive."""
@@ -316,7 +373,7 @@ class Scrubber:
             file = self._archived_after(None)
         self.next, self._busy = file, file is not None
         if file:
-            self._blobs.get(file, lambda data, denied: self._on_read(file, data))
+            self._blobs.keep(file, lambda data, denied: self._on_read(file, data))
         elif self._whole_pass:
             self._finished_one, self._rest_until, self._pass = True, self._host.now() + REST_S, None
         else:

@@ -18,6 +18,8 @@ class Heartbeat(Message):
     deaf: bool = False  # it leads, and has heard from no stager with a trainer for a while
     resume: bool = False  # it was told to open a closed run, and has not seen the run open yet
     sent_at: float = 0.0  # by its own clock: tells a heartbeat that the network held up from one sent late
+    whole: bool = False  # it knows that the run has closed, and has a good copy of everything
+    progress: Natural = 0  # grows for as long as it gets on with that
 
 
 class FileChunk(Cargo):

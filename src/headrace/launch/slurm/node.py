@@ -111,7 +111,7 @@ def run_node(directory: Path) -> None:
     look_at, noted = time.monotonic(), set[str]()
     try:
         supervisor.add(*children)
-        while not any(child.is_role and child.code == 0 for child in children):
+        while not any(child.is_role and child.finished for child in children):
             for child in children:
                 if child.done and child.code and child.name not in noted:
                     noted.add(child.name)

@@ -216,7 +216,7 @@ class ConnectionPool:
     def start(self, call: Call, deadline_s: float) -> None:
         """`call.done` follows exactly once, and never before this returns."""
         call.began = self._host.now()
-        if len(self._busy) >= MAX_BUSY:
+        if len(self._busy) >= MAX_BUSY + len(self._addresses):  # a read may go to every member at once
             self._fail(next(iter(self._busy)))
         if not (connection := self._connection_to(call.member)):
             self._host.after(0, lambda: call.done(call))
@@ -334,10 +334,12 @@ class EtcdClient:
         self.leader: int | None = None  # the keeper whose member leads etcd
         self._host, self._member = host, index
         self._peer_urls = [address.url for address in peer_addresses(run)]
+        self.count = len(self._peer_urls)
         self._pool = ConnectionPool(
             client_addresses(run), write_credentials(run, index).client_context(), host
         )
         self._deadline, self._probe_deadline = Deadline(MIN_DEADLINE_S), Deadline(MIN_PROBE_DEADLINE_S)
+        self._deadline_of_one = Deadline(MIN_DEADLINE_S)  # apart, or a paused member would stretch the swaps'
         self._timeouts = self._followed_term = 0
         self._keepers: dict[int, int] = {}  # by member id
         self._term, self._term_seen_at = 0, 0.0
@@ -349,6 +351,21 @@ class EtcdClient:
         end = start[:-1] + bytes([start[-1] + 1]) if start else b"\0"  # to etcd, \0 to \0 is everything
         request = {"key": start or b"\0", "range_end": end}
         self._call("range", request, lambda answer: done(None if answer is None else _contents(answer)))
+
+    def read_from(self, member: int, done: Callable[[Contents | None], None]) -> None:
+        def ended(call: Call) -> None:
+            self._deadline_of_one.learn(call, self._host.now())
+            done(None if call.answer is None else _contents(call.answer))
+
+        body = msgspec.json.encode({"key": b"\0", "range_end": b"\0"})
+        self._pool.start(Call(member, "/v3/kv/range", body, ended), self._deadline_of_one.seconds)
+
+    @property
+    def current(self) -> int:
+        return self._member
+
+    def prefer(self, member: int) -> None:
+        self._member, self._timeouts = member, 0
 
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
@@ -433,8 +450,8 @@ class EtcdClient:
 
 
 def _contents(answer: Answer) -> Contents:
-    pairs = {b64decode(pair["key"]).decode(): pair for pair in answer.get("kvs", [])}
-    revision = int(pairs[POINTER_KEY]["mod_revision"]) if POINTER_KEY in pairs else 0
+    pairs = {b64decode(pair.get("key", "")).decode(errors="replace"): pair for pair in answer.get("kvs", [])}
+    revision = int(pairs[POINTER_KEY].get("mod_revision", 0)) if POINTER_KEY in pairs else 0
     return revision, {key: b64decode(pair.get("value", "")) for key, pair in pairs.items()}
 
 

@@ -145,6 +145,7 @@ class EtcdProcess:
                 stdout=log,
                 stderr=log,
                 pass_fds=[settings.fileno()],
+                cwd=run.keeper_directory(index),
                 env=env | ({"HTTPS_PROXY": relocation.proxy} if relocation else {}),
             )
 
@@ -217,7 +218,7 @@ class EtcdSupervisor:
         self._running = self._has_history = self._rejected = False
         self._timeout_s = MIN_TIMEOUT_S
         self._complained_at = -COMPLAIN_EVERY_S
-        self._stopping = threading.Event()
+        self._stopping, self._damaged = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=self._supervise, name="etcd-member", daemon=True)
 
     @property
@@ -233,6 +234,10 @@ class EtcdSupervisor:
         self._stopping.set()
         if self._thread.is_alive():
             self._thread.join()
+
+    def replace_member(self) -> None:
+        """Its data is damaged in a way that etcd does not notice. Any thread may call this."""
+        self._damaged.set()
 
     def _supervise(self) -> None:
         pause_s = POLL_S
@@ -319,9 +324,12 @@ class EtcdSupervisor:
         if not self._log and self._data.exists():
             shutil.rmtree(self._data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
+        self._damaged.clear()
         self._running, self.error, votes = True, "", not self._others
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
+                if self._damaged.is_set():
+                    break
                 child.trim_log()
                 self._report_crowd(child)
                 votes = votes or self._become_voter()
@@ -329,7 +337,7 @@ class EtcdSupervisor:
             child.kill()
             self._child, self._running = None, False
         if not self._stopping.is_set():
-            self._rejected = child.rejected_its_data()
+            self._rejected = child.rejected_its_data() or self._damaged.is_set()
             why = child.hindrance() or f"status {child.process.returncode}"
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()

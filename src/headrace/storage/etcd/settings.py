@@ -183,9 +183,9 @@ def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequ
     credentials = write_credentials(run, index, aliases)
     security = {
         "client-cert-auth": True,
-        "trusted-ca-file": str(credentials.authority),
-        "cert-file": str(credentials.certificate),
-        "key-file": str(credentials.key),
+        "trusted-ca-file": str(credentials.authority.absolute()),
+        "cert-file": str(credentials.certificate.absolute()),
+        "key-file": str(credentials.key.absolute()),
     }
     settings = {
         **SETTINGS,
@@ -206,7 +206,8 @@ def _places(run: Run, index: int, joining: list[str] | None, aliases: Sequence[A
     direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
     return {
         "name": f"keeper-{index}",
-        "data-dir": str(data_directory(run, index)),
+        # Relative to where it starts, so that it never writes in a directory that is moved to the same path.
+        "data-dir": data_directory(run, index).name,
         "listen-client-urls": client.to_bind().url,
         "advertise-client-urls": client.url,
         "listen-peer-urls": ",".join(dict.fromkeys(own.to_bind().url for own in (peers[index], *direct))),
