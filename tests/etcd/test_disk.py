@@ -1,12 +1,14 @@
 import math
 import os
+import shutil
 
 import numpy as np
 import pytest
 
 from headrace.core.columns import checksum
-from headrace.core.records import CommitPointer, Decision, FileRef
+from headrace.core.records import CommitPointer, Decision, FileRef, Phase
 from headrace.storage.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
+from headrace.storage.interfaces import Mark
 
 
 def new_file(kind="segment", number=1, nbytes=1000):
@@ -55,14 +57,76 @@ def test_wrong_data_is_refused(loop, disk, tmp_path, kind):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_a_damaged_copy_is_forgotten_and_can_be_repaired(loop, disk, tmp_path, kind):
+def test_a_damaged_copy_is_never_served_and_is_set_aside_once_it_is_repaired(loop, disk, tmp_path, kind):
     file, data = new_file(kind)
     loop.call(disk.write, file, data)
     (tmp_path / kind / file.name).write_bytes(bytes(1000))
     assert loop.call(disk.read, file) is None
-    assert listed(disk, tmp_path, kind) == []
+    assert loop.call(disk.read_chunk, file, 0, 10) is None
+    assert (tmp_path / kind / file.name).read_bytes() == bytes(1000)
     assert loop.call(disk.write, file, data)
     assert np.array_equal(loop.call(disk.read, file), data)
+    assert listed(disk, tmp_path, kind) == [file]
+    assert [path.read_bytes() for path in (tmp_path / "damaged").iterdir()] == [bytes(1000)]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_file_that_is_looked_for_while_it_is_copied_in_is_there_afterwards(loop, disk, tmp_path, kind):
+    file, data = new_file(kind)
+    with (tmp_path / kind / file.name).open("wb", buffering=0) as copy:
+        copy.write(data[:400])
+        assert loop.call(disk.read, file) is None
+        assert loop.call(disk.verify, file) is False
+        copy.write(data[400:])
+    assert loop.call(disk.verify, file)
+    assert np.array_equal(loop.call(disk.read_chunk, file, 0, 1000), data)
+    assert listed(disk, tmp_path, kind) == [file]
+
+
+def test_only_the_latest_damaged_files_stay_set_aside(loop, disk, tmp_path):
+    for number in range(20):
+        file, _ = new_file("checkpoint", number)
+        (tmp_path / "checkpoint" / file.name).write_bytes(bytes([number]))
+        assert loop.call(disk.verify, file) is False
+        disk.remove(file)
+    loop.call(disk.write, *new_file("checkpoint", 20))
+    kept = sorted(path.read_bytes()[0] for path in (tmp_path / "damaged").iterdir())
+    assert kept == list(range(4, 20)) and len(os.listdir(tmp_path / "checkpoint")) == 1
+
+
+def test_a_directory_that_is_moved_to_a_keepers_path_is_left_alone(loop, tmp_path):
+    own, (first, data), (second, more) = tmp_path / "keeper", new_file("checkpoint"), new_file("segment")
+    disk = FileDisk(own, loop.host)
+    loop.call(disk.write, first, data)
+    own.rename(tmp_path / "astray")
+    shutil.copytree(tmp_path / "astray", own)
+    disk.remove(first)
+    assert loop.call(disk.write, *new_file("checkpoint", 2))
+    assert loop.call(disk.write, second, more) and loop.call(disk.note, CommitPointer())
+    assert [path for path in own.rglob("*") if path.is_file()] == [own / "checkpoint" / first.name]
+
+
+def each_bit_flipped(content):
+    for bit in range(8 * len(content)):
+        yield content[: bit // 8] + bytes([content[bit // 8] ^ 1 << bit % 8]) + content[bit // 8 + 1 :]
+
+
+def test_no_flipped_bit_in_a_note_or_a_mark_is_believed(loop, disk, tmp_path):
+    segment, _ = new_file()
+    loop.call(disk.note, CommitPointer(serial=123, segment=segment))
+    loop.call(disk.mark, mark := Mark(45, segment))
+    assert disk.marked() == mark
+    for content in each_bit_flipped((tmp_path / "head.json").read_bytes()):
+        with pytest.raises(ValueError):
+            CommitPointer.from_json(content)
+    for content in each_bit_flipped((tmp_path / "mark.json").read_bytes()):
+        (tmp_path / "mark.json").write_bytes(content)
+        assert disk.marked() == Mark()
+
+
+def test_a_note_from_before_there_were_checksums_is_read(loop, tmp_path):
+    (tmp_path / "head.json").write_text('{"serial":9,"term":2,"keeper":0,"phase":"closed","attendance":""}')
+    assert FileDisk(tmp_path, loop.host).noted() == CommitPointer(9, 2, 0, Phase.CLOSED)
 
 
 @pytest.mark.parametrize("kind", KINDS)

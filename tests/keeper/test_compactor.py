@@ -1,5 +1,7 @@
 """The keeper's hold on its compactor's process."""
 
+import select
+import subprocess
 import sys
 
 import psutil
@@ -38,3 +40,27 @@ def test_a_compactor_that_is_not_yet_listening_does_not_outlive_its_keeper(tmp_p
     host.run()
     process.close()
     assert not set(psutil.Process().children()) - others
+
+
+KEEPER = """
+import sys
+from headrace.core.records import CommitPointer
+from headrace.core.run import Run
+from headrace.keeper.compactor import CompactorProcess
+from headrace.transport.host import RealHost
+
+host = RealHost(run := Run.open(sys.argv[1]))
+process = CompactorProcess(run, 0, host)
+process._command = [sys.executable, "-c", "import sys, time; print(file=sys.stderr); time.sleep(60)"]
+process.start(CommitPointer(), lambda generation: None)
+host.run()
+"""
+
+
+def test_nor_does_it_outlive_a_keeper_that_is_killed(tmp_path):
+    stored(Book(), tmp_path / "run")
+    with psutil.Popen([sys.executable, "-c", KEEPER, tmp_path / "run"], stderr=subprocess.PIPE) as keeper:
+        assert keeper.stderr.readline() == b"\n"
+        assert len(keeper.children()) == 1
+        keeper.kill()
+        assert select.select([keeper.stderr], [], [], 30)[0]  # the pipe ends when both have let go of it

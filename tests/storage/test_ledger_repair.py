@@ -20,6 +20,8 @@ SEGMENTS = 100  # of about a MB each
 class Keeper:
     """Stands for its peers and its blob store too. Whatever its disk lacks, it fetches from `elsewhere`."""
 
+    confirmed = True
+
     def __init__(self):
         self.platter, self.elsewhere, self.pointer = Platter(), {}, CommitPointer()
         for number in range(1, SEGMENTS + 1):
@@ -40,11 +42,11 @@ class Keeper:
         self.disk = Disk(self.platter, process, lambda: None)
         self.copy = LedgerRepair(process, self.disk, self, self, LedgerSettings(scrub_mb_s=scrub_mb_s))
 
-    def get(self, file, done):
+    def keep(self, file, done):
         def on_read(data):
             if data is None and file in self.elsewhere:
                 data = np.frombuffer(self.elsewhere[file], np.uint8)
-                return self.disk.write(file, data, lambda ok: done(data, False))
+                return self.disk.write(file, data, lambda ok: done(data if ok else None, False))
             done(data, data is None)
 
         self.read.append(file)
@@ -87,7 +89,10 @@ def test_a_segment_that_has_gone_from_behind_the_mark_is_fetched_at_once(keeper)
     assert keeper.segments() == list(range(1, SEGMENTS + 1))
 
 
-@pytest.mark.parametrize("obstacle", ["commit pointer not noted", "file not to be had", "disk full"])
+@pytest.mark.parametrize(
+    "obstacle",
+    ["commit pointer not noted", "file not to be had", "disk full", "not confirmed", "file damaged"],
+)
 def test_segments_are_deleted_only_once_the_archive_is_whole_and_noted_here(keeper, obstacle):
     summary, orphan, coming = (
         keeper.file("archive", n, name) for n, name in ((2, b"s"), (1, b"o"), (3, b"c"))
@@ -101,10 +106,16 @@ def test_segments_are_deleted_only_once_the_archive_is_whole_and_noted_here(keep
         keeper.noted = keeper.pointer
     if obstacle == "file not to be had":
         del keeper.elsewhere[summary]
+    if obstacle == "file damaged":  # before a restart, and with its name and size unchanged
+        keeper.platter.files[summary] = b"z"
+        del keeper.elsewhere[summary]
+        keeper.start(scrub_mb_s=0.01)
+    keeper.confirmed = obstacle != "not confirmed"
     keeper.platter.full = obstacle == "disk full"
     keeper.world.run(3 * DELETE_AFTER_S)
     assert len(keeper.segments()) == SEGMENTS
 
+    keeper.confirmed = True
     keeper.noted, keeper.elsewhere[summary], keeper.platter.full = keeper.pointer, b"s", 0
     keeper.world.run(3 * DELETE_AFTER_S)
     assert keeper.segments() == list(range(90, SEGMENTS + 1))

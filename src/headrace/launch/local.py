@@ -173,12 +173,13 @@ class LocalRun:
         return {name: c.code for name, c in self._supervisor.children.items() if c.code is not None}
 
     def failures(self) -> dict[str, str]:
-        """How each rank or trainer failed, if its latest exit was a failure.
+        """How each rank or trainer failed, if its latest exit was a failure, and each keeper with gaps.
 
         A trainer that a signal killed is left out: the run is made to go on without it.
         """
         trainers = [child for child in self._all("trainer") if 0 < (child.code or 0) <= 128]
-        return {child.name: how for child in self._all("rank") + trainers if (how := child.failure())}
+        failed = self._all("rank") + trainers + [child for child in self._all("keeper") if child.finished]
+        return {child.name: how for child in failed if (how := child.failure())}
 
     def log_tail(self, name: str) -> str:
         """The end of that process's log."""

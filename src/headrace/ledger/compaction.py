@@ -208,7 +208,8 @@ def main(directory: str, keeper: str) -> None:
         # As in storage/disk.py, a directory that is moved to the keeper's path is never written in.
         own = Path(f"/proc/self/fd/{os.open(run.keeper_directory(int(keeper)), os.O_RDONLY)}")
         while True:
-            generation = compact_for_keeper(run, int(keeper), CommitPointer.from_json(requests.get()), own)
+            pointer = CommitPointer.from_json(requests.get().rstrip())
+            generation = compact_for_keeper(run, int(keeper), pointer, own)
             print(msgspec.json.encode(generation).decode(), flush=True)
     except (HeadraceError, OSError) as error:
         sys.exit(f"Cannot compact the ledger: {error}")

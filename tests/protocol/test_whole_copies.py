@@ -1,0 +1,67 @@
+"""Keepers exit when the run has closed, and each says truly whether its copy is whole."""
+
+from headrace.core.records import Phase
+from tests.protocol.script import KEEPERS, story
+
+
+def close(run):
+    """Returns the keepers, in order."""
+    keepers = [run.site.posts[name].program for name in KEEPERS]
+    run.stop(drain=False)
+    run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED)
+    return keepers
+
+
+def await_exits(run):
+    run.until("all have exited", lambda: all(run.site.posts[name].retired for name in KEEPERS), 30)
+
+
+def is_whole(run, disk):
+    pointer = run.pointer
+    segments = {file.number for file in disk.files if file.kind == "segment" and disk.holds(file)}
+    has_ledger = segments >= set(range(pointer.first_segment, pointer.segment.number + 1))
+    return has_ledger and disk.holds(pointer.commit.file) and disk.pointer.segment == pointer.segment
+
+
+def test_segments_that_a_full_disk_refused_are_fetched_again_once_it_has_room():
+    with story() as run:
+        disk = run.standbys_disks[0]
+        disk.full = 1
+        run.wait(2.0)
+        disk.full = 0
+        run.wait(2.0)
+        segments = {file.number for file in disk.files if file.kind == "segment"}
+        assert segments >= set(range(run.pointer.first_segment, run.pointer.segment.number - 1))
+
+
+def test_the_others_wait_for_a_keeper_that_was_cut_off_just_before_the_close():
+    with story() as run:
+        late = next(name for name in KEEPERS if name != run.leader)
+        run.cut(late, [name for name in KEEPERS if name != late])
+        keepers = close(run)
+        run.wait(3.0)
+        run.site.network.cuts.clear()
+        await_exits(run)
+        assert all(is_whole(run, disk) for disk in run.site.platters)
+        assert not any(keeper.incomplete for keeper in keepers)
+
+
+def test_what_was_damaged_or_deleted_just_before_the_close_is_repaired():
+    with story() as run:
+        run.wait(2.0)
+        for disk, content in zip(run.standbys_disks, (b"rot", None), strict=True):
+            disk.files[file := disk.pointer.segment] = content
+            if content is None:
+                del disk.files[file]
+        close(run)
+        await_exits(run)
+        assert all(is_whole(run, disk) for disk in run.site.platters)
+
+
+def test_a_keeper_whose_disk_stays_full_says_that_its_copy_is_not_whole():
+    with story() as run:
+        full = run.standbys_disks[0]
+        full.full = 1
+        keepers = close(run)
+        await_exits(run)
+        assert [keeper.incomplete for keeper in keepers] == [disk is full for disk in run.site.platters]
