@@ -70,8 +70,6 @@ before, and 0.5-0.7 s after (three runs each, on a fully busy machine).
 - A majority of keeper directories wiped whole (or never used), while all others are silent for 2 s. That is just
   what a first start looks like. The new cluster has the old one's identity, so a survivor must not be started beside it.
 - With one keeper: an old disk, or a directory wiped whole. With five: a forgotten vote in an election still under way.
-- Flipped bits in etcd's database file that leave it well-formed. The log has checksums; the database has none. etcd's
-  check at start-up asks peers that may be paused, so it is off.
 
 If a majority has no data and a survivor is heard, nobody starts, and each that waits says why, in its log and
 in `status`. That includes one

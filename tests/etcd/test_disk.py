@@ -6,9 +6,13 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import checksum
+from headrace.core.errors import HeadraceError
 from headrace.core.records import CommitPointer, Decision, FileRef, Phase
+from headrace.core.run import SETTLED_FILE, Run, check_settled, settle
 from headrace.storage.disk import CHUNK_BYTES, KINDS, TEMPORARY, FileDisk, list_files
 from headrace.storage.interfaces import Mark
+from tests.ledger.book import Book
+from tests.ledger.test_export import stored
 
 
 def new_file(kind="segment", number=1, nbytes=1000):
@@ -122,6 +126,19 @@ def test_no_flipped_bit_in_a_note_or_a_mark_is_believed(loop, disk, tmp_path):
     for content in each_bit_flipped((tmp_path / "mark.json").read_bytes()):
         (tmp_path / "mark.json").write_bytes(content)
         assert disk.marked() == Mark()
+
+
+def test_no_flipped_bit_in_one_keepers_settled_file_keeps_the_run_from_starting(tmp_path):
+    run = stored(Book(), tmp_path)
+    settle(run, 0)
+    path = run.keeper_directory(0) / SETTLED_FILE
+    for content in each_bit_flipped(path.read_bytes()):
+        path.write_bytes(content)
+        check_settled(run)
+    settle(run, 0)
+    (tmp_path / "run.toml").write_text("[run]\nseed = 9")
+    with pytest.raises(HeadraceError, match="began with seed"):
+        check_settled(Run.open(tmp_path))
 
 
 def test_a_note_from_before_there_were_checksums_is_read(loop, tmp_path):

@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
@@ -167,9 +168,14 @@ def check_settled(run: Run) -> None:
 def settle(run: Run, index: int) -> None:
     """The caller holds that keeper's lock."""
     check_settled(run)
-    if _read(run, index) is None:
-        with contextlib.suppress(OSError):  # a keeper whose disk is full must still start
-            (run.keeper_directory(index) / SETTLED_FILE).write_bytes(msgspec.json.encode(_of(run)))
+    if _read(run, index) is None:  # one that is torn or damaged counts as none
+        path = run.keeper_directory(index) / SETTLED_FILE
+        with (
+            contextlib.suppress(OSError),
+            path.open("wb", buffering=0) as note,
+        ):  # a full disk stops no keeper
+            note.write(seal_json(msgspec.json.encode(_of(run))))
+            os.fsync(note)
 
 
 def _of(run: Run) -> FixedSettings:
@@ -187,10 +193,12 @@ def _ensemble(config: Config) -> str:
 
 def _read(run: Run, index: int) -> FixedSettings | None:
     try:
+        content = (run.keeper_directory(index) / SETTLED_FILE).read_bytes()
+        # Runs from before there were checksums have none.
         return msgspec.json.decode(
-            (run.keeper_directory(index) / SETTLED_FILE).read_bytes(), type=FixedSettings
+            unseal_json(content) if b"checksum" in content else content, type=FixedSettings
         )
-    except (OSError, msgspec.MsgspecError):
+    except (OSError, ValueError, msgspec.MsgspecError):
         return None
 
 

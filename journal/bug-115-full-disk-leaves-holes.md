@@ -1,0 +1,13 @@
+# Bug 115: segments that a full disk refused counted as stored
+
+**How it showed.** A standby's disk was full for 4 s. It fetched the segments, failed to write them, marked its copy as whole, and exited with 0.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** `BlobStore.get` succeeds if any keeper has the file, and repair took that to mean this one.
+
+**Fix.** Repair and the scrubber call `BlobStore.keep`, which succeeds only once the file is on this disk.
+
+**Cost.** A keeper with a full disk fetches one file again four times a second.
+
+**Test.** `test_segments_that_a_full_disk_refused_are_fetched_again_once_it_has_room` in `tests/protocol/test_whole_copies.py`.
