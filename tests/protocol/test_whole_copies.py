@@ -50,7 +50,7 @@ def test_what_was_damaged_or_deleted_just_before_the_close_is_repaired():
     with story() as run:
         run.wait(2.0)
         for disk, content in zip(run.standbys_disks, (b"rot", None), strict=True):
-            disk.files[file := disk.pointer.segment] = content
+            disk.files[file := next(f for f in disk.files if (f.kind, f.number) == ("segment", 3))] = content
             if content is None:
                 del disk.files[file]
         close(run)

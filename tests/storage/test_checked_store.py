@@ -110,6 +110,16 @@ def test_a_swap_that_skips_revisions_counts_as_unanswered():
     assert answers == [12, None, 0]
 
 
+@pytest.mark.parametrize("takers", [1, 2])
+def test_a_bid_that_only_a_member_that_is_behind_has_taken_is_refused(takers):
+    keeper, answers, (ours, bid) = Keeper(STORED, STORED, STORED, confirmed=True), [], at(11)
+    assert keeper.believes() == RIGHT
+    keeper.stored = [ours] * takers + [at(12)[0]] * (3 - takers)
+    keeper.swap = lambda revision, puts, deletes, done: done(12)
+    keeper.store.swap(11, bid[1], [], answers.append)
+    assert answers == [12 if takers == 2 else 0]
+
+
 @pytest.mark.parametrize("members", [1, 3])
 def test_values_from_before_there_were_checksums_are_read(members):
     old = 5, OTHERS | {POINTER_KEY: msgpack.encode({"serial": 4})}

@@ -7,6 +7,7 @@ refuse. So:
 - The commit pointer is stored with a checksum, and has the checksum of all the other keys in it.
 - A keeper that has no confirmed pointer yet believes only what a majority of members say alike. From then on
   one member's answer will do, if it is sound and no older than that pointer. If not, all are asked again.
+- The swap that begins a term counts only once a majority of members are seen to have it.
 - Each keeper checks its own member now and then, and has it replaced if it is wrong and the others are right.
 """
 
@@ -92,6 +93,7 @@ class CheckedStore:
         self._host, self._members, self._peers, self._mend = host, members, peers, mend
         self._majority = members.count // 2 + 1
         self.error = ""  # why nothing can be read until somebody steps in
+        self._bidding = False  # from a read of all keys until a majority is seen to have a swap of ours
         self.own_is_sound = members.count == 1  # a lone member is checked whenever it is read
         if not self.own_is_sound:
             host.after(CHECK_SOON_S, self._check_own)
@@ -111,32 +113,42 @@ class CheckedStore:
                 self.error = ""
                 done(reading.contents)
             else:
-                self._read_from_all(done)
+                self._read_from_all(done, least_serial)
 
-        if self._peers.confirmed:
-            self._members.read(prefix, answered)
-        else:
+        if not self._peers.confirmed or (prefix and self._bidding):
             self._read_from_all(done)
+        else:
+            self._members.read(prefix, answered)
+        self._bidding |= not prefix and self._members.count > 1
 
     def swap(
         self, revision: int, puts: dict[str, bytes], deletes: list[str], done: Callable[[int | None], None]
     ) -> None:
         def answered(new: int | None) -> None:
+            if new and self._bidding:
+                return self._read_from_all(confirmed)
             # With a revision that the others do not have, the next swap would get in on this member alone.
             done(None if new and not _follows(new, revision) else new)
+
+        def confirmed(contents: Contents | None) -> None:
+            if contents is None:
+                return done(None)
+            got_in = contents[1].get(POINTER_KEY) == puts[POINTER_KEY]
+            self._bidding &= not got_in
+            done(contents[0] if got_in else 0)
 
         sealed = puts | {POINTER_KEY: seal(puts[POINTER_KEY], revision)}
         self._members.swap(revision, sealed, deletes, answered)
 
-    def _read_from_all(self, done: Callable[[Contents | None], None]) -> None:
-        """Ends as soon as the answers so far settle it, so that a paused member costs nothing."""
-        count, least_serial, confirmed = (
-            self._members.count,
-            self._peers.pointer.serial,
-            self._peers.confirmed,
-        )
+    def _read_from_all(
+        self, done: Callable[[Contents | None], None], least_serial: int | None = None
+    ) -> None:
+        """Gives what a majority say alike or, with `least_serial`, any one good answer that is no older.
+
+        It ends as soon as the answers so far settle that, so a paused member costs nothing.
+        """
+        count, ended = self._members.count, False
         silent, damaged, sound = set[int](), set[int](), dict[int, Reading]()
-        ended = False
 
         def answered(member: int, stored: Contents | None) -> None:
             nonlocal ended
@@ -148,19 +160,15 @@ class CheckedStore:
                 sound[member] = reading
             else:
                 damaged.add(member)
-            for one, reading in sound.items():
+            for reading in sound.values():
                 alike = [other for other in sound if sound[other].contents == reading.contents]
-                uncontested = len(alike) + len(damaged) == count
-                if (
-                    len(alike) >= self._majority
-                    or uncontested
-                    or (confirmed and reading.is_good(least_serial))
-                ):
+                is_agreed = len(alike) >= self._majority or len(alike) + len(damaged) == count
+                if is_agreed or (least_serial is not None and reading.is_good(least_serial)):
                     ended, self.error = True, ""
-                    if self._members.current not in alike and (
-                        damaged or len(sound) > len(alike) or confirmed
-                    ):
-                        self._members.prefer(one)
+                    # One that is merely slower to answer stays in use, as it is usually etcd's leader.
+                    is_wrong = least_serial is not None or self._members.current in damaged | sound.keys()
+                    if is_wrong and self._members.current not in alike:
+                        self._members.prefer(alike[0])
                     return done(reading.contents)
             if len(damaged) == count and not self.error:
                 self.error = DAMAGED
