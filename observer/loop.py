@@ -69,13 +69,11 @@ class Training:
         return loss
 
     def state(self) -> records.State:
-        weights = weights_digest(self.model.state_dict())
-        if not self.workload.habits:
-            return records.State(weights, optimizer_digest(self.optimizer, self.scheduler))
-        # Such a run may be resumed with another scheduler, which takes over only at the next update. So the
-        # scheduler's own count is compared at each update instead: see `on_version`.
-        average = weights_digest(self.trainer.ema_state_dict())
-        return records.State(weights, optimizer_digest(self.optimizer, None) + average)
+        average = weights_digest(self.trainer.ema_state_dict()) if self.workload.habits else ""
+        return records.State(
+            weights_digest(self.model.state_dict()),
+            optimizer_digest(self.optimizer, self.scheduler) + average,
+        )
 
     def see_gradient(self, *_: object) -> None:
         whole = digest(parameter.grad for parameter in self.model.parameters())
@@ -87,8 +85,6 @@ class Training:
 
     def on_version(self, version: int, how: str) -> None:
         gradient = self.applied_gradient() if how == "update" else ("", [])
-        if self.workload.habits and gradient[0]:
-            gradient = f"{gradient[0]} at step {self.scheduler.last_epoch}", gradient[1]
         main = self.workload.habits and how == "update" and self.trainer.is_main
         rate = float(self.optimizer.param_groups[0]["lr"])
         self.recorder.write(records.Moved(version, how, self.state(), *gradient, main=main, rate=rate))

@@ -60,7 +60,7 @@ def weights_digest(state_dict: Mapping[str, torch.Tensor]) -> str:
 
 
 def optimizer_digest(optimizer: torch.optim.Optimizer, scheduler) -> str:
-    values: list[object] = [scheduler.last_epoch] if scheduler else []
+    values: list[object] = [scheduler.last_epoch]
     for group in optimizer.param_groups:
         values.append(group["lr"])
         for parameter in group["params"]:

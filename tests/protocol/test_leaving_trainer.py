@@ -1,6 +1,8 @@
 """A trainer that leaves waits for its version to be committed, unless no such commit can come (I18)."""
 
-from headrace.core.messages import Dismiss, Leave, Load
+from unittest.mock import patch
+
+from headrace.core.messages import Begin, Dismiss, Leave, Load, WantSnapshot
 from tests.protocol.script import story
 
 
@@ -23,3 +25,18 @@ def test_the_only_one_leaves_just_after_its_replica_has_gone_wrong():
         run.leave("trainer-0")
         run.next(Leave)
         run.next(Dismiss, within_s=0.5)
+
+
+def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_never_come():
+    with story(homes=(0, 1)) as run, patch("headrace.protocol.checkpoint_schedule.LEAST_SHARE_BYTES", 1):
+        for name in ("trainer-0", "trainer-1"):
+            run.loop(name).slowness = 15
+        run.train(4, within_s=30)
+        run.next(Begin)
+        run.leave("trainer-0")
+        run.leave("trainer-1")
+        run.next(Leave)
+        run.until("their version is committed", lambda: run.committed == run.version, within_s=1.0)
+        assert {wanted.message.share.parts for wanted in run.seen(WantSnapshot, lambda m: m.version > 2)} == {
+            2
+        }

@@ -325,18 +325,23 @@ def export(
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
     weights: Part = "ema" if ema else "model"
     parts = parts_of(
-        commit, source.checkpoint, [weights, "optimizer", "scheduler"] if optimizer else [weights]
+        commit, source.checkpoint, [weights, "outside", *(("optimizer", "scheduler") if optimizer else ())]
     )
     assert commit is not None
-    contents = parts.pop(weights)
+    contents, outside = parts.pop(weights), parts.pop("outside")
     if optimizer:
         contents = {
             "model": contents,
             **{str(part): v for part, v in parts.items()},
+            **({"outside": list(outside.values())} if outside else {}),
             "version": commit.file.number,
         }
     write_weights(contents, output)
     print(f"Wrote version {commit.file.number} to {output}.")
+    if outside and not optimizer:
+        print(
+            f'It lacks {len(outside)} parameter(s) from outside the model: --optimizer has them as "outside".'
+        )
 
 
 @app.command()

@@ -100,6 +100,7 @@ class TrainingSettings(Section, frozen=True):
     held_out_steps: Annotated[int, Meta(ge=1, le=1 << 62)] = 1  # consecutive ones that are held out together
     held_out_members: tuple[Count, ...] = ()
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
+    leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = 32.0  # for each fresh sample; stager/batching.py
     train_on_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     train_on_versions: Count = 0

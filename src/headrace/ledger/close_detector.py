@@ -33,6 +33,11 @@ def phase_on_disk(run: Run) -> Phase | None:
     return pointer.phase if pointer else None
 
 
+def committed_on_disk(run: Run) -> int:
+    pointer = _latest_pointer(run)
+    return pointer.commit.file.number if pointer and pointer.commit else -1
+
+
 def _latest_pointer(run: Run) -> CommitPointer | None:
     with contextlib.suppress(HeadraceError):
         return max(pointers_on_disk(run), key=lambda pointer: pointer.serial, default=None)

@@ -48,7 +48,7 @@ class UnrecordedSteps(NamedTuple):
     samples: int
 
 
-Part = Literal["model", "ema", "optimizer", "scheduler"]  # of a checkpoint
+Part = Literal["model", "ema", "optimizer", "scheduler", "outside"]  # of a checkpoint
 
 
 class Ledger:
@@ -295,7 +295,8 @@ class Ledger:
     def state_dict(self, part: Part = "model") -> dict[str, Any]:
         """The latest checkpoint's weights and buffers, for `model.load_state_dict`. It needs PyTorch.
 
-        `part` may also be `"ema"`, `"optimizer"` or `"scheduler"`.
+        `part` may also be `"ema"`, `"optimizer"`, `"scheduler"` or `"outside"`. That last has the parameters
+        that the optimizer holds and the model does not, numbered from 0 in the optimizer's order.
         """
         return parts_of(self.summary.commit, self._read_checkpoint, [part])[part]
 
@@ -367,6 +368,7 @@ def parts_of(
     data = read(commit)
     try:
         state = snapshot.loads(data)
+        state["outside"] = dict(enumerate(state.get("outside", ())))
         return {p: snapshot.averaged_weights(state) if p == "ema" else dict(state[p] or {}) for p in parts}
     except (ValueError, TypeError, KeyError) as error:
         raise HeadraceError(

@@ -295,6 +295,8 @@ class CheckpointSchedule:
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
+        if donors and all(donor.leaving >= 0 for donor in donors):  # I18: those who leave make no version
+            return False
         round_s = 4 * max((donor.compute_s for donor in donors), default=0.0) + self._membership.patience_s
         return not outlook.frozen and now.awake - self._rounds.decided_at < round_s
 

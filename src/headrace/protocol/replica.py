@@ -166,6 +166,9 @@ class ReplicaMachine:
         self.id, self._name = trainer, name
         self._steps_ahead, self._has_on_version = steps_ahead, has_on_version
         self.dismissed = False
+        self.final: tuple[int, int] | None = None  # see Dismiss
+        self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
+        self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -211,6 +214,21 @@ class ReplicaMachine:
     def has_version(self) -> bool:
         return self.integrity is not Integrity.BLANK
 
+    @property
+    def missed_the_end(self) -> bool:
+        """It is known that the run closed at a later version than this one."""
+        return self.final is not None and self.version < self.final[0]
+
+    @property
+    def may_leave(self) -> bool:
+        """It has nothing more to wait for. A gradient that is under way may yet make one more version."""
+        is_settled = not self._gradients or self.outcome is not None
+        return self.dismissed or (is_settled and self.committed >= self.leaves_at)
+
+    @property
+    def has_left_nothing_unsaved(self) -> bool:
+        return self.committed >= self.leaves_at or (self.dismissed and not self._was_trained)
+
     def could_count(self, batch: int | None) -> bool:
         """False if this batch's gradient will miss whatever it is."""
         return self._suspension is not Suspension.OVERTAKEN and batch in self._held
@@ -254,7 +272,7 @@ class ReplicaMachine:
                 return [*self._answer_save(event), *(self.step(postponed, now) if postponed else ())]
             case ev.Leaving():
                 self._saves_at_once = True
-                return [ev.AwaitSave(event)] if self._save else [*self._want(0, 0), Leave()]
+                return [ev.AwaitSave(event)] if self._save else self._leave()
             case ev.Attached():
                 return self._attach(event)
             case ev.Detached():
@@ -297,8 +315,8 @@ class ReplicaMachine:
                 return self._check_before(message)
             case Committed(version) if version > self.committed:
                 self.committed, self._changes.set_back = version, False
-            case Dismiss(error):
-                self.dismissed = True
+            case Dismiss(error, final):
+                self.dismissed, self.final = True, final
                 if error:
                     return [ev.RaiseError(error)]
                 if isinstance(self.phase, AwaitingVerdict):  # its stager may be gone before it can say so
@@ -322,7 +340,16 @@ class ReplicaMachine:
             state_bytes=event.state_bytes,
             orphaned_base=self.phase.base if isinstance(self.phase, AwaitingVerdict) else -1,
         )
-        return [attach, *self._ask()]
+        return [attach, *self._ask(), *([Leave()] if self.is_leaving else ())]
+
+    def _leave(self) -> Effects:
+        effects = (
+            self._forfeit(self.phase.ref, "missed", "unused") if isinstance(self.phase, Submitting) else []
+        )
+        if not self.is_leaving:
+            self.is_leaving, self.leaves_at = True, self.version
+            self._was_trained = self.decision is not None and self.decision.version == self.version
+        return [*effects, *self._want(0, 0), Leave()]
 
     def _detach(self) -> Effects:
         """What the stager lent is forgotten. Any job may have been cut short, so the replica is suspect."""
@@ -655,6 +682,9 @@ class ReplicaMachine:
             self._changes.note_load(state)
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         effects.append(Reached(version, state, answers=True))
+        if self.is_leaving and self.outcome and self.outcome.version == version:  # its own last gradient's
+            self.leaves_at, self._was_trained = version, True
+            effects.append(Leave())
         if self._has_on_version:
             self._distrust()
             effects.append(ev.CallOnVersion(version, how))

@@ -201,12 +201,12 @@ class TrainerSession:
                 return effects + self._refuse(error) if error else effects
             case ev.RunClosing():
                 is_done = self.sent == run.version and not self.orphaned_gradient and not self.dismissed
-                return self._revoke() + (self._dismiss() if is_done else [])
+                return self._revoke() + (self._dismiss(final=_final(run)) if is_done else [])
             case ev.RunClosed(in_doubt) if not self.dismissed:
                 # I5: a gradient that may be in the last version is not called missed.
                 if self.orphaned_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
-                return self._dismiss()
+                return self._dismiss(final=_final(run))
             case ev.LinkLost():
                 return self._on_link_lost()
         return []
@@ -445,10 +445,10 @@ class TrainerSession:
     def _refuse(self, error: str) -> Effects:
         return [self._record("refused"), *self._dismiss(error)]
 
-    def _dismiss(self, error: str = "") -> Effects:
+    def _dismiss(self, error: str = "", final: tuple[int, int] | None = None) -> Effects:
         """With no error, this also tells the trainer that a gradient with no verdict is in no version."""
         self.dismissed = True
-        return [Dismiss(error), *self._revoke()]
+        return [Dismiss(error, final), *self._revoke()]
 
     def _on_link_lost(self) -> Effects:
         effects: Effects = []
@@ -458,6 +458,12 @@ class TrainerSession:
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)
+
+
+def _final(run: RunFacts) -> tuple[int, int] | None:
+    """A stager that learnt of the close only by asking to join may have missed versions (I16)."""
+    state = run.assignment.state if run.assignment else 0
+    return (run.version, state) if run.closing and (state or run.version < 0) else None
 
 
 def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:

@@ -5,12 +5,15 @@ them (`storage/snapshot.py`) with a checksum of it all. This module needs PyTorc
 run without it imports this one late.
 """
 
+import dis
 import math
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
+from contextlib import suppress
 from dataclasses import dataclass
-from enum import Enum
-from functools import cache
+from enum import Enum, Flag
+from functools import cache, partial
+from types import CodeType, FunctionType, MethodType
 from typing import Any
 
 import msgspec
@@ -31,7 +34,8 @@ _LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, torch.sparse_cs
 #
 # None, booleans, integers, strings and finite floats stand for themselves. Anything else is a list `[tag,
 # payload]`. What is code rather than state, such as a schedule's lambda, is *local*: it is not written, and a
-# reader takes its own from the same place in a state of the same shape.
+# reader takes its own from the same place in a state of the same shape. So it must remember nothing, and
+# must not be replaced: see `local_values`.
 
 LOCAL = ["local", None]
 ABSENT = object()
@@ -60,6 +64,8 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
             return ["dict", [[key if type(key) in _PLAIN else node(key), node(value[key])] for key in keys]]
         if (known := other(value)) is not None:
             return known
+        if isinstance(value, Enum):
+            return ["enum", [kind.__qualname__, value.value if isinstance(value, Flag) else value.name]]
         if isinstance(value, dict):
             tag = "dict" if canonical else next(t for t, base in _MAPPINGS.items() if isinstance(value, base))
             keys = sorted(value, key=repr) if canonical else list(value)
@@ -79,7 +85,8 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
             return ["complex", repr(value)]
         if kind is bytes:
             return ["bytes", value.hex()]
-        if callable(value) or isinstance(value, Enum):
+        if callable(value):
+            _check_stateless(value)
             return LOCAL
         raise HeadraceError(
             f"A {kind.__name__} in the state_dict of the model, optimizer or scheduler cannot be saved "
@@ -87,6 +94,82 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
         )
 
     return node(value)
+
+
+def _check_stateless(code: Any) -> None:
+    """Whatever a callable remembers would be missing from a checkpoint."""
+    if isinstance(code, partial):
+        return _check_stateless(code.func)
+    if isinstance(code, MethodType):
+        _check_stateless(code.__func__)
+        code = code.__self__
+        if hasattr(code, "state_dict"):  # the scheduler's own method, or the model's
+            return
+    if isinstance(code, FunctionType):
+        has_state = _rebinds_nonlocals(code.__code__)
+    elif isinstance(code, torch.nn.Module) or hasattr(code, "__name__"):
+        has_state = False  # a class or a built-in; for modules, see `local_values`
+    else:
+        has_state = bool(getattr(code, "__dict__", None) or getattr(code, "__slots__", None))
+    if has_state:
+        raise _has_state(code)
+
+
+def _has_state(code: Any) -> HeadraceError:
+    return HeadraceError(
+        f"{getattr(code, '__qualname__', type(code).__name__)}, in the state_dict of the model, optimizer or "
+        "scheduler, is a callable with state of its own, which cannot be saved without pickling: put its "
+        "attributes in that state_dict in its place, or leave it out if it never changes."
+    )
+
+
+@cache
+def _rebinds_nonlocals(code: CodeType) -> bool:
+    stored = {each.argval for each in dis.get_instructions(code) if each.opname == "STORE_DEREF"}
+    return not stored.isdisjoint(code.co_freevars)
+
+
+def _member(kind_name: str, member: str | int, like: Any) -> Any:
+    """Of an Enum that this process has defined already, since nothing is imported. Failing that, its name."""
+    kinds: list[Any] = []
+    unvisited = [Enum]
+    while unvisited:
+        kinds.append(unvisited.pop(0))
+        unvisited += kinds[-1].__subclasses__()
+    for kind in (type(like), *reversed(kinds)):
+        if kind.__qualname__ == kind_name and issubclass(kind, Enum):
+            with suppress(KeyError, ValueError):
+                return kind[member] if isinstance(member, str) else kind(member)
+    return member
+
+
+def local_values(state: Any, saved: Container[Tensor] | None = None) -> list[Any]:
+    """What `flatten` leaves out of a state, each as something that is equal if it does the same.
+
+    With `saved`, it refuses a module that has other tensors than those.
+    """
+    found: list[Any] = []
+
+    def identity(value: Any) -> Any:
+        if isinstance(value, partial):
+            arguments = [*value.args, *value.keywords.values()]
+            return identity(value.func), [each for each in arguments if isinstance(each, int | float | str)]
+        if isinstance(value, type | torch.dtype):
+            return value
+        return getattr(value, "__code__", None) or (type(value), getattr(value, "__name__", None))
+
+    def node(value: Any) -> Any:
+        tensors = [*value.parameters(), *value.buffers()] if isinstance(value, torch.nn.Module) else []
+        if saved is not None and not all(tensor in saved for tensor in tensors):
+            raise _has_state(value)
+        if isinstance(value, torch.dtype) or callable(value):
+            found.append(identity(value))
+        elif not isinstance(value, Tensor | torch.device | torch.optim.Optimizer):
+            return None
+        return LOCAL
+
+    encode(state, node, canonical=True)
+    return found
 
 
 def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT) -> Any:
@@ -113,6 +196,8 @@ def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT)
     match tag:
         case "local":
             return like
+        case "enum":
+            return _member(payload[0], payload[1], like)
         case "float":
             return float(payload)
         case "complex":

@@ -77,6 +77,8 @@ class ReplicaDriver(Generic[BatchT]):
         )
         self._send: Callable[..., None] = lambda *_: None
         self._memory = NOTHING
+        self._private: Callable[[int, int], Bytes] | None = None
+        self.hands_off = False  # another thread may be computing on the model, so it is only read
         self._copies: dict[int, BatchT] = {}  # by the batch's number
         self._draft: Draft | None = None
         self._saving: Saving | None = None
@@ -108,8 +110,17 @@ class ReplicaDriver(Generic[BatchT]):
     def could_count(self, batch: BatchT) -> bool:
         return self.machine.could_count(self._number_of(batch))
 
-    def connected(self, send: Callable[..., None], memory: Bytes, pins: bool) -> None:
+    def connected(
+        self,
+        send: Callable[..., None],
+        memory: Bytes,
+        pins: bool,
+        private: Callable[[int, int], Bytes] | None = None,
+    ) -> None:
+        """`private(offset, nbytes)` gives that part of the memory such that no write to it is shared."""
         self._send, self._memory = send, memory
+        # A GPU, and a replica that steps ahead, never make the mean a `.grad` that the user's code can reach.
+        self._private = None if pins or self._replica.steps_ahead else private
         self._step(ev.Attached(self._replica.spec, pins, self._replica.state_bytes))
 
     def disconnected(self) -> None:
@@ -163,7 +174,7 @@ class ReplicaDriver(Generic[BatchT]):
         self._step(ev.Leaving())
 
     def _number_of(self, batch: BatchT) -> int | None:
-        return next((number for number, copy in self._copies.items() if copy is batch), None)
+        return next((number for number, copy in [*self._copies.items()] if copy is batch), None)
 
     def _ask_to_compute(self, takes_next: bool) -> ev.Proceed | None:
         if self._saving and self._saving.done():
@@ -201,12 +212,12 @@ class ReplicaDriver(Generic[BatchT]):
                 self._close_sink()
             case ev.WriteGradient():
                 return self._write_gradient()
-            case ev.DiscardGradient():
+            case ev.DiscardGradient() if not self.hands_off:
                 replica.discard()
             case ev.CheckReplica(event, whole):
                 return ev.ReplicaChecked(event, replica.digest() if whole else replica.check_digest())
             case ev.ApplyUpdate(update):
-                mean, decision = self._vector(update.offset), update.decision
+                mean, decision = self._mean(update.offset), update.decision
                 try:
                     replica.apply(mean, decision.loss, update.token, decision)
                 except StateChanged:
@@ -256,6 +267,11 @@ class ReplicaDriver(Generic[BatchT]):
         assert saving is not None
         checksum, self._saving = saving.wait(), None
         return ev.SaveEnded(saving.nbytes, checksum, postponed)
+
+    def _mean(self, offset: int) -> NDArray[Any]:
+        """It becomes `.grad`, to which any thread may write, while other trainers apply it too (I2)."""
+        spec = self._replica.spec
+        return self._private(offset, spec.nbytes).view(spec.dtype) if self._private else self._vector(offset)
 
     def _vector(self, offset: int) -> NDArray[Any]:
         spec = self._replica.spec

@@ -45,7 +45,7 @@ class Hyperparameters:
         }
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
-        self._foreign_schedule: Any = None  # the state of another script's scheduler, which ours cannot hold
+        self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
         self.scheduler_steps = 0
 
     @property
@@ -59,12 +59,29 @@ class Hyperparameters:
             "hyperparameters": {"in_force": self._in_force, "scheduler_steps": self.scheduler_steps},
         }
 
-    def load(self, state: dict[str, Any], scheduler: Any) -> None:
+    def load(self, state: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> None:
+        """Loads the optimizer and the scheduler."""
         saved = state["hyperparameters"]
         self._in_force, self.scheduler_steps = saved["in_force"], saved["scheduler_steps"]
         self._foreign_schedule = None if self._is_own_schedule else state["scheduler"]
+        if not self._is_own_schedule and scheduler is not None:
+            self._show_foreign_schedule(optimizer, scheduler)
+        optimizing.load_optimizer(optimizer, state["optimizer"])
         if self._is_own_schedule and scheduler is not None:
             optimizing.load_scheduler(scheduler, state["scheduler"])
+
+    def _show_foreign_schedule(self, optimizer: Optimizer, scheduler: Any) -> None:
+        """Until the next update the loop may read its scheduler, and must find this version's there (P3).
+
+        One of another kind cannot hold that state, so it is brought to the same count of steps. That writes
+        to the optimizer's groups, which are loaded afterwards.
+        """
+        if _outline(self._foreign_schedule) == _outline(scheduler.state_dict()):
+            saved = snapshot.loads(snapshot.dumps(self._foreign_schedule), like=scheduler.state_dict())
+            return optimizing.load_scheduler(scheduler, saved)
+        for group, values in zip(optimizer.param_groups, self._groups, strict=True):
+            group.update(copy.deepcopy(values))
+        self._replay(scheduler)
 
     def adopt(self, optimizer: Optimizer, scheduler: Any) -> None:
         """Put this script's settings in force, as if it had trained from the start. The moments are kept.
@@ -88,12 +105,21 @@ class Hyperparameters:
         """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh."""
         optimizing.load_scheduler(scheduler, snapshot.loads(self._schedule, like=scheduler.state_dict()))
         if isinstance(scheduler, ReduceLROnPlateau):
+            scheduler.last_epoch = self.scheduler_steps
             return
         decision = decision_being_applied()
         with applying(decision and replace(decision, metrics=(), samples=0)), warnings.catch_warnings():
             warnings.simplefilter("ignore")  # that the optimizer has not stepped yet
             for _ in range(self.scheduler_steps):
                 scheduler.step()
+
+
+def _outline(value: Any) -> Any:
+    """The names in a state, however deep they lie, without the values."""
+    if isinstance(value, dict):
+        return {key: _outline(each) for key, each in value.items() if isinstance(key, str)}
+    inner = [_outline(each) for each in value] if isinstance(value, list | tuple) else []
+    return inner if any(each is not None for each in inner) else None
 
 
 def _is_setting(key: str, value: Any) -> bool:

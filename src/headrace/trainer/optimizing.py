@@ -99,7 +99,7 @@ def only_reads_gradients(optimizer: Optimizer) -> bool:
         # Nesterov's momentum is added into the gradient, and a fused step unscales it in place.
         and not any(group.get("nesterov") or group.get("differentiable") for group in optimizer.param_groups)
         and getattr(optimizer, "grad_scale", None) is None
-        and not any(_step_hook_tables(optimizer))
+        and not any(step_hook_tables(optimizer))
         and _is_stock(optimizer.step)
     )
 
@@ -110,7 +110,7 @@ def has_step_hooks(optimizer: Optimizer) -> bool:
     by_scheduler = getattr(own, "__globals__", {}).get("__name__") == LRScheduler.__module__ and (
         getattr(own, "__wrapped__", None) is type(optimizer).step
     )
-    return any(_step_hook_tables(optimizer)) or not (own is None or by_scheduler)
+    return any(step_hook_tables(optimizer)) or not (own is None or by_scheduler)
 
 
 def _is_stock(step: Any) -> bool:
@@ -123,7 +123,7 @@ def _is_stock(step: Any) -> bool:
     return True
 
 
-def _step_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
+def step_hook_tables(optimizer: Optimizer) -> list[dict[int, Any]]:
     """The tables of step hooks: the global ones, its own, and those of the optimizers that it wraps."""
     module = import_module("torch.optim.optimizer")
     tables = [module._global_optimizer_pre_hooks, module._global_optimizer_post_hooks]
@@ -226,7 +226,7 @@ def load_scheduler(scheduler: Any, saved: dict[str, Any]) -> None:
 @contextmanager
 def hooks_suspended(optimizer: Optimizer) -> Iterator[None]:
     """Step hooks, the optimizer's own and the global ones, see nothing of what happens in here."""
-    tables = _step_hook_tables(optimizer)
+    tables = step_hook_tables(optimizer)
     kept = [OrderedDict(table) for table in tables]
     for table in tables:
         table.clear()

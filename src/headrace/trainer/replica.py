@@ -11,6 +11,7 @@ import ctypes
 import threading
 import warnings
 import weakref
+from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from functools import partial
 from typing import Any
@@ -29,7 +30,7 @@ from headrace.core.measures import Maxima
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
-from headrace.trainer import optimizing
+from headrace.trainer import hook_check, optimizing
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
 from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers
@@ -43,6 +44,7 @@ from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
 
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
+MOST_READS = 16
 LOUD = 1 << 16  # times a known value, this still fits in half precision
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
@@ -61,7 +63,9 @@ class TorchReplica:
         wire_dtype: str = "float32",
         step_ahead: bool = False,
         ema_decay: float | None = None,
+        checks_hooks: bool = False,
     ) -> None:
+        """With `checks_hooks`, the first update shows whether step hooks are reproducible: hook_check.py."""
         _check_arguments(model, optimizer, scheduler, clip_norm)
         if step_ahead:
             check_fitness(optimizer, [*model.parameters(), *model.buffers()], clip_norm)
@@ -96,7 +100,8 @@ class TorchReplica:
         }
 
         self._names, self._has_submitted = set(model.state_dict()), False
-        self._identities = _identities(model)
+        self._identities, self._checks_hooks = _identities(model), checks_hooks
+        self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
         self._cleared_at = _autograd_position()
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
@@ -221,6 +226,32 @@ class TorchReplica:
         self, vector: NDArray[Any], loss: float, token: int = 0, decision: Decision | None = None
     ) -> None:
         """What was stepped ahead is used only if `token` is the last that `mean_ready` got, and not 0."""
+        apply = partial(self._apply, vector, loss, token, decision)
+        if self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer)):
+            self._apply_checking_hooks(apply)
+        else:
+            apply()
+        self._checks_hooks = False
+
+    def _apply_checking_hooks(self, apply: Callable[[], None]) -> None:
+        def digest() -> int:
+            gradients, buffers = [p.grad for p in self._parameters], [b.current for b, _ in self._buffers]
+            return self.device.digest([self._digested(), gradients, buffers])
+
+        before = self.save()
+        with hook_check.noting_readers(self._optimizer, digest) as only_read:
+            apply()
+        if all(only_read.values()):
+            return
+        first = self.digest()
+        self.load(before)
+        with hook_check.without_readers(self._optimizer, only_read):
+            apply()
+        if self.digest() != first:
+            self.load(before)
+            raise HeadraceError(hook_check.NOT_REPRODUCIBLE)
+
+    def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         with applying(decision):
             self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
@@ -239,6 +270,7 @@ class TorchReplica:
                 self._step_optimizer(vector)
             with self._ahead.watching() if self._ahead else nullcontext():
                 optimizing.step_scheduler(self._scheduler, loss)
+        self._check_code()
         self._hyperparameters.scheduler_steps += self._scheduler is not None
         if self._average:
             self._average.update()
@@ -280,8 +312,7 @@ class TorchReplica:
         self._model.load_state_dict(entries)
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
-        optimizing.load_optimizer(self._optimizer, state["optimizer"])
-        self._hyperparameters.load(state, self._scheduler)
+        self._hyperparameters.load(state, self._optimizer, self._scheduler)
         if self._average:
             self._average.load(state["average"])
         self._settle()
@@ -306,18 +337,29 @@ class TorchReplica:
                 "optimizer and the Trainer."
             )
 
+    def _unsaved_code(self, saved: set[Tensor] | None = None) -> list[Any]:
+        groups = [{k: v for k, v in group.items() if k != "params"} for group in self._optimizer.param_groups]
+        extras = [module.get_extra_state() for module in self._extras]
+        schedule = None if self._scheduler is None else self._scheduler.state_dict()
+        return snapshot.local_values([groups, schedule, extras], saved)
+
+    def _check_code(self) -> None:
+        """A reader takes functions from its own script, which has them as they were at the start."""
+        if self._unsaved_code() != self._code:
+            raise HeadraceError(
+                "A function or a dtype in the state of the model, optimizer or scheduler was replaced, which "
+                "a checkpoint cannot hold without pickling: keep a number, a string or an Enum there, and "
+                "choose by that."
+            )
+
     def _state(self) -> dict[str, Any]:
         """Of the version, even between a forward pass and its step, which it leaves undisturbed."""
         passing = {module: module.get_extra_state() for module in self._extras}
         passing = {module: copy.deepcopy(extra) for module, extra in passing.items()}
-        for module, extra in self._extras.items():
-            module.set_extra_state(copy.deepcopy(extra))
-        entries = self._model.state_dict(keep_vars=True)
-        settled = {id(buffer.current): buffer.settled for buffer, _ in self._buffers}
-        model = {
-            name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
-            for name, value in entries.items()
-        }
+        for _ in range(MOST_READS):  # a trainer may be closed while another thread is in a forward pass
+            model, is_undisturbed = self._read_entries()
+            if is_undisturbed:
+                break
         for module, extra in passing.items():
             module.set_extra_state(extra)
         return {
@@ -327,6 +369,19 @@ class TorchReplica:
             "average": self._average and self._average.state(),
             **self._optimizing_state(),
         }
+
+    def _read_entries(self) -> tuple[dict[str, Any], bool]:
+        for module, extra in self._extras.items():
+            module.set_extra_state(copy.deepcopy(extra))
+        homes = [(buffer.current, buffer) for buffer, _ in self._buffers]
+        settled = {id(current): buffer.settled for current, buffer in homes}
+        model = {
+            name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
+            for name, value in self._model.state_dict(keep_vars=True).items()
+        }
+        extras = [module.get_extra_state() for module in self._extras]
+        same_extras = snapshot.digest(extras) == snapshot.digest([*self._extras.values()])
+        return model, same_extras and all(buffer.current is current for current, buffer in homes)
 
     def _optimizing_state(self) -> dict[str, Any]:
         optimizer = dict(self._optimizer.state_dict())
@@ -430,6 +485,7 @@ class TorchReplica:
                 self._step_optimizer(known[step:])
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
+            self._check_code()
         return self.device.digest([*self._setting(), trained, self._optimizing_state()])
 
     def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:

@@ -19,6 +19,7 @@ from torch import Tensor
 from torch.utils.hooks import RemovableHandle
 
 from headrace.core.trace import Recorder
+from headrace.trainer import signals
 from headrace.trainer.gradients import Gradients
 from headrace.trainer.interfaces import GradientSink
 from headrace.trainer.writer import GradientWriter
@@ -264,12 +265,13 @@ class GradientStream:
         )
         if pending.ready_bytes < LEAST_BYTES:
             return
-        slot = pending.sink.slot()
-        if slot is None or pending.discarded or pending is not self._pending:  # the sink may have called back
-            return
-        numbers, pending.ready, pending.ready_bytes, pending.slot = pending.ready, [], 0, slot
-        with self.recorder.span("hook's write"):
-            pending.announcer.announce(pending.writer.stream(numbers, *slot))
+        with signals.held():  # a handler's `close` would give the slot back while it is being written
+            slot = pending.sink.slot()
+            if slot is None or pending.discarded or pending is not self._pending:  # the sink called back
+                return
+            numbers, pending.ready, pending.ready_bytes, pending.slot = pending.ready, [], 0, slot
+            with self.recorder.span("hook's write"):
+                pending.announcer.announce(pending.writer.stream(numbers, *slot))
 
     def _check_slot(self, pending: _Pending, vector: NDArray[Any], samples: int) -> None:
         if pending.slot and (pending.slot[0].ctypes.data, pending.slot[1]) != (vector.ctypes.data, samples):

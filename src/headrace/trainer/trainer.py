@@ -1,10 +1,12 @@
 """`headrace.Trainer`: the replica's state machine, driven by the user's loop over a link to its stager.
 
 There is no thread. Between the user's calls nothing happens here, and nobody waits for it.
+Only `close` may come from another thread or a signal handler, at any moment: see ending.py and signals.py.
 """
 
 import atexit
 import contextlib
+import functools
 import logging
 import multiprocessing.util
 import os
@@ -26,7 +28,10 @@ from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
     BatchRef,
     Begin,
+    Committed,
     Gradient,
+    Keep,
+    Load,
     MeanArrived,
     Message,
     Slot,
@@ -39,10 +44,11 @@ from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.core.trace import Recorder
-from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector
+from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
 from headrace.protocol.replica import Outcome
+from headrace.trainer import ending, signals
 from headrace.trainer.batch import Batch, Placement
-from headrace.trainer.driver import ReplicaDriver
+from headrace.trainer.driver import Evaluator, ReplicaDriver
 from headrace.trainer.evaluation import Evaluate, evaluator_for
 from headrace.trainer.metrics import measures_of
 from headrace.trainer.modes import outside_modes
@@ -53,14 +59,13 @@ from headrace.trainer.tracing import with_spans
 from headrace.transport.blocking import Connection
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
-from headrace.transport.memory import ArenaView
+from headrace.transport.memory import ArenaView, private_view
 
 log = logging.getLogger(__name__)
 
 RECONNECT_S = 0.05
 LOOK_UP_S, LOOK_UP_EAGERLY_S = 0.05, 0.001  # how often a wait for messages ends to look at something else
 CONNECT_TIMEOUT_S = 10.0
-LEAVE_TIMEOUT_S = 10.0
 LONGEST_NAME, LARGEST_BATCH, MOST_BYTES = 256, 1 << 31, 1 << 60  # well within what a stager accepts
 OTHER_PROCESS = (
     "A Trainer works only in the process that made it. Take batches in that process: give a DataLoader "
@@ -76,7 +81,8 @@ class Trainer:
     begins.
 
     The constructor takes a few trial steps, with the optimizer's hooks suspended, and undoes them. It refuses
-    an optimizer that is not reproducible, and any `state_dict` that only pickling could save.
+    an optimizer that is not reproducible, and any `state_dict` that only pickling could save. A step hook
+    that changes anything is called twice for the first update, and refused if the results differ.
 
     Args:
         model: A `torch.nn.Module`, already on its device, and not wrapped in DDP.
@@ -99,6 +105,13 @@ class Trainer:
     Attributes:
         id (int): Names this process in the ledger.
     """
+
+    _closed = False  # `close` has been called, and may have left the rest to a call that was under way
+    _has_left = False
+    _failure: HeadraceError | None = None  # of leaving
+    _at_work = False  # a call is under way, at a point where `close` must not cut in
+    _loop_thread: threading.Thread | None = None  # the one whose own code may be using the model
+    _has_final_version = False
 
     def __init__(
         self,
@@ -124,7 +137,7 @@ class Trainer:
         config, wire_dtype = self._run.config, self._run.config.training.wire_dtype
         _check_room(self._run, model)
         self._replica = replica = TorchReplica(
-            model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead, ema_decay
+            model, optimizer, scheduler, clip_norm, wire_dtype, step_ahead, ema_decay, checks_hooks=True
         )
         self._device = replica.device
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
@@ -133,28 +146,27 @@ class Trainer:
         offer_logging("trainer", f"{name}@{self._node}")
         self._recorder, self._tracing = Recorder(time.monotonic, lambda: self.version), 0
         replica.trace_hooks(self._recorder)
+        evaluator = evaluator_for(model, evaluate, config.training)
         self._driver = ReplicaDriver(
             self.id,
             name,
             with_spans(replica, self._recorder),
             time.monotonic,
             lambda ref, memory: Batch(ref, memory, config, placement()),
-            on_version,
-            evaluator_for(model, evaluate, self._run.config.training),
+            on_version and self._giving_way()(on_version),
+            evaluator and Evaluator(evaluator.every, self._giving_way()(evaluator.score)),
             self._poll,
         )
-        self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._outstanding: list[Batch] = []
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
-        self._closed = False
         self._pid, self._in_use = os.getpid(), threading.RLock()
-        atexit.register(self.close)
+        atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
-        self._finalizer = multiprocessing.util.Finalize(None, self.close, exitpriority=0)
+        self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
 
     @property
     def version(self) -> int:
@@ -169,7 +181,7 @@ class Trainer:
     @property
     def is_main(self) -> bool:
         """Whether this is the one trainer that should log the version that it holds."""
-        return self._decision.main == self.id
+        return self._decision.main == self.id and not self._driver.machine.missed_the_end
 
     @property
     def metrics(self) -> dict[str, float]:
@@ -190,6 +202,9 @@ class Trainer:
     def batches(self, size: int, max_bytes: int | None = None) -> Iterator[Batch]:
         """Batches of at most `size` samples and `max_bytes` bytes, until the stream has been used up.
 
+        The model then holds the run's final version, or else this raises `HeadraceError`. It also ends once
+        the trainer is closed.
+
         A sample that is larger than `max_bytes` comes alone. With ragged samples, give a generous `size` and
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
         a tenth later than the others. What does not fit goes first in the next batch, so large samples are
@@ -200,6 +215,7 @@ class Trainer:
         return self._batches(*limits)
 
     @outside_modes
+    @signals.held()
     def step(
         self, loss: Any, batch: Batch | None = None, *, metrics: Mapping[str, Any] | None = None
     ) -> Outcome:
@@ -232,11 +248,14 @@ class Trainer:
             else:
                 driver.submit(batch, value, measures)
             while (outcome := driver.outcome) is None:
-                if self._closed:
-                    raise HeadraceError(
+                if self._has_left:
+                    raise self._failure or HeadraceError(
                         "This trainer was closed in a step: look its gradient up in the ledger."
                     )
-                self._receive(None)
+                if self._closed:
+                    self._leave()
+                else:
+                    self._receive(LOOK_UP_S)
             self._resume()
         self._recorder.enter("between steps")
         return outcome
@@ -257,36 +276,109 @@ class Trainer:
     def close(self) -> None:
         """Leave the run, as exiting does. A new `Trainer` may then join with the same model and optimizer.
 
-        This may be the last replica, so it waits a little for its version to be committed.
+        This may be the last replica, so it waits for its version to be committed, and raises `HeadraceError`
+        if that cannot be done or takes longer than `training.leave_timeout_s`. At exit, the status is then 1.
+
+        Any thread or signal handler may call it. A batch that the loop is computing is then `"missed"`, and
+        the loop ends.
         """
-        if self._closed or os.getpid() != self._pid:
+        if self._has_left or os.getpid() != self._pid:
             return
         self._closed = True
-        atexit.unregister(self.close)
-        self._finalizer.cancel()
-        if not self._in_use.acquire(timeout=LEAVE_TIMEOUT_S):  # another thread's call ends on seeing that
-            return
+        if not self._in_use.acquire(blocking=False):
+            self._await_other_thread()
         try:
-            self._leave()
-        except HeadraceError as error:
-            log.warning("Left without seeing version %d committed. %s", self.version, error)
+            if not self._at_work:  # or this is a step hook, whose call leaves once the update is whole
+                with self._working():
+                    self._leave()
         finally:
-            self._disconnect()
-            self._replica.close()
             self._in_use.release()
+        if self._failure:
+            raise self._failure
+
+    def _await_other_thread(self) -> None:
+        """Takes the lock of a closed trainer. Whoever has it now leaves the run before letting go."""
+        if self._loop_thread is threading.current_thread():
+            self._loop_thread = None  # so the model is free
+        while not self._in_use.acquire(timeout=self._run.config.training.leave_timeout_s):
+            if not self._driver.machine.is_leaving:
+                why = "end the `on_version`, `evaluate` or step hook that another thread is stuck in."
+                raise ending.uncommitted(self.version, self.committed, why)
+
+    def _close_at_exit(self) -> None:
+        try:
+            self.close()
+        except HeadraceError as error:
+            log.error("%s", error)
+            ending.fail_at_exit()
 
     def _leave(self) -> None:
-        driver, version = self._driver, self._driver.version
-        if driver.dismissed:
+        """If it is interrupted, the trainer has not left, and tries again at exit."""
+        if self._has_left:
             return
-        if not self._connection and driver.committed < version:
-            self._dial()
-        self._return_outstanding()
+        try:
+            if self._driver.machine.is_leaving or not self._driver.dismissed:
+                self._await_commit()
+        except HeadraceError as error:
+            self._failure = error
+        finally:
+            self._disconnect()
+        self._has_left = True
+        atexit.unregister(self._close_at_exit)
+        self._finalizer.cancel()
+        self._replica.close()
+
+    def _await_commit(self) -> None:
+        driver, machine, why = self._driver, self._driver.machine, ""
+        wait = ending.LeavingWait(
+            self._run.config.training.leave_timeout_s, self._replica.state_bytes, self._node
+        )
+        driver.hands_off = self._is_model_in_use()
+        held, self._outstanding = self._outstanding, self._handed_out()  # the loop may yet step those
+        self._prefetched.clear()
+        for batch in held:
+            driver.abandon(batch, "unused")
         driver.leave()
-        give_up_at = time.monotonic() + self._leave_timeout_s
-        while self._connection and not driver.dismissed and driver.committed < version:
-            if (left_s := give_up_at - time.monotonic()) <= 0 or not self._receive(left_s):
-                break
+        try:
+            while not (machine.may_leave or self._has_left or why):
+                driver.hands_off = self._is_model_in_use()
+                if self._connection:
+                    self._receive_while_leaving()
+                elif not self._dial():
+                    driver.on_message(Committed(committed_on_disk(self._run)), NOTHING)
+                    with self._giving_way():
+                        time.sleep(RECONNECT_S)
+                why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
+        except HeadraceError as error:
+            why = str(error)
+        if not machine.has_left_nothing_unsaved:
+            changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
+            undone = "the run was restored without it, and its log says why."
+            why = why or (undone if machine.has_version else changed)
+            raise ending.uncommitted(machine.leaves_at, self.committed, why)
+
+    def _is_model_in_use(self) -> bool:
+        loop = self._loop_thread
+        return loop is not None and loop is not threading.current_thread() and loop.is_alive()
+
+    def _receive_while_leaving(self) -> None:
+        """While another thread may be in a backward pass, nothing may move the replica (I3).
+
+        The first message that would is kept until that thread is back, and so is all that follows it. The
+        commit may come from another trainer meanwhile.
+        """
+        if not self._driver.hands_off:
+            self._receive(LOOK_UP_S)
+        elif self._deferred and not isinstance(self._deferred[0][0], Update | Load):
+            self._receive(0.0)
+        else:
+            with self._giving_way():
+                pass
+            if self._connection and (received := self._read(LOOK_UP_S)):
+                self._deferred.append(received)
+            for message, payload in self._deferred:
+                if isinstance(message, Committed):
+                    self._driver.on_message(message, payload)
 
     def _check_process(self) -> None:
         """A forked child shares the link to the stager, and would garble it for its parent too."""
@@ -343,6 +435,10 @@ class Trainer:
         with self._starting_over_if_interrupted():
             if (batch := self._next_batch(size, max_bytes, until)) is not None:
                 self._outstanding.append(batch)
+            elif self._driver.dismissed and not (self._closed or self._has_final_version):
+                self._take_final_version()
+        if self._failure:  # the thread that closed it may not be one whose error fails the process
+            raise self._failure
         if self._outstanding:
             self._recorder.enter("forward")
         return batch
@@ -369,6 +465,22 @@ class Trainer:
             driver.want(size, max_bytes)
         return None
 
+    @outside_modes
+    def _take_final_version(self) -> None:
+        """The run has closed, and a loop may end only with its final version in the model (I16)."""
+        driver, final = self._driver, self._driver.machine.final
+        if final and final[0] < 0:
+            return
+        if final is None or final[1] != self._replica.digest():
+            version, state, data = ending.final_checkpoint(self._run, self.version, final)
+            self._replica.load(data)
+            driver.on_message(Keep(version, state), NOTHING)
+        elif final[0] != self.version or not driver.machine.has_version:  # it restores what is held here
+            driver.on_message(Keep(*final), NOTHING)
+        if not driver.machine.has_version:
+            raise HeadraceError(ending.MISSED_THE_END)
+        self._has_final_version = True
+
     def _resume(self) -> None:
         """If the loop has its next batch already, it computes as soon as we return, so catch up first."""
         driver = self._driver
@@ -384,7 +496,7 @@ class Trainer:
         while not (self._closed or driver.dismissed):
             if self._receive(wait_s):
                 wait_s = 0.0
-            else:
+            elif not self._closed:
                 yield
                 wait_s = every_s
 
@@ -397,7 +509,7 @@ class Trainer:
         if os.getpid() != self._pid or not self._in_use.acquire(blocking=False):
             return
         try:
-            with self._starting_over_if_interrupted(), contextlib.suppress(OSError):
+            with self._working(), contextlib.suppress(OSError):
                 while self._connection and (received := self._connection.receive(0.0)):
                     if isinstance(received[0], urgent):
                         self._driver.on_message(*received)
@@ -417,25 +529,52 @@ class Trainer:
 
     @contextlib.contextmanager
     def _starting_over_if_interrupted(self) -> Iterator[None]:
-        """Ctrl-C, or a hook that raises, can leave a frame half sent or the optimizer half stepped.
+        """Surrounds each of the loop's calls. One in which the trainer is closed ends by leaving."""
+        if not self._in_use.acquire(blocking=False):
+            if not self._closed:
+                raise HeadraceError(
+                    "Another thread is using this trainer: take batches and step them in one thread. "
+                    "The next is fetched ahead for you."
+                )
+            self._await_other_thread()
+        try:
+            with self._working():
+                self._loop_thread, self._driver.hands_off = threading.current_thread(), False
+                yield
+                if self._closed:
+                    self._leave()
+        finally:
+            self._in_use.release()
+
+    @contextlib.contextmanager
+    def _working(self) -> Iterator[None]:
+        """An exception, as from a hook, can leave a frame half sent or the optimizer half stepped.
 
         Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
         """
-        if not self._in_use.acquire(blocking=False):
-            raise HeadraceError(
-                "Another thread is using this trainer: take batches and step them in one thread. "
-                "The next is fetched ahead for you."
-            )
+        with signals.held():
+            was_at_work, self._at_work = self._at_work, True
+            try:
+                yield
+            except BaseException:
+                self._disconnect()
+                if not self._driver.hands_off:
+                    self._replica.discard()  # or the next backward pass would add to what is left
+                    if self._scaling:
+                        self._scaling.forget()
+                raise
+            finally:
+                self._at_work = was_at_work
+
+    @contextlib.contextmanager
+    def _giving_way(self) -> Iterator[None]:
+        """Nothing is half done here, so signal handlers and the user's code may run, and may call `close`."""
+        was_at_work, self._at_work = self._at_work, False
         try:
-            yield
-        except BaseException:
-            self._disconnect()
-            self._replica.discard()  # or the next backward pass would add to what is left
-            if self._scaling:
-                self._scaling.forget()
-            raise
+            with signals.let_through():
+                yield
         finally:
-            self._in_use.release()
+            self._at_work = was_at_work
 
     @outside_modes
     def _return_outstanding(self) -> None:
@@ -449,8 +588,12 @@ class Trainer:
         if self._scaling:
             self._scaling.forget()
 
-    def _receive(self, timeout_s: float | None) -> bool:
+    def _receive(self, timeout_s: float) -> bool:
         """Handle one message; False if none came."""
+        with self._giving_way():
+            pass
+        if self._has_left:
+            return False
         received = self._deferred.popleft() if self._deferred else self._read(timeout_s)
         if received:
             if self._recorder.on or isinstance(received[0], Tracing):
@@ -482,8 +625,9 @@ class Trainer:
             case Update():
                 recorder.mark("Update")
 
-    def _read(self, timeout_s: float | None) -> tuple[Message, Bytes] | None:
-        connection = self._connection or self._connect()
+    def _read(self, timeout_s: float) -> tuple[Message, Bytes] | None:
+        if (connection := self._connection or self._connect()) is None:
+            return None
         try:
             return connection.receive(timeout_s)
         except OSError:
@@ -499,18 +643,17 @@ class Trainer:
             with contextlib.suppress(OSError):
                 self._connection.send(message, *payload)
 
-    def _connect(self) -> Connection:
+    def _connect(self) -> Connection | None:
+        """None if the trainer is closed first."""
         look_at = time.monotonic() + LOOK_EVERY_S
-        while (connection := self._dial()) is None:
+        while not self._closed and not self._dial():
             if time.monotonic() > look_at:
                 look_at = time.monotonic() + LOOK_EVERY_S
                 if self._close_detector.missed_the_end():
-                    raise HeadraceError(
-                        "The run closed without this trainer, whose model may be behind: "
-                        "take the final one from `headrace export`."
-                    )
-            time.sleep(RECONNECT_S)
-        return connection
+                    raise HeadraceError(ending.MISSED_THE_END)
+            with self._giving_way():
+                time.sleep(RECONNECT_S)
+        return self._connection
 
     def _dial(self) -> Connection | None:
         address = self._run.local_address("stager", self._node)
@@ -522,7 +665,8 @@ class Trainer:
         assert connection.shared_fd is not None
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
-        self._driver.connected(self._send, memory, self._device.pins)
+        private = functools.partial(private_view, connection.shared_fd)
+        self._driver.connected(self._send, memory, self._device.pins, private)
         return connection
 
     def _disconnect(self) -> None:

@@ -233,6 +233,14 @@ class ArenaView:
         self.data: Bytes = np.frombuffer(_map(fd), np.uint8)
 
 
+def private_view(fd: int, offset: int, nbytes: int) -> Bytes:
+    """Part of another process's arena, copied on write: what is written to it, nobody else sees."""
+    skipped = offset % mmap.ALLOCATIONGRANULARITY
+    mapping = mmap.mmap(fd, skipped + nbytes, access=mmap.ACCESS_COPY, offset=offset - skipped)
+    mapping.madvise(mmap.MADV_DONTDUMP)
+    return np.frombuffer(mapping, np.uint8, nbytes, skipped)
+
+
 def _touch(mapping: mmap.mmap, offsets: range) -> None:
     start = _address(np.frombuffer(mapping, np.uint8))
     _advise(start + offsets.start, start + offsets.stop, MADV_POPULATE_WRITE)

@@ -205,3 +205,5 @@ class Dismiss(Message):
     """The stream has drained or, if there is an error, this trainer may not take part."""
 
     error: str = ""
+    # Once the run has closed: its final version and that version's state. None if the stager cannot know.
+    final: tuple[int, int] | None = (-1, 0)

@@ -1,0 +1,103 @@
+"""The two ways in which a trainer's part ends: it leaves the run, or the run closes.
+
+A trainer that leaves may be the last replica, so it waits for its version to be committed, and fails if that
+does not happen. A trainer that is behind when the run closes can no longer be sent updates, so it takes the
+final version from the checkpoint, and fails if it cannot.
+"""
+
+import ctypes
+import logging
+import multiprocessing
+import multiprocessing.util
+import os
+import time
+
+from headrace.core.errors import HeadraceError
+from headrace.core.records import Phase
+from headrace.core.run import Run
+from headrace.ledger.source import Source
+
+log = logging.getLogger(__name__)
+
+NO_STAGER_S = 60.0  # a launcher restarts one within seconds
+SLOWEST_SAVE_BYTES_S = 2e6
+LONGEST_LOOK_S = 1.0  # beyond this the trainer was saving, or paused, and not waiting
+FIRST_COMPLAINT_S, COMPLAIN_EVERY_S = 10.0, 60.0
+MISSED_THE_END = (
+    "The run closed without this trainer, whose model may be behind: "
+    "take the final one from `headrace export`."
+)
+
+
+def uncommitted(version: int, committed: int, why: str) -> HeadraceError:
+    return HeadraceError(
+        f"This trainer left without a commit of version {version}, so unless another holds it, the training "
+        f"since version {committed} is lost to the run: {why}"
+    )
+
+
+class LeavingWait:
+    """How long a trainer has waited for its commit, and whether that is too long."""
+
+    def __init__(self, timeout_s: float, state_bytes: int, node: str) -> None:
+        self._timeout_s, self._node = timeout_s + state_bytes / SLOWEST_SAVE_BYTES_S, node
+        self._looked_at, self._waited_s, self._alone_s = time.monotonic(), 0.0, 0.0
+        self._complain_at_s = FIRST_COMPLAINT_S
+
+    def why_give_up(self, version: int, has_stager: bool) -> str:
+        """Empty while there is reason to wait."""
+        before, self._looked_at = self._looked_at, time.monotonic()
+        passed_s = min(self._looked_at - before, LONGEST_LOOK_S)
+        self._waited_s += passed_s
+        self._alone_s = 0.0 if has_stager else self._alone_s + passed_s
+        advice = (
+            "see `headrace status` for what the run waits for, or raise training.leave_timeout_s."
+            if has_stager
+            else f"keep `headrace stager` running on node {self._node} until its trainers have closed."
+        )
+        if self._waited_s > self._timeout_s or self._alone_s > NO_STAGER_S:
+            return advice
+        if self._waited_s > self._complain_at_s:
+            self._complain_at_s += COMPLAIN_EVERY_S
+            log.warning("Waiting to leave until version %d is committed: %s", version, advice)
+        return ""
+
+
+def fail_at_exit() -> None:
+    """Have this process, which is exiting, end with status 1 once its other exit handlers have run.
+
+    Python ignores what an exit handler raises, so this is the only way for one to fail.
+    """
+    if multiprocessing.parent_process():  # a forked one ends without the C library's `exit`
+        multiprocessing.util.Finalize(None, _exit_with_failure, exitpriority=-(1 << 30))
+    else:
+        libc = ctypes.CDLL(None)
+        libc["__cxa_atexit"](libc["_exit"], ctypes.c_void_p(1), None)
+
+
+def _exit_with_failure() -> None:
+    multiprocessing.util._flush_std_streams()  # type: ignore[attr-defined]
+    os._exit(1)
+
+
+def final_checkpoint(run: Run, held: int, final: tuple[int, int] | None) -> tuple[int, int, bytes]:
+    """The closed run's final version, its state and its file. `final` is the first two, if they are known.
+
+    `held` is the version that the trainer has reached.
+    """
+    try:
+        source = Source.with_records(run)
+        pointer = source.pointer
+        if not (pointer and pointer.decision and pointer.commit):
+            raise HeadraceError("It has no checkpoint.")
+        version, commit = pointer.decision.version, pointer.commit
+        is_closed = pointer.phase in (Phase.CLOSING, Phase.CLOSED) and held <= version
+        if not (final == (version, commit.state) if final else is_closed):
+            raise HeadraceError("The records that can be read here are not those of that close.")
+        if commit.file.number < held < version:  # loading would destroy the only copy of that training
+            raise HeadraceError(
+                f"The run went back to version {commit.file.number}, and this one has {held}."
+            )
+        return version, commit.state, source.checkpoint(commit)
+    except HeadraceError as error:
+        raise HeadraceError(f"{MISSED_THE_END} {error}") from None

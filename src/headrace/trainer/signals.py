@@ -1,0 +1,87 @@
+"""Keeps Python's signal handlers from running in the middle of a trainer's work.
+
+A handler runs between any two bytecodes of the main thread. One that exits there can leave the last replica
+half updated, which loses all training since the last commit, and one that calls `close` would find a frame
+half sent or a gradient half written. So handlers are held while the trainer works, and run whenever it waits
+or calls the user's code. A second Ctrl-C is never held, in case the work itself has hung.
+"""
+
+import signal
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from types import FrameType
+from typing import Any
+
+# Those with which people, schedulers and timers end a job.
+ENDING = [
+    signal.Signals[f"SIG{name}"] for name in ("HUP", "INT", "QUIT", "TERM", "USR1", "USR2", "ALRM", "XCPU")
+]
+
+
+class _Hold:
+    def __init__(self) -> None:
+        self.handlers: dict[int, Callable[..., Any]] = {
+            number: handler for number in ENDING if callable(handler := signal.getsignal(number))
+        }
+        self.is_on = False
+        self._pending: dict[int, FrameType | None] = {}
+
+    def intercept(self, number: int, frame: FrameType | None) -> None:
+        if self.is_on and not (number == signal.SIGINT and number in self._pending):
+            self._pending[number] = frame
+        else:
+            self._pending.pop(number, None)
+            self.handlers[number](number, frame)
+
+    def lift(self) -> None:
+        self.is_on = False
+        if self._pending:
+            number = next(iter(self._pending))
+            try:
+                self.handlers[number](number, self._pending.pop(number, None))
+            finally:
+                self.lift()
+
+
+class _Holds(threading.local):
+    innermost: _Hold | None = None  # only ever set on the main thread
+
+
+_holds = _Holds()
+
+
+@contextmanager
+def held() -> Iterator[None]:
+    outer = _holds.innermost
+    if (outer and outer.is_on) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    hold = _Hold()
+    try:
+        _holds.innermost, hold.is_on = hold, True
+        for number in hold.handlers:
+            signal.signal(number, hold.intercept)
+        yield
+    finally:
+        try:
+            _holds.innermost = outer
+            for number, handler in hold.handlers.items():
+                if signal.getsignal(number) == hold.intercept:  # or the user's code has set another
+                    signal.signal(number, handler)
+        finally:
+            hold.lift()
+
+
+@contextmanager
+def let_through() -> Iterator[None]:
+    """Inside `held`: run the handlers that are waiting, and any others as their signals come."""
+    hold = _holds.innermost
+    if hold is None or not hold.is_on:
+        yield
+        return
+    try:
+        hold.lift()
+        yield
+    finally:
+        hold.is_on = True

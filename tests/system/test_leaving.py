@@ -1,0 +1,197 @@
+"""A last trainer that leaves gets its commit or raises, and a loop ends only with the final version."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+
+import headrace
+from headrace.trainer.gradients import Gradients
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
+from tests.system.test_loops import SIMULATION
+
+
+class Site:
+    def __init__(self, run):
+        self.run, self.trainers = run, []
+
+    def join(self, *outside):
+        model = torch.nn.Linear(2, 1)
+        optimizer = torch.optim.SGD([*model.parameters(), *outside], 1e-4)
+        self.trainers.append(headrace.Trainer(model, optimizer, run=self.run.directory, node="stager-0"))
+        return model, optimizer, self.trainers[-1]
+
+    @property
+    def committed(self):
+        return self.run.status()["committed"]
+
+
+def launch(directory, **training):
+    settings = {"training": {"checkpoint_every_s": 1e6, **training}}
+    return headrace.LocalRun(directory, simulation=[sys.executable, "-c", SIMULATION], settings=settings)
+
+
+@pytest.fixture
+def site(tmp_path):
+    with launch(tmp_path) as run:
+        yield (site := Site(run))
+        for trainer in site.trainers:
+            trainer.close()
+
+
+def backward(model, batch):
+    (loss := model(batch["x"]).square().mean()).backward()
+    return loss
+
+
+def train(model, trainer, steps):
+    for batch in trainer.batches(4):
+        if not (steps := steps - trainer.step(backward(model, batch)).applied):
+            break
+
+
+def test_close_finds_a_stager_that_was_restarted(site):
+    model, _, trainer = site.join()
+    train(model, trainer, 3)
+    os.kill(old := site.run.pid("stager-0"), signal.SIGKILL)
+    until(lambda: site.run.pid("stager-0") not in (None, old))
+    trainer.close()
+    assert site.committed == trainer.version == 3
+
+
+def test_a_signal_handler_may_close_in_the_middle_of_an_update(site):
+    def on_signal(*_):
+        trainer.close()
+        seen.append((trainer.version, site.committed))
+
+    (model, optimizer, trainer), seen = site.join(), []
+    optimizer.register_step_post_hook(lambda *_: trainer.version == 2 and signal.raise_signal(signal.SIGUSR1))
+    before = signal.signal(signal.SIGUSR1, on_signal)
+    try:
+        outcomes = [trainer.step(backward(model, batch)).version for batch in trainer.batches(4)]
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+    assert seen == [(3, 3)] and outcomes[-1] == 3
+
+
+def test_a_trainer_that_is_closed_in_a_step_has_that_steps_version_committed(site, monkeypatch):
+    model, _, trainer = site.join()
+    train(model, trainer, 2)
+    submit, closer = trainer._driver.submit, threading.Thread(target=trainer.close)
+
+    def submit_and_be_closed(*arguments):
+        submit(*arguments)
+        while trainer._driver.machine.phase.__class__.__name__ == "Submitting":
+            trainer._receive(1.0)
+        closer.start()
+        until(lambda: trainer._closed)
+
+    monkeypatch.setattr(trainer._driver, "submit", submit_and_be_closed)
+    assert [trainer.step(backward(model, batch)).version for batch in trainer.batches(4)] == [3]
+    closer.join()
+    assert site.committed == 3
+
+
+def test_another_thread_that_closes_leaves_the_model_to_the_loop(site):
+    (model, _, trainer), (other_model, _, other) = site.join(), site.join()
+    other.skip(next(other.batches(4)))
+    train(model, trainer, 2)
+    batches = trainer.batches(4)
+    loss = backward(model, next(batches))
+    weight, gradient = model.weight.detach().clone(), model.weight.grad
+    with ThreadPoolExecutor(2) as pool:
+        pool.submit(train, other_model, other, 2).result(PATIENCE_S)  # so updates wait to be read
+        closing = pool.submit(trainer.close)
+        pool.submit(other.close).result(PATIENCE_S)
+        closing.result(PATIENCE_S)
+    assert site.committed >= 2
+    assert torch.equal(model.weight, weight) and model.weight.grad is gradient
+    assert trainer.step(loss).status == "missed" and list(batches) == []
+
+
+def test_a_write_to_the_gradient_during_an_update_never_reaches_the_stagers_mean(site, monkeypatch):
+    def install_and_meddle(self, *arguments):
+        install(self, *arguments)
+        self.parameters[0].grad.fill_(1234.5)  # as a backward pass on another thread would
+        seen.append(trainer._driver._memory[: 64 << 20].tobytes().count(marks))
+
+    (model, _, trainer), install, seen = site.join(), Gradients.install, []
+    marks = torch.full([2], 1234.5).numpy().tobytes()
+    monkeypatch.setattr(Gradients, "install", install_and_meddle)
+    train(model, trainer, 1)
+    assert seen == [0]
+
+
+def test_close_raises_if_the_last_replica_was_changed(site):
+    model, _, trainer = site.join()
+    train(model, trainer, 3)
+    model.bias.data += 1
+    with pytest.raises(headrace.HeadraceError, match="without a commit of version 3"):
+        trainer.close()
+
+
+ABANDONED = """
+import atexit, multiprocessing, os, signal, sys, headrace, torch
+
+def train():
+    model = torch.nn.Linear(2, 1)
+    trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters()), run=sys.argv[1], node="stager-0")
+    for _, batch in zip(range(3), trainer.batches(4)):
+        (loss := model(batch["x"]).mean()).backward()
+        trainer.step(loss)
+    os.kill(int(sys.argv[2]), signal.SIGSTOP)
+
+atexit.register(print, "the last exit handler")
+if sys.argv[3] == "plain":
+    train()
+else:
+    (child := multiprocessing.get_context("fork").Process(target=train)).start()
+    child.join()
+    sys.exit(child.exitcode)
+"""
+
+
+@pytest.mark.parametrize("how", ["plain", "forked"])
+def test_a_process_that_exits_without_its_commit_fails(tmp_path, how):
+    with launch(tmp_path, leave_timeout_s=1.0) as run:
+        keeper = until(lambda: run.pid("keeper-0"))
+        command = [sys.executable, "-c", ABANDONED, tmp_path, str(keeper), how]
+        ended = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        os.kill(keeper, signal.SIGCONT)
+    assert ended.returncode == 1 and "the last exit handler" in ended.stdout
+    assert "without a commit of version 3" in ended.stderr
+
+
+def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_raises(tmp_path):
+    with launch(tmp_path, update_log_mb=1e-6) as run:
+        site, constants = Site(run), [torch.nn.Parameter(torch.zeros(1)) for _ in range(3)]
+        (model, _, main), *others = (site.join(constant) for constant in constants)
+        train(model, main, 1)
+        for _, _, other in others:  # then they are busy for more versions than their stager keeps
+            other._dial()
+        train(model, main, 40)
+        stopping = ThreadPoolExecutor(1).submit(headrace.stop, tmp_path, drain=False)
+        for batch in main.batches(4):
+            main.step(backward(model, batch))
+        stopping.result(PATIENCE_S)
+        run.wait(PATIENCE_S)
+    (late_model, _, late), (_, _, cut_off) = others
+    assert list(late.batches(4)) == []
+    assert late.version == main.version and torch.equal(late_model.weight, model.weight)
+
+    command = [*HEADRACE, "export", tmp_path, "-o", tmp_path / "all.pt"]
+    assert "lacks 1 parameter" in subprocess.check_output(command, env=os.environ | ENV, text=True)
+    subprocess.check_call([*command, "--optimizer"], env=os.environ | ENV)
+    assert torch.load(tmp_path / "all.pt")["outside"] == [constants[0]]
+
+    (tmp_path / "keeper-0").rename(tmp_path / "on-another-machine")
+    for _ in range(2):
+        with pytest.raises(headrace.HeadraceError, match="closed without this trainer"):
+            list(cut_off.batches(4))
+    for trainer in site.trainers:
+        trainer.close()

@@ -1,0 +1,41 @@
+"""Signal handlers wait while a trainer works."""
+
+import signal
+
+import pytest
+
+from headrace.trainer import signals
+
+
+@pytest.fixture
+def calls():
+    calls = []
+    before = signal.signal(signal.SIGUSR1, lambda *_: calls.append("handler"))
+    yield calls
+    signal.signal(signal.SIGUSR1, before)
+
+
+def test_a_handler_runs_once_the_work_gives_way_or_ends(calls):
+    handler = signal.getsignal(signal.SIGUSR1)
+    with signals.held():
+        with signals.held():
+            signal.raise_signal(signal.SIGUSR1)
+        calls.append("work")
+        with signals.let_through():
+            signal.raise_signal(signal.SIGUSR1)
+        signal.raise_signal(signal.SIGUSR1)
+        calls.append("more work")
+    assert calls == ["work", "handler", "handler", "more work", "handler"]
+    assert signal.getsignal(signal.SIGUSR1) is handler
+
+
+def test_a_second_ctrl_c_is_not_held(calls):
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt), signals.held():
+            for press in ("first", "second"):
+                signal.raise_signal(signal.SIGINT)
+                calls.append(press)
+    finally:
+        signal.signal(signal.SIGINT, before)
+    assert calls == ["first"]

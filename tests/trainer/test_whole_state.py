@@ -1,0 +1,163 @@
+"""A checkpoint holds all of a replica's state, or the replica is refused with the fix."""
+
+import enum
+import itertools
+import random
+from functools import partial
+
+import numpy as np
+import pytest
+import torch
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+
+from headrace import HeadraceError
+from headrace.core.records import Commit, Decision, FileRef
+from headrace.ledger.ledger import parts_of
+from headrace.trainer.replica import TorchReplica
+
+
+def update(replica, *versions):
+    for version in versions:
+        mean = np.random.default_rng(version).standard_normal(replica.spec.elements).astype("f4")
+        replica.apply(mean, 1.0, 0, Decision(version))
+
+
+class Stage(enum.Enum):
+    WARM, COOL = 1, 2
+
+
+class Ways(enum.Flag):
+    UP, DOWN = 1, 2
+
+
+class Staged(schedules.LRScheduler):
+    def __init__(self, optimizer, first, later, at):
+        self.stage, self.change = first, lambda: later if self.last_epoch == at else self.stage
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        self.stage = self.change()
+        return [0.1]
+
+
+def staged(first, later, at=5):
+    optimizer = optim.SGD((model := nn.Linear(2, 2)).parameters(), 0.1)
+    return (scheduler := Staged(optimizer, first, later, at)), TorchReplica(model, optimizer, scheduler)
+
+
+@pytest.mark.parametrize(
+    ("first", "later"),
+    [(Stage.WARM, Stage.COOL), (None, Stage.COOL), (Ways(0), Ways.UP | Ways.DOWN), ({}, {Stage.COOL: 1})],
+)
+def test_an_enum_is_saved(first, later):
+    (_, replica), (scheduler, joiner) = staged(first, later), staged(first, later)
+    update(replica, *range(1, 8))
+    joiner.load(replica.save())
+    assert scheduler.stage == later and joiner.digest() == replica.digest()
+    scheduler.stage = first
+    assert joiner.digest() != replica.digest()
+
+
+class Counting:
+    def __init__(self):
+        self.calls = 0
+
+    def __call__(self):
+        self.calls += 1
+
+
+def counting():
+    calls = 0
+
+    def count():
+        nonlocal calls
+        calls += 1
+
+    return count
+
+
+@pytest.mark.parametrize(
+    "stateful", [Counting(), Counting().__call__, partial(Counting()), counting(), nn.Linear(1, 1)]
+)
+def test_a_callable_with_state_of_its_own_is_refused_at_the_start(stateful):
+    with pytest.raises(HeadraceError, match=r"callable with state of its own.*put its attributes"):
+        staged(stateful, stateful)
+
+
+@pytest.mark.parametrize("code", [abs, np.cos, torch.tanh, nn.Tanh(), nn.Linear, partial(pow, 2), torch.half])
+def test_code_that_stays_as_it_is_is_accepted(code):
+    update(staged(code, code)[1], *range(1, 8))
+
+
+@pytest.mark.parametrize(
+    "pair", [(abs, round), (None, abs), (partial(pow, 2), partial(pow, 3)), (torch.half, torch.float)]
+)
+def test_code_that_is_replaced_is_refused_before_it_could_be_saved(pair):
+    with pytest.raises(HeadraceError, match="was replaced"):
+        staged(*pair, at=2)
+    _, replica = staged(*pair)
+    update(replica, *range(1, 5))
+    with pytest.raises(HeadraceError, match="was replaced"):
+        update(replica, 5)
+
+
+def test_parameters_outside_the_model_can_be_read_from_a_checkpoint():
+    model, viscosity = nn.Linear(2, 2), nn.Parameter(torch.zeros(3))
+    replica = TorchReplica(model, optim.Adam([*model.parameters(), viscosity]))
+    update(replica, 1)
+    commit = Commit(FileRef("checkpoint", 1, 0, 0), 0, 0.0)
+    (saved,) = parts_of(commit, lambda _: replica.save(), ["outside"])["outside"].values()
+    assert saved.any() and torch.equal(saved, viscosity)
+
+
+def scheduled(rate, schedule):
+    optimizer = optim.Adam((model := nn.Linear(2, 2)).parameters(), rate)
+    return (scheduler := schedule(optimizer)), TorchReplica(model, optimizer, scheduler)
+
+
+FALLING = partial(schedules.ExponentialLR, gamma=0.9)
+
+
+@pytest.mark.parametrize(
+    "schedule",
+    [FALLING, partial(schedules.OneCycleLR, max_lr=1, total_steps=30), schedules.ReduceLROnPlateau],
+)
+def test_a_version_that_is_loaded_under_other_settings_has_its_schedulers_count(schedule):
+    (before, old), (after, new) = scheduled(0.1, FALLING), scheduled(0.01, schedule)
+    update(old, *range(1, 8))
+    for _ in range(2):  # the second time, as after a restore
+        new.load(old.save())
+        assert after.last_epoch == 7 and new.digest() == old.digest()
+        assert schedule is not FALLING or after.state_dict() == before.state_dict()
+        update(new, 8)
+        assert after.last_epoch == 8
+
+
+def hooked(*hooks):
+    torch.manual_seed(0)
+    optimizer = optim.Adam((model := nn.Linear(2, 2)).parameters())
+    model.register_buffer("steps", torch.zeros(()))
+    for hook in hooks:
+        optimizer.register_step_post_hook(lambda *_, hook=hook: hook(model) and None)
+    return model, partial(TorchReplica, model, optimizer, FALLING(optimizer), ema_decay=0.9)
+
+
+@pytest.mark.parametrize("draw", [random.random, np.random.random, itertools.count().__next__])
+def test_a_step_hook_that_is_not_reproducible_is_refused_at_the_first_update(draw):
+    replica = hooked(lambda model: model.bias.data.add_(draw()) is None)[1](checks_hooks=True)
+    before = replica.digest()
+    with pytest.raises(HeadraceError, match="step hook is not reproducible"):
+        update(replica, 1)
+    assert replica.digest() == before
+
+
+def test_checking_a_sound_hook_changes_nothing_and_one_that_only_reads_is_called_once():
+    def shake(model):
+        model.bias.data.add_(torch.randn(2) / model.steps.add_(1))
+
+    calls = []
+    checked, plain = hooked(shake, calls.append)[1](checks_hooks=True), hooked(shake)[1]()
+    for replica in (checked, plain):
+        update(replica, 1, 2)
+    assert checked.digest() == plain.digest() and len(calls) == 2
