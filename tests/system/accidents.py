@@ -93,8 +93,10 @@ while True:
     except KeyboardInterrupt:
         if name == "interrupted":
             continue
-        trainer.close()
-        notes.write("accident", name=name)
+        try:
+            trainer.close()
+        except headrace.HeadraceError as error:  # the test waits for this note, so `close` must raise
+            notes.write("accident", name=name, error=str(error))
     except headrace.HeadraceError as error:
         notes.write("refusal", name=name, error=str(error))
     signal.setitimer(signal.ITIMER_REAL, 0)

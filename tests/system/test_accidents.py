@@ -39,6 +39,7 @@ def test_a_replica_that_an_exception_left_changed_is_not_saved(rig, name):
         run.add_trainer(0, name)
         until(lambda: rig.notes.read("accident"))
         assert run.status()["committed"] == 0
+        assert "without a commit of version" in rig.notes.read("accident")[0].error
         run.add_trainer(0, "heir")
         rig.see_training("heir")
         finish(rig, run)

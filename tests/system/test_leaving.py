@@ -175,10 +175,9 @@ def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_rai
         for _, _, other in others:  # then they are busy for more versions than their stager keeps
             other._dial()
         train(model, main, 40)
-        stopping = ThreadPoolExecutor(1).submit(headrace.stop, tmp_path, drain=False)
+        headrace.stop(tmp_path, patience_s=0, wait=False)
         for batch in main.batches(4):
             main.step(backward(model, batch))
-        stopping.result(PATIENCE_S)
         run.wait(PATIENCE_S)
     (late_model, _, late), (_, _, cut_off) = others
     assert list(late.batches(4)) == []
