@@ -1095,3 +1095,4 @@ Both were changed by their author, and nobody else has read the changes yet.
 - **A run that is resumed with another scheduler has the old one's state set aside until the next update** (17009). The observer hashed the new scheduler's count of steps into the restored version, which so differed from its commit.
   The weights and their moving average were the same. Runs with `habits` now compare that count at each update, and not at a load. The rate and the optimizer's moments are compared as before, and other runs are unchanged.
   The records of 17009 cannot be judged again, since they hold only hashes. Seeds 17012, 17015 and 17018 were resumed in the same way, and passed.
+  That change hid a real fault, and has been undone: see [bug 322](bug-322-scheduler-count-after-a-new-rate.md).

@@ -47,6 +47,7 @@ NOTES = {
     "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",
+    "leave_timeout_s": "How long a trainer that leaves waits for its commit, before it raises.",
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",
     "train_on_s": "Train on the reservoirs for this long after the stream has ended and been drained.",
     "train_on_versions": "Or for this many versions. If both are set, the first to be reached ends the run.",

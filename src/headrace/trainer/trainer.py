@@ -306,10 +306,13 @@ class Trainer:
                 raise ending.uncommitted(self.version, self.committed, why)
 
     def _close_at_exit(self) -> None:
+        self._finalizer.cancel()
         try:
-            self.close()
-        except HeadraceError as error:
-            log.error("%s", error)
+            while not self._has_left and os.getpid() == self._pid:
+                with contextlib.suppress(SystemExit):  # a signal handler asks for what is being done already
+                    self.close()
+        except BaseException as error:
+            log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
             ending.fail_at_exit()
 
     def _leave(self) -> None:

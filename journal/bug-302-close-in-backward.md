@@ -1,0 +1,14 @@
+# Bug 302: closing from another thread corrupted the others' update
+
+**How it showed.** A timer closed one of three trainers on a node during its backward pass. Parts of its unfinished gradient were added to the mean that the other two applied.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** The closing thread applied updates while the loop's thread was computing, and `.grad` was then a writable view of the stager's only copy of the mean.
+
+**Fix.** Both are gone. A trainer maps each mean copy-on-write, so no write by any thread is seen by another process. (A GPU, and a replica that steps ahead, never hand that memory out as a `.grad`.)
+And a thread that closes while the loop's thread lives only reads the model: it saves, but keeps updates and snapshots until the loop is back. Its stager goes on asking for the commit meanwhile, which another trainer can give.
+
+**Cost.** On a CPU, mapping and reading 100 MB takes 16 ms where reading it took 5. A copy would take 10 ms, but also the memory of one more model.
+
+**Test.** `test_another_thread_that_closes_leaves_the_model_to_the_loop` and `test_a_write_to_the_gradient_during_an_update_...` in `tests/system/test_leaving.py`.

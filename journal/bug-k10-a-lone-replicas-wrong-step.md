@@ -1,0 +1,21 @@
+# Bug K10: a lone replica's wrong step is saved (partly fixed)
+
+**How it showed.** With one trainer there is no vote. A step hook that was not reproducible was never refused, and a step that went wrong became the version.
+
+**Who found it.** The project's own developers.
+
+**Cause.** The constructor's trial suspends hooks, since they log and count, and expect a trainer that exists.
+
+**Fix.** The first update that each trainer applies is watched (`trainer/hook_check.py`). If a hook changed the gradients or the state, the update is undone and made again, and must give the same bits.
+If it does not, the trainer raises with the version before in its model, so nothing is built on that result or saved. A hook that only reads is called once.
+
+**What is still open, and why.** A step that goes wrong later, in the only replica, is still saved.
+
+- *Checking a state just before it is saved* cannot work. A state is right only if every update since the last commit was, and nothing in a wrong one marks it. To repeat them takes every mean since that commit, which has no bound.
+- *Checking every update* was tried, with the same code. For 4 M parameters and fused Adam, an update and its digest took 6 ms, 47 ms with a hook that reads, and 103 ms with one that writes. The cost alone would not rule it out.
+  But it calls the user's hooks twice for every version, and a hook that both clamps the weights and moves something outside the replica, such as a teacher network, would then train wrongly without a word. That is a worse fault than the one that it finds.
+- Without hooks, only the hardware can make a stock step go wrong. Repeating it needs a second copy of the state and a second step, which is what a second trainer is. Two on one node find such a fault, and three mend it.
+
+**Cost.** With step hooks, the first update needs one more copy of the state, and a hook that writes is called twice for it.
+
+**Test.** The last two tests in `tests/trainer/test_whole_state.py`.
