@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from headrace.core.messages import Begin, Dismiss, Leave, Load, WantSnapshot
+from headrace.core.messages import Dismiss, Leave, Load, WantSnapshot
 from tests.protocol.script import story
 
 
@@ -28,15 +28,16 @@ def test_the_only_one_leaves_just_after_its_replica_has_gone_wrong():
 
 
 def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_never_come():
-    with story(homes=(0, 1)) as run, patch("headrace.protocol.checkpoint_schedule.LEAST_SHARE_BYTES", 1):
+    in_shares = patch("headrace.protocol.checkpoint_schedule.LEAST_SHARE_BYTES", 1)
+    with story(homes=(0, 1), grace_ms=3000) as run, in_shares:
         for name in ("trainer-0", "trainer-1"):
             run.loop(name).slowness = 15
         run.train(4, within_s=30)
-        run.next(Begin)
+        run.wait(0.2)  # both are computing their last gradient
         run.leave("trainer-0")
         run.leave("trainer-1")
         run.next(Leave)
-        run.until("their version is committed", lambda: run.committed == run.version, within_s=1.0)
-        assert {wanted.message.share.parts for wanted in run.seen(WantSnapshot, lambda m: m.version > 2)} == {
-            2
-        }
+        last = run.version
+        assert run.contributors(last) == {"trainer-0", "trainer-1"}
+        run.until("their version is committed", lambda: run.committed == last, within_s=1.0)
+        assert run.seen(WantSnapshot)[-1].message.share.parts == 2
