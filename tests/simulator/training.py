@@ -20,7 +20,6 @@ from tests.simulator.truth import Evaluation, Truth
 from tests.simulator.world import Broken, Process
 
 RECONNECT_S = 0.05
-LEAVE_TIMEOUT_S = 10.0
 
 
 class TrainingLoop(Receiver):
@@ -218,15 +217,15 @@ class TrainingLoop(Receiver):
             self.replica.state[self._process.random.randrange(2), 1] += self._process.random.random()
 
     def _leave(self) -> None:
-        driver, process, version = self.driver, self._process, self.driver.version
+        driver, process = self.driver, self._process
 
         def gone() -> bool:
-            if done := self._link is None or driver.dismissed or driver.committed >= version:
+            if done := driver.machine.may_leave:
                 process.exit()
             return done
 
         driver.leave()
-        process.after(LEAVE_TIMEOUT_S, process.exit)
+        process.after(self._scenario.config.training.leave_timeout_s, process.exit)
         self._wait(gone)
 
     def _copy(self, ref: BatchRef, memory: Bytes) -> list[Part]:
