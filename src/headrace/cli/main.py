@@ -16,6 +16,7 @@ from typer import Argument, Option
 import headrace
 from headrace.cli import tables
 from headrace.core.errors import HeadraceError
+from headrace.core.privacy import make_private
 from headrace.core.run import Run
 from headrace.launch.slurm.verbs import slurm, slurm_node, write_script
 
@@ -78,9 +79,9 @@ def init(
         if (run_dir / "run.toml").exists():
             raise HeadraceError(f"{run_dir / 'run.toml'} exists already: edit it, or choose another path.")
         create_run(run_dir, {"run": {"keepers": [address.strip() for address in keepers.split(",")]}})
-        write_script(run_dir)
+        script = write_script(run_dir)
     print(f"Wrote run.toml and secret in {run_dir}. Every machine of the run needs both.")
-    print(f"With Slurm, edit {run_dir / 'job.sbatch'} and submit it with sbatch.")
+    print(f"With Slurm, edit {script} and submit it with sbatch.")
 
 
 @app.command()
@@ -308,13 +309,14 @@ def export(
     optimizer: Annotated[
         bool, Option("--optimizer", help='A dictionary of "model", "optimizer", "scheduler" and "version".')
     ] = False,
+    at_hand: tables.AtHand = False,
 ) -> None:
     """Write the latest checkpoint's state_dict, for plain PyTorch to load."""
     from headrace.cli.weights import write_weights
     from headrace.ledger.ledger import Part, parts_of
     from headrace.ledger.source import Source
 
-    source, output = Source.with_records(Run.open(run_dir)), output or run_dir / "model.pt"
+    source, output = Source.with_records(Run.open(run_dir), at_hand), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
     if commit and commit.file.number == 0:
         raise HeadraceError(
@@ -323,10 +325,12 @@ def export(
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
+    commit, data = source.checkpoint(commit) if commit else (None, b"")
+    for caveat in source.caveats() if source.may_be_behind else ():
+        print(caveat)
     weights: Part = "ema" if ema else "model"
-    parts = parts_of(
-        commit, source.checkpoint, [weights, "outside", *(("optimizer", "scheduler") if optimizer else ())]
-    )
+    others: list[Part] = ["optimizer", "scheduler"] if optimizer else []
+    parts = parts_of(commit, lambda _: data, [weights, "outside", *others])
     assert commit is not None
     contents, outside = parts.pop(weights), parts.pop("outside")
     if optimizer:
@@ -349,13 +353,14 @@ def audit(
     run_dir: RunDir,
     sample: Annotated[str | None, Option(metavar="RANK:STEP:INDEX", help="Tell this sample's fate.")] = None,
     kind: Annotated[str | None, Option(help="The sample's kind; by default, each that has it.")] = None,
+    at_hand: tables.AtHand = False,
 ) -> None:
     """Check the run's records against the five promises. Exits with 1 on a violation."""
     from headrace.cli import report
     from headrace.ledger.facts import collect_garbage_rarely
 
     collect_garbage_rarely()
-    ledger, console = headrace.Ledger.open(run_dir), _console()
+    ledger, console = headrace.Ledger.open(run_dir, at_hand=at_hand), _console()
     held = report.audit(ledger, console)
     if sample:
         report.tell_fate(ledger, sample, kind, console)
@@ -375,7 +380,7 @@ def keeper(
     """Decide versions, and keep the ledger and checkpoints."""
     from headrace.keeper.service import run_keeper
 
-    run = Run.open(run_dir)
+    run = _open_to_serve(run_dir)
     if index >= (count := len(run.config.run.keepers)):
         raise HeadraceError(f"run.toml lists {count} keeper(s): give an --index from 0 to {count - 1}.")
     _allow_descriptors()
@@ -390,7 +395,7 @@ def move(
     """Give a stopped run's keepers other addresses. All of their directories must be in RUN_DIR."""
     from headrace.launch.move import has_begun, move_keepers
 
-    if not has_begun(run := Run.open(run_dir)):
+    if not has_begun(run := _open_to_serve(run_dir)):
         raise HeadraceError(
             f"{run_dir} holds no keeper's records: copy the keeper-N directories into it or, "
             "if the run has not begun, edit run.toml."
@@ -430,6 +435,13 @@ def bridge(
     from headrace.bridge.service import run_bridge
 
     run_bridge(stream, file, run_dir, rank, ranks, node)
+
+
+def _open_to_serve(run_dir: Path) -> Run:
+    """For a verb that writes checkpoints there."""
+    run = Run.open(run_dir)
+    make_private(run.directory)
+    return run
 
 
 def _console() -> "Console":

@@ -86,7 +86,7 @@ def final_checkpoint(run: Run, held: int, final: tuple[int, int] | None) -> tupl
     `held` is the version that the trainer has reached.
     """
     try:
-        source = Source.with_records(run)
+        source = Source.with_records(run, at_hand=True)
         pointer = source.pointer
         if not (pointer and pointer.decision and pointer.commit):
             raise HeadraceError("It has no checkpoint.")
@@ -98,6 +98,9 @@ def final_checkpoint(run: Run, held: int, final: tuple[int, int] | None) -> tupl
             raise HeadraceError(
                 f"The run went back to version {commit.file.number}, and this one has {held}."
             )
-        return version, commit.state, source.checkpoint(commit)
+        read, data = source.checkpoint(commit)
+        if read != commit:
+            raise HeadraceError("The run has been resumed since.")
+        return version, commit.state, data
     except HeadraceError as error:
         raise HeadraceError(f"{MISSED_THE_END} {error}") from None
