@@ -169,28 +169,27 @@ def test_a_process_that_exits_without_its_commit_fails(tmp_path, how):
 
 def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_raises(tmp_path):
     with launch(tmp_path, update_log_mb=1e-6) as run:
-        site, constants = Site(run), [torch.nn.Parameter(torch.zeros(1)) for _ in range(3)]
-        (model, _, main), *others = (site.join(constant) for constant in constants)
-        train(model, main, 1)
-        for _, _, other in others:  # then they are busy for more versions than their stager keeps
-            other._dial()
-        train(model, main, 40)
+        site, constants = Site(run), [torch.nn.Parameter(torch.zeros(1)) for _ in range(2)]
+        (model, _, main), (late_model, _, late) = (site.join(constant) for constant in constants)
+        late.skip(next(late.batches(4)))
+        train(model, main, 40)  # more versions than their stager keeps
         headrace.stop(tmp_path, patience_s=0, wait=False)
         for batch in main.batches(4):
             main.step(backward(model, batch))
         run.wait(PATIENCE_S)
-    (late_model, _, late), (_, _, cut_off) = others
+
+    (tmp_path / "keeper-0").rename(tmp_path / "on-another-machine")
+    for _ in range(2):
+        with pytest.raises(headrace.HeadraceError, match="closed without this trainer"):
+            list(late.batches(4))
+    assert 0 <= late.version < main.version and not late.is_main
+    (tmp_path / "on-another-machine").rename(tmp_path / "keeper-0")
     assert list(late.batches(4)) == []
     assert late.version == main.version and torch.equal(late_model.weight, model.weight)
+    for trainer in site.trainers:
+        trainer.close()
 
     command = [*HEADRACE, "export", tmp_path, "-o", tmp_path / "all.pt"]
     assert "lacks 1 parameter" in subprocess.check_output(command, env=os.environ | ENV, text=True)
     subprocess.check_call([*command, "--optimizer"], env=os.environ | ENV)
     assert torch.load(tmp_path / "all.pt")["outside"] == [constants[0]]
-
-    (tmp_path / "keeper-0").rename(tmp_path / "on-another-machine")
-    for _ in range(2):
-        with pytest.raises(headrace.HeadraceError, match="closed without this trainer"):
-            list(cut_off.batches(4))
-    for trainer in site.trainers:
-        trainer.close()
