@@ -1,8 +1,10 @@
 """Freezes and waits for a core are excused, and nothing else is."""
 
 import math
+import mmap
 import os
 import signal
+import struct
 import subprocess
 import sys
 import threading
@@ -14,8 +16,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from headrace import Ledger
 from headrace.core.records import Offered, RankClosed, RankOpened, Stalled
 from headrace.producer.budget import GRACE_S, Stopwatch, core_waits_s
+from headrace.ring import layout as ring
+from headrace.ring.overruns import read_overruns
 from tests.ledger.book import FEEDER, Book
 from tests.producer.rig import each_client
 from tests.producer.test_limits import SLOW
@@ -224,3 +229,21 @@ def test_a_call_that_sleeps_fails_the_audit(world, monkeypatch, where):
     out.put(0, x={"argument": Lazy(), "list": [Lazy()]}.get(where, np.ones(4)))
     out.close()
     assert finished(world)[0]
+
+
+@each_client
+def test_a_block_that_no_feeder_hears_of_fails_the_audit(make_world):
+    world = make_world()
+    with world.producer() as out:
+        out.put(0, x=np.ones(4))
+    assert read_overruns(world.directory) == []
+    out, path = world.producer_and_ring()
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), ring.PAGE_BYTES) as header:
+        for word, value in ((ring.UNEXCUSED_US, 900_000), (ring.UNEXCUSED_STEP, 7)):
+            struct.pack_into("<q", header, 8 * word, value)
+    out.close()
+    Book().store(world.run.keeper_directory(0))
+    world.host.close()
+    ledger = Ledger.open(world.directory)
+    assert "P1: The simulation was blocked for 900 ms at rank 0, step 7" in str(ledger.audit()[0])
+    assert ledger.max_block_ms(raw=False) == 900

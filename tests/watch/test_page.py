@@ -57,10 +57,12 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
         os.kill(run.pid("keeper-0"), signal.SIGCONT)
         page.wait_for_selector("#freshness.live")
 
+        live = run.status()["samples"]["dropped"]
         finish(run)
         page.wait_for_selector("#freshness >> text=Finished")
         page.screenshot(path=tmp_path / "finished.png")
         totals = headrace.Ledger.open(run.directory).totals()
+        assert live["lost"] == totals["dropped"]["lost"]
         for row, count in (("used", totals["used"]), ("dropped: lost", totals["dropped"]["lost"])):
             assert f"{count:,}" in page.locator("#ledger tr", has_text=row).first.text_content()
 

@@ -1,7 +1,12 @@
 /* The public calls: a shell of memory, sockets and forks around rank.c. */
+#include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "handover.h"
@@ -15,6 +20,7 @@
 #define MIN_CAPACITY_BYTES (64 * MB)
 #define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
 #define RETRY_S 0.01
+#define LIMIT_US 500000
 
 struct headrace {
     headrace *next;
@@ -64,6 +70,22 @@ static void spend(Rank *rank) {
     budget->spent_s += hr_lap(&rank->stopwatch, &budget->excused_s);
     note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s + budget->excused_s, rank->step);
     note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s, rank->step);
+}
+
+/* As ring/overruns.py does. No failure here may stop a simulation. */
+static void note_overrun(Rank *rank) {
+    Header *header = &rank->writer.ring->header;
+    int64_t us = load(&header->unexcused_us), step = load(&header->unexcused_step);
+    char path[PATH_MAX];
+    if (us <= LIMIT_US) return;
+    int length = snprintf(path, sizeof path - 16, "%s/logs", rank->settings.directory);
+    if (length < 0 || length >= (int)sizeof path - 16) return;
+    mkdir(path, 0700);
+    strcpy(path + length, "/overruns");
+    int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+    if (file < 0) return;
+    if (lseek(file, 0, SEEK_END) < MB) dprintf(file, "\n%ld %ld %ld\n", rank->settings.rank, MAX(0, step), us);
+    close(file);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -222,6 +244,7 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);
     spend(&out->rank);
+    note_overrun(&out->rank);
     return status;
 }
 

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from pyroaring import BitMap64
 
-from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Version
+from headrace.core.records import Commit, Decision, Lost, Phase, PhaseChange, Stalled, Version
 from headrace.ledger.facts import Facts
 from headrace.ledger.fold import Summary, different_batches
 from headrace.ledger.history import History
@@ -24,10 +24,11 @@ class Violation(NamedTuple):
         return f"{self.promise}: {self.sentence}"
 
 
-def audit(facts: Facts, history: History, survey: Survey) -> list[Violation]:
+def audit(facts: Facts, history: History, survey: Survey, overruns: list[Stalled]) -> list[Violation]:
+    """`overruns` are the blocks that ranks wrote down themselves: see ring/overruns.py."""
     summary = facts.summary
     checks: dict[str, list[Findings | Iterable[str]]] = {
-        "P1": [_long_blocks(history, survey), survey.unaccounted],
+        "P1": [_long_blocks([*history.stalls, *overruns], survey), survey.unaccounted],
         "P2": [
             history.flaws,
             _changed_batches(facts, history),
@@ -50,21 +51,21 @@ def audit(facts: Facts, history: History, survey: Survey) -> list[Violation]:
     return violations
 
 
-def longest_block_ms(history: History, survey: Survey, raw: bool) -> float:
-    stalled = [block.raw_ms if raw else block.unexcused_ms for block in _stalls(history)]
+def longest_block_ms(stalls: list[Stalled], survey: Survey, raw: bool) -> float:
+    stalled = [block.raw_ms if raw else block.unexcused_ms for block in _stalls(stalls)]
     put = survey.longest_raw_ms if raw else survey.longest_unexcused_ms
     return max(stalled if put is None else [*stalled, put], default=0.0)
 
 
-def _stalls(history: History) -> Iterator[BlockedStep]:
-    for row in history.stalls:
+def _stalls(stalls: list[Stalled]) -> Iterator[BlockedStep]:
+    for row in stalls:
         yield BlockedStep(row.rank, row.step, row.blocked_ms, 0.0 if row.raw else row.blocked_ms)
 
 
-def _long_blocks(history: History, survey: Survey) -> Iterator[str]:
+def _long_blocks(stalls: list[Stalled], survey: Survey) -> Iterator[str]:
     """A step may have several blocks on record, each a lower bound."""
     by_step: defaultdict[tuple[int, int], list[BlockedStep]] = defaultdict(list)
-    for block in [*_stalls(history), *(block for _, block in sorted(survey.long_blocks))]:
+    for block in [*_stalls(stalls), *(block for _, block in sorted(survey.long_blocks))]:
         if not block.raw_ms <= MAX_BLOCK_MS:
             by_step[block.rank, block.step].append(block)
     for (rank, step), long in by_step.items():

@@ -97,6 +97,7 @@ class Ledger:
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
+        self._overruns: list[records.Stalled] = []
         self._fates = Fates(facts, self.crashed)
         self._last_lookup: tuple[range, range, JudgedSpans] | None = None  # ranks, steps, and their puts
 
@@ -126,7 +127,7 @@ class Ledger:
             archive=archive,
             only_rank=only_rank,
         )
-        ledger.caveats = source.caveats()
+        ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
         return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
@@ -258,7 +259,7 @@ class Ledger:
 
     def max_block_ms(self, raw: bool = True) -> float:
         """The longest that a step blocked a rank. If not `raw`, less its freezes and waits for a core."""
-        return longest_block_ms(self.history, self._survey, raw)
+        return longest_block_ms([*self.history.stalls, *self._overruns], self._survey, raw)
 
     def used_by_lot(self) -> dict[PutId, int]:
         """How many samples of each of `lots()` were used."""
@@ -309,7 +310,7 @@ class Ledger:
 
     def audit(self) -> list[Violation]:
         """The ways in which the records break the guarantees. It is empty if there is none."""
-        violations = audit(self._facts, self.history, self._survey)
+        violations = audit(self._facts, self.history, self._survey, self._overruns)
         if self.summary.commit:
             try:
                 self._read_checkpoint(self.summary.commit)

@@ -25,12 +25,14 @@ from headrace.core.records import (
     FileRef,
     Phase,
     Segment,
+    Stalled,
     previous_in_start,
     previous_segment,
 )
 from headrace.core.run import Run, check_settled
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
+from headrace.ring.overruns import read_overruns
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
@@ -192,6 +194,9 @@ class Source:
                 f"The commit pointer and the segments in {self._run.directory} name different checkpoints: "
                 "start the keepers, and read the ledger from them."
             )
+
+    def overruns(self) -> list[Stalled]:
+        return read_overruns(self._run.directory)
 
     def traces(self) -> set[int]:
         return traced_feeders(self._run.directory)

@@ -75,25 +75,28 @@ class Stopwatch:
 
     def own_now(self) -> float:
         """For deadlines: the time, less what has been excused in this lap."""
-        return self._look() - self._excused_s
+        now = self._now()
+        if self._waits_s and now - self._read_at > BRIEF_S:
+            now = self._judge(now)
+        return now - self._excused_s
 
     def may_sleep(self, may: bool = True) -> None:
         """While the call may sleep, no time is taken for a freeze. That holds to the end of the lap."""
         if self._work and may != self._may_sleep:
-            self._look()
+            self.own_now()
             self._may_sleep = may
 
     def lap(self) -> tuple[float, float]:
         """The seconds since the start or the last lap, and how many of them are excused."""
-        now = self._look()
+        now = self._now()
+        if self._waits_s and now - self._read_at > BRIEF_S:
+            now = self._judge(now)
         lap = now - self.since, self._excused_s
         self.since, self._excused_s, self._may_sleep = now, 0.0, False
         return lap
 
-    def _look(self) -> float:
-        now = self._now()
-        if not self._waits_s or now - self._read_at <= BRIEF_S:
-            return now
+    def _judge(self, now: float) -> float:
+        """Works out what is excused since the last reading. Returns the time after that."""
         waited_s, worked_s, faults = self._waited_s, self._worked_s, self._faults
         in_doubt_s = self._judged_to - self._read_at
         # The thread may lose its core just after the count, so a reading that took long is repeated.
@@ -161,10 +164,6 @@ class TimeBudget:
     @property
     def left_s(self) -> float:
         return self._deadline_s - self.spent_s
-
-    @property
-    def blocked_s(self) -> float:
-        return self.spent_s + self.excused_s
 
     @property
     def puts(self) -> int:

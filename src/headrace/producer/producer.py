@@ -26,6 +26,7 @@ from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
+from headrace.ring.overruns import note_overrun
 from headrace.transport.machine import RAM_BYTES, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
@@ -91,7 +92,7 @@ class Producer:
         if not 0 <= rank <= MAX_COUNT:
             raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")
         member = _number_in(MEMBER_VARIABLE) if member is None else operator.index(member)
-        self._own_rank = rank
+        self._own_rank, self._directory = rank, opened.directory.absolute()
         if member is not None:
             rank = _rank_in_run(opened.config.simulation, member, rank)
         self._member = opened.config.simulation.member_of(rank)
@@ -277,6 +278,7 @@ class Producer:
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             self._disown("This Producer is closed: put before closing it, or open a new one.")
             self._rank.spend()
+            note_overrun(self._directory, self._rank.rank, *self._rank.writer.longest_unexcused)
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal

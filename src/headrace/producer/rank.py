@@ -156,7 +156,11 @@ class Rank:
 
     def put(self, step: int, kind: str | None, values: Mapping[str, Any]) -> Receipt:
         began = self._stopwatch.start()
-        self._stopwatch.may_sleep(not all(map(_is_plain, (step, *values.values()))))
+        may_sleep = type(step) is not int and not _is_plain(step)
+        for name in values:
+            may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
+        if may_sleep:
+            self._stopwatch.may_sleep()
         step = checked_step(step)
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
         if not isinstance(kind, str):
@@ -260,8 +264,8 @@ class Rank:
         self._charge(series, done)
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            name_at, ring.NO_SLOT, share, budget.blocked_s * 1e3, began, budget.excused_s * 1e3, put.first,
-            box,
+            name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
+            budget.excused_s * 1e3, put.first, box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
@@ -283,7 +287,9 @@ class Rank:
 
     def _note_blocked(self, excused_s: float) -> None:
         self.budget.excused_s += excused_s
-        self.writer.note_blocked(self.budget.blocked_s, self.budget.excused_s, self._step)
+        self.writer.note_blocked(
+            self.budget.spent_s + self.budget.excused_s, self.budget.excused_s, self._step
+        )
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""

@@ -171,6 +171,11 @@ class RingWriter:
             self._publish(self._relayed.popleft())
         self.end()
 
+    @property
+    def longest_unexcused(self) -> tuple[int, int]:
+        """The step, and its microseconds."""
+        return self._header[ring.UNEXCUSED_STEP], self._header[ring.UNEXCUSED_US]
+
     def note_blocked(self, seconds: float, excused_s: float, step: int | None) -> None:
         header, step = self._header, ring.NO_STEP if step is None else step
         if (blocked_us := int(seconds * 1e6)) >= header[ring.BLOCKED_US]:

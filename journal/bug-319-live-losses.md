@@ -1,0 +1,19 @@
+# Bug 319: `status` missed lost samples, and kept them in flight for good
+
+**How it showed.** After a few kills of a stager, `status` had fewer samples lost than the ledger, and the rest stayed in flight. The dashboard's test had failed on this, and had been changed to fill the buffers before its kill.
+
+**Who found it.** The project's own developers saw the test fail; independent review and testing showed why.
+
+**Cause.** The leader booked as lost only what a dead process had last reported holding. Samples that were on their way to it, or that it had not yet told of, were in nobody's books.
+Nor was `link_lost` ever counted, and a feeder's heir counted again what it inherited.
+
+**Fix.** Both ends of each link report what has crossed it, and the leader keeps the difference until it is zero (`protocol/losses.py`). A link to a lost process adds its difference to that one's holding; a broken link between live ones gives `link_lost`.
+An heir sends corrections for the puts that it inherits. The ring says which event batch counted a put, since only the leader knows whether that was filed. A block says which batch offers it, for a feeder that dies with no heir.
+
+**What is left.** Counts cannot place a sample if neither its offer nor its arrival was filed, as when a feeder and a stager lose power together. The live `lost` is then too low by at most the number of such samples, which lie in an open range: 4 of the simulator's first 100 seeds.
+If an heir dies too before its first batch is filed, a put can be counted twice. In neither case does a sample stay in flight.
+
+**Cost.** The protocol is now version 3: `Hello`, `Block` and `EventBatch` have new fields, with defaults, so older ledgers are read. An event batch grows by about 30 bytes for each link in use, and so do the log state's figures in etcd, before compression.
+The books of a broken link are kept for 2,000 segments.
+
+**Test.** `tests/protocol/test_losses.py`, in every order of arrival, and `live_counts` in `tests/simulator/checks.py`, on every seed. `tests/watch/test_page.py` kills at full speed again, and holds the live count to the ledger's.

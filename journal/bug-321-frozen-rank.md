@@ -1,0 +1,18 @@
+# Bug 321: a frozen rank dropped its step and failed the audit
+
+**How it showed.** A rank was stopped for a second inside a put of 3 ms. The step was dropped as `deadline`, and `headrace audit` failed the run for P1. The observer had been taught to ignore that complaint, and the documents' tests to allow those drops.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** The stopwatch excused only waits for a core, and only for the audit: the deadline ran on the raw clock.
+
+**Fix.** The deadline runs on the rank's own time, in Python, C and the ADIOS2 plugin, and freezes are excused. The kernel counts a stop as it counts a sleep. A watching thread or a handler for SIGCONT would intrude on the simulation, and the handler would miss a frozen cgroup.
+To excuse all but processor time would hide a call that sleeps. So the stopwatch goes by what the call was doing. Where it only computes, time in which it neither ran, waited for a core nor took a major fault is a freeze, less the first 50 ms.
+Code that could sleep says so with `may_sleep`, and is excused only its waits for a core.
+
+**What is left.** A freeze that lands in such code (opening, connecting to a feeder, converting a foreign argument) is in doubt, and still counts against the rank. A handler of the simulation's that sleeps inside a copy, or a minor fault that the kernel holds up for over 50 ms, passes for a freeze.
+
+**Cost.** A rank that shares its core now copies for 400 ms of its own time, so under overload its raw block is longer. Three counts are read once a millisecond during a call, where one was read at its ends. `excused_ms` in the ring and the ledger now includes freezes.
+
+**Test.** In `tests/producer/test_stopwatch.py`: `test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit`, `test_a_freeze_is_excused_and_a_sleep_is_not` and `test_a_call_that_sleeps_fails_the_audit`.
+The observer requires a clean audit again, and the documents' examples must use every sample.
