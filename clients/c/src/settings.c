@@ -90,6 +90,7 @@ static bool note_setting(void *context, const TomlPath *path, const char *value)
     Settings *settings = context;
     double number;
     if (is(path, 2, "run", "seed")) return read_integer(value, (int64_t *)&settings->seed);
+    if (is(path, 2, "run", "id")) return read_integer(value, &settings->run_id);
     if (is(path, 2, "training", "held_out_share")) return read_amount(value, 0.5, &settings->held_out_share);
     if (is(path, 2, "training", "held_out_steps")) return read_integer(value, &settings->held_out_steps);
     if (is(path, 2, "simulation", "deadline_ms")) {
@@ -175,13 +176,14 @@ static headrace_status derive_keys(Settings *settings, const char *secret, const
     if (length < MIN_SECRET_BYTES)
         return hr_fail(HEADRACE_BAD_RUN, "The run's secret is too short: use at least %d random characters.",
                        MIN_SECRET_BYTES);
-    char ring[32];
-    snprintf(ring, sizeof ring, "ring/%llu", (unsigned long long)settings->seed);
+    char run[32] = "", ring[64]; /* as Run.key in core/run.py */
+    if (settings->run_id) snprintf(run, sizeof run, "run/%lld/", (long long)settings->run_id);
+    snprintf(ring, sizeof ring, "%sring/%llu", run, (unsigned long long)settings->seed);
     TRY(hr_sign(&settings->ring_key, secret, length, ring, strlen(ring)));
     char host[HOST_NAME_MAX + 1] = "", *purpose;
     gethostname(host, HOST_NAME_MAX);
     node = or_variable(node, "HEADRACE_NODE");
-    if (asprintf(&purpose, "address/feeder/%s", node ? node : host) < 0) return hr_no_memory();
+    if (asprintf(&purpose, "%saddress/feeder/%s", run, node ? node : host) < 0) return hr_no_memory();
     headrace_status status = hr_sign(&settings->address_key, secret, length, purpose, strlen(purpose));
     free(purpose);
     return status;

@@ -23,6 +23,7 @@ typedef struct {
     int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/ensemble.py */
     bool has_ring_mb;
     uint64_t seed;
+    int64_t run_id; /* 0 if run.toml has none */
     double deadline_s, held_out_share;
     int64_t held_out_steps;
     KindWeight *kind_weights;

@@ -395,6 +395,19 @@ def move(
 
 
 @app.command(rich_help_panel=ROLES)
+def go_on(
+    run_dir: RunDir,
+    without: Annotated[str, Option(metavar="INDEX,...", help="The keepers that are gone for good.")],
+) -> None:
+    """Let keepers that wait for another go on. If one of them has an old disk, commits may be lost."""
+    from headrace.storage.etcd.roll_call import go_on_without
+
+    indices = {int(word) if word.strip().isdecimal() else -1 for word in without.split(",")}
+    go_on_without(Run.open(run_dir), indices)
+    print("The keepers go on. Give the one that is gone an empty directory, if it is ever started again.")
+
+
+@app.command(rich_help_panel=ROLES)
 def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
     from headrace.feeder.service import run_feeder

@@ -25,6 +25,7 @@ class RunSettings(Section, frozen=True):
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
     tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
+    id: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn as the run is made; 0 if it has none
 
     def __post_init__(self) -> None:
         if len(self.keepers) not in (1, 3, 5) or len(set(self.keepers)) != len(self.keepers):

@@ -49,7 +49,8 @@ class Run:
         return Run(path, parse_config(text, str(path / "run.toml")), _read_secret(path / "secret"))
 
     def key(self, purpose: str) -> bytes:
-        """A key of its own for each use of the secret."""
+        """A key of its own for each use of the secret, and for each run that shares it."""
+        purpose = f"run/{self.config.run.id}/{purpose}" if self.config.run.id else purpose
         return hmac.digest(self.secret, purpose.encode(), "sha256")
 
     @property

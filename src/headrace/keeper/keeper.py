@@ -57,16 +57,18 @@ class Keeper(Receiver):
         store_error: Callable[[], str] = lambda: "",
         held_open: Callable[[], bool] = lambda: False,
         compactor: Compactor | None = None,
+        store_waiting: Callable[[], str] = lambda: "",
+        high_water: int = 0,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge."""
-        self._compactor = compactor
+        self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._store, self._config, self._on_closed = host, store, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index)
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
-        self._election = Election(self._peers.machine, resume, self._peers.clock())
+        self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water)
         self.leader: Leader | None = None
         self._exiting = False
         self._tick()
@@ -90,7 +92,9 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
-                    turn_away(link, message, self._store_error() or self._election.error)
+                    turn_away(
+                        link, message, self._store_error() or self._election.error, self._store_waiting()
+                    )
             case _:
                 link.close()
 

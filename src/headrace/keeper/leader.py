@@ -419,7 +419,7 @@ class Leader:
         link.send(Answer(published.pointer, status, self._metrics.pack() if with_history else b""))
 
 
-def turn_away(link: Link, message: Request, error: str = "") -> None:
+def turn_away(link: Link, message: Request, error: str = "", waiting: str = "") -> None:
     """The answer of a keeper that is not the leader."""
-    link.send(Redirect("") if isinstance(message, FeederJoin) else Unavailable(error))
+    link.send(Redirect("") if isinstance(message, FeederJoin) else Unavailable(error, waiting))
     link.finish()

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
+from headrace.core.records import CommitPointer
 from headrace.core.run import Run, locked, node_name, settle
 from headrace.keeper.admission import FANOUT
 from headrace.keeper.compactor import CompactorProcess
@@ -18,6 +19,7 @@ from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
 from headrace.storage.etcd.process import EtcdSupervisor
+from headrace.storage.identity import check_identity, high_water, note_high_water, record_identity
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
 
@@ -35,6 +37,8 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     # On a shared file system, this keeper's earlier self may still be running on another machine.
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
+        check_identity(run, index)
+        record_identity(run, index)  # a keeper whose disk is full must still start
         settle(run, index)
         _serve(run, index, resume, lambda: hold is not None and os.path.exists(hold))
 
@@ -42,12 +46,24 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
 def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
-    # It stays up when etcd cannot start: with it gone, keepers with empty disks would found a new cluster.
+    # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
     store = EtcdClient(run, index, world)
     compactor = CompactorProcess(run, index, world)
     keeper = Keeper(
-        world, store, disk, run.config, index, resume, world.stop, lambda: member.error, held_open, compactor
+        world,
+        store,
+        disk,
+        run.config,
+        index,
+        resume,
+        world.stop,
+        lambda: member.error,
+        held_open,
+        compactor,
+        store_waiting=lambda: member.waiting,
+        high_water=high_water(run),
     )
+    HighWaterWriter(run, index, world, lambda: keeper.pointer)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), world, keeper)
@@ -77,6 +93,31 @@ def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
         sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
 
     world.in_thread(look, looked)
+
+
+MARK_LOOK_EVERY_S, MARK_EVERY_S = 0.05, 1.0
+
+
+class HighWaterWriter:
+    """Notes how far the run has got, beside the keeper's directory: at each commit, and once a second."""
+
+    def __init__(self, run: Run, index: int, world: RealHost, pointer: Callable[[], CommitPointer]) -> None:
+        self._run, self._index, self._world, self._pointer = run, index, world, pointer
+        self._last, self._due_at = pointer(), 0.0
+        self._serial = max(high_water(run, [index]), self._last.serial)
+        self._look()
+
+    def _look(self) -> None:
+        pointer, now = self._pointer(), self._world.now()
+        is_urgent = (pointer.commit, pointer.phase) != (self._last.commit, self._last.phase)
+        if pointer.serial <= self._serial or not (is_urgent or now >= self._due_at):
+            return self._world.after(MARK_LOOK_EVERY_S, self._look)
+        self._last, self._due_at = pointer, now + MARK_EVERY_S
+        self._world.in_thread(lambda: note_high_water(self._run, self._index, pointer.serial), self._noted)
+
+    def _noted(self, ok: bool) -> None:
+        self._serial = self._last.serial if ok else self._serial
+        self._look()
 
 
 COLLECT_EVERY_S = 30.0

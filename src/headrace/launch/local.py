@@ -50,6 +50,8 @@ def no_keeper(run: Run) -> str:
                 f"No keeper is in charge, and the disk has only {free_mb} MB free, "
                 f"while each keeper's etcd takes {ETCD_MB}: make room under {run.directory}."
             )
+    if waiting := ask(run, Ask(), client.REPLY_S).waiting:
+        return f"No keeper is in charge. {waiting} Their logs are in {run.directory / 'logs'}."
     return f"No keeper is in charge: see the keepers' logs in {run.directory / 'logs'}."
 
 

@@ -18,9 +18,10 @@ from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
-from headrace.storage.etcd.move import addresses_note, move_members, moving_mark
+from headrace.storage.etcd.move import move_members, moving_mark
 from headrace.storage.etcd.recovery import startup_state_on_disk
 from headrace.storage.etcd.settings import peer_addresses
+from headrace.storage.identity import check_directories, check_keeper_count, record_identity, was_founded
 
 FORMER_FILE, BEGUN_FILE = "former-keepers.json", "begun"
 
@@ -55,7 +56,9 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
     with ExitStack() as exits:
         for index in range(max(count, len(keepers))):
             exits.enter_context(locked(run.keeper_lock(index), "stop its keeper first", patience_s))
+        check_keeper_count(run)
         if begun := has_begun(run):
+            check_directories(run)
             note_begun(run)
         if begun and len(keepers) != count:
             raise HeadraceError(f"This run began with {count} keeper(s): give as many.")
@@ -72,7 +75,8 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         move_members(here, known, peer_addresses(moved))
         _write(run.directory / "run.toml", text)
         for index, mark in enumerate(marks):
-            _write(addresses_note(run, index), json.dumps(list(keepers)).encode())
+            if not record_identity(moved, index):
+                raise HeadraceError(f"Cannot write in {mark.parent}: check its file system, and try again.")
             mark.unlink()
 
 
@@ -88,7 +92,7 @@ def _check_in_sight(run: Run) -> None:
             f"The directories of keepers {missing} are not in {run.directory}: put them back, "
             "or start a new run."
         )
-    if (run.directory / BEGUN_FILE).exists() and not has_begun(run):
+    if ((run.directory / BEGUN_FILE).exists() or was_founded(run)) and not has_begun(run):
         raise HeadraceError(
             f"The keepers' directories in {run.directory} have been emptied: put their files back, "
             "or start a new run."

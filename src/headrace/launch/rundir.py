@@ -1,10 +1,12 @@
 """Sets a run up: its directory, with the secret and a commented run.toml, and free ports for its keepers."""
 
 import json
+import os
 import random
+import secrets
 import socket
 from collections.abc import Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,7 @@ Settings = Mapping[str, Mapping[str, Any]]
 LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
+    "id": "Tells this run from any other that has the same secret. Leave it as it is.",
     "seed": "Keys the permutation that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
     "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
@@ -79,14 +82,29 @@ def claim_secret(run: Run) -> AbstractContextManager[object]:
 
 
 def create_run(directory: Path, settings: Settings) -> None:
+    run = settings.get("run", {})
+    if isinstance(run, Mapping):  # or else `render` says what is wrong
+        settings = {**settings, "run": {"id": 1 + secrets.randbelow((1 << 63) - 1), **run}}
     text = render(settings)
     draft = directory / "run.toml.new"
     try:
         create_secret(directory)
         draft.write_text(text)
+        _sync(draft)  # or a power cut could leave it empty, which reads as all the defaults
         draft.replace(directory / "run.toml")
+        _sync(directory)
+        with suppress(OSError):  # it may be closed to us
+            _sync(directory.absolute().parent)
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def render(settings: Settings) -> str:

@@ -28,7 +28,8 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
     replies = ask(run, Ask(), REPLY_S)
     if replies.answer:
         return {**replies.answer.status, "live": True}
-    return read_records(run, Source(run, replies), exact).status | {"error": replies.error or None}
+    held_up = {"error": replies.error or None} | ({"waiting": replies.waiting} if replies.waiting else {})
+    return read_records(run, Source(run, replies), exact).status | held_up
 
 
 def stop(
@@ -64,7 +65,7 @@ def stop(
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
         request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on)
-        answer, alive, error, _, refusal = ask(run, request if tell else Ask(), REPLY_S)
+        answer, alive, error, _, refusal, waiting = ask(run, request if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.pointer, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
@@ -82,7 +83,8 @@ def stop(
             raise HeadraceError(f"{refusal}.")
         elif time.monotonic() - heard_at > GIVE_UP_S:
             raise HeadraceError(
-                f"No keeper of {run.directory} is in charge and the run has not closed: "
+                waiting
+                or f"No keeper of {run.directory} is in charge and the run has not closed: "
                 "start its keepers, then stop it again."
             )
         time.sleep(POLL_S)

@@ -17,6 +17,7 @@ class Replies(NamedTuple):
     error: str = ""  # why none can take charge, if one of them knows
     silent: bool = False  # one neither replied nor hung up, so it may be frozen or out of reach, and not dead
     refusal: str = ""  # why something that listens at a keeper's address is no keeper of this run
+    waiting: str = ""  # which keepers the others are waiting for, and what can be done about it
 
 
 def ask(run: Run, question: Message, timeout_s: float) -> Replies:
@@ -40,7 +41,7 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
         threading.Thread(target=ask_one, args=(index, address), daemon=True).start()
     deadline = time.monotonic() + timeout_s
     alive: list[int] = []
-    error, silent, refusal = "", False, ""
+    error, silent, refusal, waiting = "", False, "", ""
     for _ in keepers:
         try:
             index, reply = replies.get(timeout=max(0.0, deadline - time.monotonic()))
@@ -55,5 +56,5 @@ def ask(run: Run, question: Message, timeout_s: float) -> Replies:
         if isinstance(reply, Refused):
             refusal = f"Refused {keepers[index]}: {reply}"
         if isinstance(reply, Unavailable):
-            error = error or reply.error
-    return Replies(None, alive, error, silent, refusal)
+            error, waiting = error or reply.error, max(waiting, reply.waiting, key=len)
+    return Replies(None, alive, error, silent, refusal, waiting)

@@ -30,6 +30,7 @@ from headrace.core.records import (
 from headrace.core.run import Run, check_settled
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
+from headrace.storage.identity import check_directories
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
@@ -88,6 +89,7 @@ class Source:
     @staticmethod
     def with_records(run: Run) -> "Source":
         check_settled(run)
+        check_directories(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:
             raise HeadraceError(

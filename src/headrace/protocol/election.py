@@ -33,7 +33,10 @@ READ_EVERY_S = 0.1
 JOINING_S = 1.0
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0
-FORGOTTEN = "etcd has forgotten part of this run: put back the keepers' latest etcd directories."
+FORGOTTEN = (
+    "etcd has forgotten part of this run: put back the keepers' latest directories, "
+    "or start a new run from the weights that `headrace export` saves."
+)
 
 
 # Events.
@@ -84,9 +87,12 @@ class ElectionPhase(Enum):
 
 
 class Election:
-    def __init__(self, peers: Peers, resume: bool, now: float) -> None:
-        """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again."""
-        self._peers, self._told_to_resume = peers, resume
+    def __init__(self, peers: Peers, resume: bool, now: float, high_water: int = 0) -> None:
+        """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again.
+
+        `high_water` is a serial that the commit pointer is known to have reached.
+        """
+        self._peers, self._told_to_resume, self._high_water = peers, resume, high_water
         self.phase = ElectionPhase.STANDING_BY
         self.error = ""  # why no keeper may lead until somebody steps in
         # What was known when the last read began.
@@ -161,7 +167,8 @@ class Election:
         pointer = CommitPointer()
         if POINTER_KEY in keys:
             pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
-        if pointer.serial < known.serial:  # I1: an etcd that has forgotten versions would decide them again
+        reached = max(known.serial, self._high_water)
+        if pointer.serial < reached:  # I1: an etcd that has forgotten versions would decide them again
             told, self.error = self.error, FORGOTTEN
             return [] if told else [Notice(logging.ERROR, FORGOTTEN)]
         self.error = ""

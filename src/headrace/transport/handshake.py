@@ -38,13 +38,13 @@ from contextlib import suppress
 
 from headrace.transport.tls import Stream, TlsSocket
 
-PROTOCOL = b"headrace" + (2).to_bytes(2, "little")
+PROTOCOL = b"headrace" + (3).to_bytes(2, "little")
 NONCE_BYTES, MAC_BYTES = 16, 32
 GREETING_BYTES = len(PROTOCOL) + NONCE_BYTES + MAC_BYTES  # and the challenge's
 MAX_SIGNED_BYTES = 4096  # of a request or an answer
 
 WRONG_SECRET = (
-    "it has a different secret, seed, held_out_steps, held_out_share or tls, or other members, "
+    "it has a different secret, seed, held_out_steps, held_out_share or tls, or another id or members, "
     "so give both ends the same secret and run.toml"
 )
 RELAYED = (

@@ -60,6 +60,8 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     old = f"these figures are {duration(seen['age_s'])} old"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
+    if replies.waiting:
+        return _verdict("critical", Finding("no_keeper", "Out of touch", "", replies.waiting.rstrip(".")))
     if replies.refusal and not answering:
         return unreadable(replies.refusal)
     if replies.silent and not seen["as_of"]:

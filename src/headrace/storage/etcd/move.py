@@ -8,7 +8,6 @@ at the old one would take it for a stranger's, and ask for a second membership.
 """
 
 import contextlib
-import json
 import select
 import shutil
 import socket
@@ -19,9 +18,10 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
-from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.client import AdminClient, NoAnswer
 from headrace.storage.etcd.process import (
     HOPELESS,
@@ -50,30 +50,12 @@ def moving_mark(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "moving"
 
 
-def addresses_note(run: Run, index: int) -> Path:
-    """`run.keepers`, as that keeper's etcd knows them."""
-    return run.keeper_directory(index) / "keepers.json"
-
-
 def check_not_moved(run: Run, index: int) -> None:
     """For a keeper that has just taken its lock."""
     if moving_mark(run, index).exists():
         raise HeadraceError("A move of this run's keepers was cut short: run `headrace move` again.")
     if Run.open(run.directory).config.run.keepers != run.config.run.keepers:
         raise HeadraceError("The keepers have just moved: start this one at its new address.")
-    note, listed = addresses_note(run, index), json.dumps(run.config.run.keepers)
-    known = ""
-    with contextlib.suppress(OSError):
-        known = note.read_text(errors="replace")
-    if known == listed:
-        return
-    # With another list, etcd would find no quorum, or go on listing a member that never comes back.
-    if known and startup_state_on_disk(run, index).has_history:
-        raise HeadraceError(
-            f"This run has keepers = {known}: put that back in {run.directory / 'run.toml'}, "
-            "and change it only with `headrace move`."
-        )
-    replace_durably(note, memoryview(listed.encode()))
 
 
 def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Address]) -> None:
@@ -87,9 +69,8 @@ def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Addre
         for index in states:  # nobody ever led, so nothing is recorded but the old addresses
             shutil.rmtree(data_directory(here, index), ignore_errors=True)
         return
-    if not (first := starters(states, len(wanted))):
+    if not starters(states, len(wanted)):
         raise HeadraceError(HOPELESS)
-    rest = starters(states, len(wanted), bare=False) - first
     binary, local = find_etcd(), peer_addresses(here)
     context = write_credentials(here, 0).client_context()
     peers = [AdminClient(address, context, MAX_TIMEOUT_S) for address in client_addresses(here)]
@@ -98,19 +79,32 @@ def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Addre
             redirecting_proxy({address: local[index] for address, index in known.items()})
         )
 
+        children: dict[int, EtcdProcess] = {}
+
         def start(indices: set[int]) -> None:
-            for index in indices:
-                aliases = [address for address, owner in known.items() if owner == index]
-                exits.callback(EtcdProcess(binary, here, index, None, Relocation(aliases, proxy)).kill)
+            for index in indices - children.keys():
+                # Nobody calls a lone member, so it needs none of its former ports.
+                aliases = [address for address, owner in known.items() if owner == index and len(wanted) > 1]
+                children[index] = EtcdProcess(binary, here, index, None, Relocation(aliases, proxy))
+                exits.callback(children[index].kill)
+
+        def running() -> list[AdminClient]:
+            for index, child in children.items():
+                alive = child.process.poll() is None
+                if not alive and (why := child.hindrance()):
+                    raise HeadraceError(f"etcd ended with {why}: see {child.log_path}, and try again.")
+                states[index] = replace(states[index], running=alive, rejected=not alive)
+            return [peers[index] for index in children if states[index].running]
 
         readdress = partial(_readdress, known=known, wanted=wanted)
         # As at any start without a quorum: the longest logs elect a leader before the others may vote.
-        start(first)
-        moved = _by_any([peers[index] for index in first], readdress, WAIT_FOR_BARE_MAJORITY_S)
-        start(rest)
-        moved = moved or _by_any([peers[index] for index in first | rest], readdress, PATIENCE_S)
+        began, moved = time.monotonic(), False
+        while not moved and (waited_s := time.monotonic() - began) < PATIENCE_S:
+            start(starters(states, len(wanted), bare=waited_s < WAIT_FOR_BARE_MAJORITY_S))
+            moved = _by_any(running(), readdress, POLL_S)
+        start({index for index, state in states.items() if state.log and moved})
         # A member acts on what it knows to be committed, and notes that on its disk with its next entry.
-        told = sum(_by_any([peers[index]], _commit_twice, LAGGARD_S) for index in first | rest)
+        told = sum(_by_any([peer], _commit_twice, LAGGARD_S) for peer in running() if moved)
     if not moved or told <= len(wanted) // 2:
         raise HeadraceError(
             f"etcd did not take the new addresses: see {here.directory}/keeper-N/etcd.log, and try again."

@@ -3,7 +3,7 @@
 Before each start the supervisor looks for a live quorum, and has that commit an entry without this member. A
 majority then holds all that the member ever acknowledged, so whatever it has forgotten no longer matters. The
 member joins with its own data or, if that is missing or etcd rejected it, under a new identity (remove, wipe,
-add as a learner, promote). If there is no quorum, the roll call in recovery.py says whether it may start.
+add as a learner, promote). If there is no quorum, recovery.py says whether it may start.
 
 Each step is worked out afresh from the disk and the quorum's list of members, so a crash between any two
 needs no record. Only that the member has no vote yet is noted in a file, since the roll call must know that
@@ -27,14 +27,15 @@ from typing import NamedTuple
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.storage.etcd.client import AdminClient, EtcdMember, NoAnswer
+from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.recovery import (
-    LogPosition,
-    RollCall,
     StartupState,
+    awaited,
     learner_mark,
     starters,
     startup_state_on_disk,
 )
+from headrace.storage.etcd.roll_call import RollCall
 from headrace.storage.etcd.settings import (
     Address,
     client_addresses,
@@ -43,6 +44,8 @@ from headrace.storage.etcd.settings import (
     settings_file,
     write_credentials,
 )
+from headrace.storage.etcd.wal import LogPosition
+from headrace.storage.identity import was_founded
 
 log = logging.getLogger(__name__)
 
@@ -189,8 +192,9 @@ def _would_mislead(variable: str) -> bool:
 # Starting it again and again.
 
 POLL_S = 0.05
-WAIT_FOR_ALL_S = 2.0
-WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which it is taken to be unable: one may be damaged
+WAIT_FOR_ALL_S = 2.0  # even where fewer would do
+WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which more start, if that is safe: one may be damaged
+MOST_REJECTIONS = 3  # in a row, before that is called an error
 CROWD_DESCRIPTORS = 128  # a member of five has fewer than half as many
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
@@ -208,13 +212,16 @@ class EtcdSupervisor:
         self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
         self._learner_mark = learner_mark(run, index)
         self._ports = client_addresses(run)[index].port, peer_addresses(run)[index].port
-        self.error = ""  # why etcd cannot start until somebody steps in
+        self.waiting = ""  # for which keepers, and what the operator can do
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
         self._others = [address for i, address in enumerate(client_addresses(run)) if i != index]
+        self._others = self._others or client_addresses(run)  # a lone member is its own quorum
         self._child: EtcdProcess | None = None
         self._log: LogPosition | None = None
-        self._running = self._has_history = self._rejected = False
+        self._running = self._rejected = self._current = self._owner = self._hopeless = False
+        self._has_history, self._rejections = was_founded(run), 0
+        self._gone: frozenset[int] = frozenset()
         self._timeout_s = MIN_TIMEOUT_S
         self._complained_at = -COMPLAIN_EVERY_S
         self._stopping = threading.Event()
@@ -224,6 +231,16 @@ class EtcdSupervisor:
     def pid(self) -> int | None:
         child = self._child
         return child.process.pid if child else None
+
+    @property
+    def error(self) -> str:
+        """Why etcd cannot start until somebody steps in."""
+        if self._rejections >= MOST_REJECTIONS:
+            return (
+                f"etcd keeps failing on {self._data}, and too few other keepers have its data: "
+                "see etcd.log beside it, or start a new run from what `headrace export` saves."
+            )
+        return HOPELESS if self._hopeless else ""
 
     def start(self) -> None:
         self._thread.start()
@@ -240,7 +257,8 @@ class EtcdSupervisor:
             began = time.monotonic()
             try:
                 self._look_at_disk()
-                with contextlib.closing(RollCall(self._run, self._index, self._state)) as roll_call:
+                roll_call = RollCall(self._run, self._index, self._state, self._on_gone)
+                with contextlib.closing(roll_call):
                     joining = self._await_turn(roll_call)
                     if not self._stopping.is_set():
                         self._live(joining)
@@ -253,11 +271,27 @@ class EtcdSupervisor:
         found = startup_state_on_disk(self._run, self._index, self._running)
         self._log = found.log
         self._has_history |= found.has_history
+        if not self._running:
+            self._current, self._owner = found.current, found.owner
 
     def _state(self) -> StartupState:
         if self._running and not (self._log and self._has_history):
             self._look_at_disk()
-        return StartupState(self._running, self._log, self._has_history, self._learner_mark.exists())
+        return StartupState(
+            self._running,
+            self._log,
+            self._has_history,
+            self._learner_mark.exists(),
+            self._current,
+            self._owner,
+            self._rejected,
+            self._gone,
+        )
+
+    def _on_gone(self, keepers: set[int]) -> None:
+        if not self._running:
+            log.warning("Going on without keepers %s, as the operator says", sorted(keepers))
+            self._gone |= keepers
 
     def _await_turn(self, roll_call: RollCall) -> list[str] | None:
         """Returns the peer URLs of the live cluster to join, or None to start without one."""
@@ -267,23 +301,22 @@ class EtcdSupervisor:
         while not self._stopping.is_set():
             present, now = roll_call.ask(), time.monotonic()
             heard_at |= dict.fromkeys(present, now)
-            if len(present) < self._members or starters(present, self._members):
-                hopeful_at = now
-            self.error = HOPELESS if now - hopeful_at > HOPELESS_AFTER_S else ""
+            absent = awaited(present, self._members)
+            chosen = starters(present, self._members, bare=now - able_since < WAIT_FOR_BARE_MAJORITY_S)
+            able_since = able_since if chosen else now
+            hopeful_at = now if absent or chosen else hopeful_at
+            self._hopeless = now - hopeful_at > HOPELESS_AFTER_S
             idle = sum(not state.running for state in present.values())
             if idle <= self._members // 2 and (peer := self._find_quorum()):
+                self.waiting = ""
                 try:
                     return self._join(peer)
                 except NoAnswer as error:
                     self._complain(f"etcd did not let this member join yet: {error}")
-            elif all(i in present or now - at > WAIT_FOR_ALL_S for i, at in heard_at.items()):
-                bare = now - able_since < WAIT_FOR_BARE_MAJORITY_S
-                chosen = starters(present, self._members, bare=bare)
+            elif all(now - heard_at[index] > WAIT_FOR_ALL_S for index in absent):
                 if self._index in chosen:
                     break
-                if not chosen:
-                    able_since = now
-                    self._explain_wait(present, now - began)
+                self._explain_wait(present, absent, chosen, now - began, now - able_since)
             self._stopping.wait(POLL_S)
         return None
 
@@ -291,7 +324,7 @@ class EtcdSupervisor:
         for address in self._others:
             with contextlib.suppress(NoAnswer):
                 AdminClient(address, self._context, self._timeout_s).commit_nothing()
-                self._has_history = True
+                self._has_history, self._gone = True, frozenset()
                 return AdminClient(address, self._context, MAX_TIMEOUT_S)
         self._timeout_s = min(1.25 * self._timeout_s, MAX_TIMEOUT_S)
         return None
@@ -308,7 +341,7 @@ class EtcdSupervisor:
             self._learner_mark.touch()
             peer.remove(member)
             member = None
-        self._log, self._rejected = None, False
+        self._log, self._rejected, self._current = None, False, False
         if not member or member.is_learner:
             self._learner_mark.touch()
         if not member:
@@ -316,20 +349,26 @@ class EtcdSupervisor:
         return [other.peer_url for other in peer.members()]
 
     def _live(self, joining: list[str] | None) -> None:
-        if not self._log and self._data.exists():
-            shutil.rmtree(self._data)
+        custody = Custody(self._run, self._index)
+        if not self._log:
+            custody.give_up()
+            if self._data.exists():
+                shutil.rmtree(self._data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
-        self._running, self.error, votes = True, "", not self._others
+        self._running, self._hopeless, self.waiting, votes = True, False, "", False
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 child.trim_log()
                 self._report_crowd(child)
                 votes = votes or self._become_voter()
+                if self._current and self._log:
+                    custody.keep(self._log)
         finally:
             child.kill()
             self._child, self._running = None, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data()
+            self._rejections = self._rejections + 1 if self._rejected and not joining else 0
             why = child.hindrance() or f"status {child.process.returncode}"
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
@@ -344,11 +383,20 @@ class EtcdSupervisor:
             )
 
     def _become_voter(self) -> bool:
-        if not (peer := self._find_quorum()):
+        if not (peer := self._find_quorum()) or not (own := self._state().log):
             return False
         try:
             member = self._own_entry(peer)
-            if member and member.is_learner:
+            if not member or member.id != own.member_id:
+                assert self._child is not None
+                log.warning("etcd here is not the member that the others know at this address")
+                self._current = False
+                self._child.kill()
+                return False
+            # A majority now holds all that this member ever acknowledged, whatever its disk had forgotten.
+            self._current = self._owner = True
+            self._rejected, self._rejections = False, 0
+            if member.is_learner:
                 peer.promote(member)
                 log.info("etcd here has caught up, and votes again")
         except NoAnswer:
@@ -356,15 +404,35 @@ class EtcdSupervisor:
         self._learner_mark.unlink(missing_ok=True)
         return True
 
-    def _explain_wait(self, present: dict[int, StartupState], waited_s: float) -> None:
-        if len(present) == self._members:
-            self._complain(HOPELESS)
-        elif waited_s > COMPLAIN_EVERY_S:
-            absent = sorted(set(range(self._members)) - set(present))
-            self._complain(
-                f"etcd is waiting for keepers {absent}: start them, and let TCP and UDP reach them. "
-                "If they have exited because the run closed, end this keeper too."
+    def _explain_wait(
+        self,
+        present: dict[int, StartupState],
+        absent: set[int],
+        chosen: set[int],
+        waited_s: float,
+        able_s: float,
+    ) -> None:
+        go_on = f"`headrace go-on {str(self._run.directory)[-400:]} --without"
+        if chosen and able_s > WAIT_FOR_BARE_MAJORITY_S:
+            self.waiting = (
+                f"Keepers {sorted(chosen)} have the logs to start from, but have no quorum yet: see their "
+                f"etcd.log. If one of them is broken, end it and run {go_on} INDEX`."
             )
+        elif absent and not chosen:
+            self.waiting = (
+                f"Waiting for keepers {sorted(absent)}: start them, and let TCP and UDP reach them."
+            )
+            if 2 * len(present) > self._members:
+                self.waiting += (
+                    " They may know of later commits than the others do. Only if they are gone for good, "
+                    f"run {go_on} {','.join(map(str, sorted(absent)))}`."
+                )
+        else:
+            self.waiting = ""
+        if not absent and not chosen:
+            self._complain(HOPELESS)
+        elif self.waiting and waited_s > COMPLAIN_EVERY_S:
+            self._complain(f"{self.waiting} If the run has closed meanwhile, end this keeper too.")
 
     def _complain(self, sentence: str) -> None:
         if time.monotonic() - self._complained_at >= COMPLAIN_EVERY_S:

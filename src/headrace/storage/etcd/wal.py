@@ -1,0 +1,101 @@
+"""Reads the end of a member's write-ahead log from its files, since etcd tells it only once it has voted.
+
+A file is a row of frames: 8 bytes of length, a protobuf record (type, checksum, data), and padding. Each
+checksum goes on from the one before. Only the last are checked here, to step over a write that a power cut
+tore. The rest are left to etcd, which refuses to start on a damaged log.
+"""
+
+import contextlib
+import mmap
+from pathlib import Path
+from typing import NamedTuple
+
+METADATA, ENTRY, SNAPSHOT = 1, 2, 5  # types of record, and then the numbers of their fields
+MEMBER_ID = 1
+ENTRY_TERM, ENTRY_INDEX = 2, 3
+SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
+RECORD_CHECKSUM, RECORD_DATA_TAG = 2, 0x1A
+
+
+class LogPosition(NamedTuple):
+    term: int  # of the last entry
+    last_index: int
+    member_id: int
+
+
+def read_log(data_directory: Path) -> LogPosition | None:
+    """None if there is no log, or it makes no sense."""
+    try:
+        for path in sorted(data_directory.glob("member/wal/*.wal"), reverse=True):
+            with path.open("rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as content:
+                last = _last_records(content)
+            ends = [(last[ENTRY][ENTRY_TERM], last[ENTRY][ENTRY_INDEX])] if ENTRY in last else []
+            if SNAPSHOT in last:  # one that the leader sent lies beyond the entries
+                ends.append((last[SNAPSHOT][SNAPSHOT_TERM], last[SNAPSHOT][SNAPSHOT_INDEX]))
+            if ends:
+                return LogPosition(*max(ends), last[METADATA][MEMBER_ID])
+    except (OSError, ValueError, LookupError):
+        pass
+    return None
+
+
+def _last_records(content: mmap.mmap) -> dict[int, dict[int, int]]:
+    """The leading integer fields of the last whole record of each type that we use."""
+    starts, at = [], 0
+    while header := int.from_bytes(content[at : at + 8], "little"):
+        end = at + 8 + (header & (1 << 56) - 1) + (header >> 56 & 7)
+        if end > len(content) or content[at + 8] != 0x08:  # torn by a crash
+            break
+        starts.append(at + 8)
+        at = end
+    while len(starts) > 1 and not _is_whole(content, starts[-1], before=starts[-2]):
+        starts.pop()
+    last, records = {content[start + 1]: start for start in starts}, {}
+    for kind in last.keys() & {METADATA, ENTRY, SNAPSHOT}:
+        _, data_tag = _integers(content, last[kind])
+        _, data = _varint(content, data_tag + 1)
+        records[kind], _ = _integers(content, data)
+    return records
+
+
+def _is_whole(content: mmap.mmap, start: int, before: int) -> bool:
+    with contextlib.suppress(ValueError, LookupError):
+        (fields, data_tag), (earlier, _) = _integers(content, start), _integers(content, before)
+        length, data = _varint(content, data_tag + 1)
+        checksum = _crc32c(content[data : data + length], earlier[RECORD_CHECKSUM])
+        return content[data_tag] == RECORD_DATA_TAG and checksum == fields[RECORD_CHECKSUM]
+    return False
+
+
+def _crc_of_byte(crc: int) -> int:
+    for _ in range(8):
+        crc = crc >> 1 ^ 0x82F63B78 * (crc & 1)
+    return crc
+
+
+CRC_TABLE = [_crc_of_byte(byte) for byte in range(256)]
+
+
+def _crc32c(data: bytes, earlier: int) -> int:
+    crc = earlier ^ 0xFFFFFFFF
+    for byte in data:
+        crc = CRC_TABLE[(crc ^ byte) & 0xFF] ^ crc >> 8
+    return crc ^ 0xFFFFFFFF
+
+
+def _integers(content: mmap.mmap, at: int) -> tuple[dict[int, int], int]:
+    """Fields 1, 2, ... for as long as they are integers, and where they end."""
+    fields: dict[int, int] = {}
+    while content[at] == (len(fields) + 1) << 3:
+        number = len(fields) + 1
+        fields[number], at = _varint(content, at + 1)
+    return fields, at
+
+
+def _varint(content: mmap.mmap, at: int) -> tuple[int, int]:
+    value = 0
+    for place, byte in enumerate(content[at : at + 10]):
+        value |= (byte & 0x7F) << 7 * place
+        if byte < 0x80:
+            return value, at + place + 1
+    raise ValueError("not a varint")

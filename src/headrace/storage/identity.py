@@ -1,0 +1,139 @@
+"""Which run a keeper's directory belongs to, and how far that run had got.
+
+A run is founded once. Each keeper records the run's id, its keepers and its format in its own directory, and
+nobody takes that directory for another run's. But a directory that is lost, or put back from a backup, takes
+its records with it. So each keeper also notes how far the run has got *beside* its directory. While that note
+is in sight, no keeper founds the run again, or leads it from an earlier commit pointer.
+"""
+
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
+from headrace.storage.disk import replace_durably
+from headrace.storage.etcd.recovery import startup_state_on_disk
+
+FORMAT = 2  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
+IDENTITY_FILE, FIRST_FORMATS_FILE = "identity.json", "keepers.json"
+MOST_KEEPERS = 5
+
+T = TypeVar("T")
+
+
+class Identity(msgspec.Struct, frozen=True):
+    format: int
+    id: int  # 0 if run.toml had none
+    keepers: tuple[str, ...]  # as that keeper's etcd knows them
+
+
+class HighWaterMark(msgspec.Struct, frozen=True):
+    serial: int  # of a commit pointer that has been in etcd
+
+
+def record_identity(run: Run, index: int) -> bool:
+    """The caller holds that keeper's lock. False if the disk fails."""
+    identity = Identity(FORMAT, run.config.run.id, run.config.run.keepers)
+    known = _identity_in(run, index)
+    if known and not identity.id:
+        identity = msgspec.structs.replace(identity, id=known.id)
+    return known == identity or _write(run.keeper_directory(index) / IDENTITY_FILE, identity)
+
+
+def check_identity(run: Run, index: int) -> None:
+    """For that keeper, before it writes anything. Another's directory only has to agree on their number."""
+    check_keeper_count(run)
+    if not (known := _founded_as(run, index)):
+        return
+    _check_belongs(run, index, known)
+    # With another list, etcd would find no quorum, or go on listing a member that never comes back.
+    if known.keepers != run.config.run.keepers:
+        raise _other_keepers(run, known)
+
+
+def check_directories(run: Run) -> None:
+    """For whoever reads or moves all the keepers' directories that are in sight."""
+    for index in range(len(run.config.run.keepers)):
+        if known := _identity_in(run, index):
+            _check_belongs(run, index, known)
+
+
+def check_keeper_count(run: Run) -> None:
+    for index in range(MOST_KEEPERS):
+        known = _identity_in(run, index)
+        differs = known and _has_id(run, known) and len(known.keepers) != len(run.config.run.keepers)
+        if differs and (known := _founded_as(run, index)):
+            raise _other_keepers(run, known)
+
+
+def note_high_water(run: Run, index: int, serial: int) -> bool:
+    return _write(_mark_path(run, index), HighWaterMark(serial))
+
+
+def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
+    """The serial of the latest commit pointer that those keepers have noted here, or 0."""
+    marks = (_read(_mark_path(run, index), HighWaterMark) for index in keepers)
+    return max((mark.serial for mark in marks if mark), default=0)
+
+
+def was_founded(run: Run) -> bool:
+    """Even a damaged mark shows that."""
+    return any(_mark_path(run, index).exists() for index in range(MOST_KEEPERS))
+
+
+def _mark_path(run: Run, index: int) -> Path:
+    return run.directory / f"reached-{index}.json"
+
+
+def _has_id(run: Run, known: Identity) -> bool:
+    return known.id == run.config.run.id or not (known.id and run.config.run.id)
+
+
+def _check_belongs(run: Run, index: int, known: Identity) -> None:
+    directory = run.keeper_directory(index)
+    if known.format > FORMAT:
+        raise HeadraceError(f"{directory} was written by a later Headrace: use that version for this run.")
+    if not _has_id(run, known):
+        raise HeadraceError(
+            f"{directory} belongs to another run, with id = {known.id}: "
+            f"move it away, or put that run's run.toml back in {run.directory}."
+        )
+
+
+def _other_keepers(run: Run, known: Identity) -> HeadraceError:
+    return HeadraceError(
+        f"This run has keepers = {msgspec.json.encode(known.keepers).decode()}: put that back in "
+        f"{run.directory / 'run.toml'}. Their number is fixed, and their addresses change only with "
+        "`headrace move`."
+    )
+
+
+def _founded_as(run: Run, index: int) -> Identity | None:
+    """Until a keeper has seen a leader, what it recorded binds nobody."""
+    return _identity_in(run, index) if startup_state_on_disk(run, index).has_history else None
+
+
+def _identity_in(run: Run, index: int) -> Identity | None:
+    """None if it is missing or damaged. Its keeper then writes it again."""
+    directory = run.keeper_directory(index)
+    with contextlib.suppress(OSError, msgspec.MsgspecError):
+        if (directory / IDENTITY_FILE).exists():
+            return _read(directory / IDENTITY_FILE, Identity)
+        keepers = msgspec.json.decode((directory / FIRST_FORMATS_FILE).read_bytes(), type=tuple[str, ...])
+        return Identity(1, 0, keepers)
+    return None
+
+
+def _read(path: Path, kind: type[T]) -> T | None:
+    with contextlib.suppress(OSError, ValueError, msgspec.MsgspecError):
+        return msgspec.json.decode(unseal_json(path.read_bytes()), type=kind)
+    return None
+
+
+def _write(path: Path, record: msgspec.Struct) -> bool:
+    return replace_durably(path, memoryview(seal_json(msgspec.json.encode(record))))
