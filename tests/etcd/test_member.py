@@ -12,8 +12,10 @@ import pytest
 from headrace.storage.etcd import process
 from headrace.storage.etcd.client import AdminClient, NoAnswer
 from headrace.storage.etcd.process import MAX_LOG_BYTES, WAIT_FOR_ALL_S
-from headrace.storage.etcd.recovery import LogPosition, StartupState, read_log, starters
+from headrace.storage.etcd.recovery import StartupState, starters
+from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import client_addresses, data_directory, peer_addresses
+from headrace.storage.etcd.wal import LogPosition, read_log
 
 
 def wipe(cluster, index):
@@ -37,9 +39,12 @@ def stays_down(cluster, *indices):
 
 
 @pytest.mark.parametrize("size", [3, 5])
-def test_a_majority_starts_the_run_and_the_rest_come_late(new_cluster, size):
+def test_a_majority_starts_the_run_only_when_told_to_and_the_rest_come_late(new_cluster, size):
     cluster = new_cluster(size)
     cluster.start(*range(size // 2, size))
+    cluster.until(lambda: all("go-on" in member.waiting for member in cluster.members.values()))
+    assert not any(member.pid for member in cluster.members.values())
+    go_on_without(cluster.run, set(range(size // 2)))
     cluster.put(b"first")
     cluster.start(*range(size // 2))
     assert len(cluster.voters()) == size
@@ -194,16 +199,18 @@ def test_the_logs_end_is_read_from_its_files(new_cluster):
 
 def test_those_running_and_then_the_longest_logs_start():
     def waiting(term, last_index):
-        return StartupState(False, LogPosition(term, last_index, 1), True)
+        return StartupState(False, LogPosition(term, last_index, member_id=last_index), True)
 
     empty, running = StartupState(False, None, False), StartupState(True, LogPosition(2, 1, 1), True)
     assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: waiting(2, 8)}, 3) == {0, 1}
     assert starters({0: waiting(3, 5), 1: waiting(2, 9), 2: running}, 3) == {0, 2}
     assert starters({0: waiting(3, 5), 1: empty, 2: empty}, 3) == set()
-    learner = StartupState(True, LogPosition(3, 9, 1), True, learner=True)
+    learner = StartupState(True, LogPosition(3, 9, 2), True, learner=True)
     assert starters({0: learner, 1: waiting(2, 9), 2: running}, 3) == {1, 2}
-    assert starters({0: learner, 1: waiting(2, 9)}, 3) == {0, 1}
-    assert starters({0: empty, 1: empty}, 3) == {0, 1}
+    assert starters({0: learner, 1: waiting(2, 9), 2: empty}, 3) == {0, 1}
+    assert starters({0: learner, 1: waiting(2, 9)}, 3) == set()
+    assert starters({0: empty, 1: empty, 2: empty}, 3) == {0, 1, 2}
+    assert starters({0: empty, 1: empty}, 3) == set()
     assert starters({0: empty, 1: empty}, 5) == set()
 
 

@@ -112,6 +112,7 @@ def test_a_commit_that_the_disk_forgot_is_caught(tmp_path):
     crash_after_more_commits(run)
     shutil.rmtree(disk)
     shutil.copytree(old, disk)
+    (run.directory / "reached-0.json").unlink()  # or the keeper would refuse to go on
     with run.launched():
         run.settle()
         run.finish()

@@ -71,7 +71,8 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
 
     for machine in MACHINES:
         files = {path.name for path in (tmp_path / machine).iterdir()} - {"run.toml"}
-        assert files == {"keeper": {machine}, "feeder": {"logs"}, "stager": set()}[machine.split("-")[0]]
+        keepers_own = {machine, f"reached-{machine[-1]}.json"}
+        assert files == {"keeper": keepers_own, "feeder": {"logs"}, "stager": set()}[machine.split("-")[0]]
     assert [(p.name, p.stat().st_size) for p in (tmp_path / "feeder-0/logs").iterdir()] == [
         ("feeder-0.feeder", 20)
     ]

@@ -341,7 +341,7 @@ class EtcdSupervisor:
             self._learner_mark.touch()
             peer.remove(member)
             member = None
-        self._log, self._rejected, self._current = None, False, False
+        self._log, self._rejected = None, False
         if not member or member.is_learner:
             self._learner_mark.touch()
         if not member:
@@ -350,6 +350,8 @@ class EtcdSupervisor:
 
     def _live(self, joining: list[str] | None) -> None:
         custody = Custody(self._run, self._index)
+        # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
+        self._current |= not self._log or joining is not None
         if not self._log:
             custody.give_up()
             if self._data.exists():
@@ -360,9 +362,9 @@ class EtcdSupervisor:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 child.trim_log()
                 self._report_crowd(child)
+                if self._current and (own := self._state().log):
+                    custody.keep(own)
                 votes = votes or self._become_voter()
-                if self._current and self._log:
-                    custody.keep(self._log)
         finally:
             child.kill()
             self._child, self._running = None, False

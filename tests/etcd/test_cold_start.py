@@ -1,0 +1,203 @@
+"""Keepers that start with no quorum to join: late, on old, empty, torn or copied disks."""
+
+import os
+import random
+import shutil
+import subprocess
+from itertools import combinations
+
+import pytest
+from msgspec.structs import replace
+
+from headrace.core.errors import HeadraceError
+from headrace.storage.etcd import custody
+from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
+from headrace.storage.etcd.roll_call import go_on_without
+from headrace.storage.etcd.settings import data_directory
+from headrace.storage.etcd.wal import ENTRY, LogPosition, read_log
+from tests.etcd.test_member import back_up, wipe
+
+
+def copy(source, target):
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], check=True)
+
+
+def waits_for(cluster, index, absent):
+    cluster.until(lambda: f"Waiting for keepers [{absent}]" in cluster.members[index].waiting)
+    return cluster.members[index].pid is None
+
+
+def is_current(cluster, index):
+    return startup_state_on_disk(cluster.run, index).current
+
+
+def lone_member_after_a_crash(new_cluster):
+    alone = new_cluster(1)
+    alone.start(0)
+    alone.put(b"first")
+    alone.until(lambda: is_current(alone, 0))
+    alone.kill(0)
+    return alone, max(data_directory(alone.run, 0).glob("member/wal/*.wal"))
+
+
+def frames(path):
+    """Each frame of a log, with where it begins."""
+    with path.open("rb") as file:
+        log, at = file.read(1 << 20), 0
+    while header := int.from_bytes(log[at : at + 8], "little"):
+        size = 8 + (header & (1 << 56) - 1) + (header >> 56 & 7)
+        yield at, log[at : at + size]
+        at += size
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_no_majority_that_may_start_could_elect_a_log_without_the_last_commit(members):
+    """Draws the logs, one old, empty or copied disk, and who is late. A commit is on a majority's disks."""
+    draw, majority, started = random.Random(members), members // 2 + 1, 0
+    for _ in range(20_000):
+        holders = draw.sample(range(members), draw.randint(majority, members))
+        ends = [draw.randint(5, 6) if index in holders else draw.randint(1, 4) for index in range(members)]
+        states = {
+            index: StartupState(
+                False, LogPosition(2, end, index), True, current=draw.random() < 0.5, owner=True
+            )
+            for index, end in enumerate(ends)
+        }
+        bad, other = draw.sample(range(members), 2)
+        states[bad] = draw.choice(
+            [
+                states[bad],
+                StartupState(False, LogPosition(2, draw.randint(1, ends[bad]), bad), True, owner=True),
+                StartupState(False, None, False),
+                StartupState(False, states[other].log, True),
+            ]
+        )
+        present = {index: state for index, state in states.items() if draw.random() < 0.8}
+        if present.get(other) and draw.random() < 0.3:  # it outlived the quorum, and its log has grown
+            present[other] = replace(states[other], running=True, current=True, log=LogPosition(2, 1, other))
+        chosen = starters(present, members, bare=draw.random() < 0.5)
+        assert chosen or len(present) < members, "they wait though all have come"
+        assert len({states[index].log.member_id for index in chosen}) == len(chosen), "twins start"
+        for voters in combinations(chosen, majority):
+            assert max(states[index].log.last_index for index in voters) >= 5, present
+        started += bool(chosen) and len(present) < members
+    assert started > 100, "they never go on without a late keeper"
+
+
+def test_an_old_disk_and_a_laggard_wait_for_the_third_however_late_it_is(trio):
+    roll_back = back_up(trio, 2)
+    trio.kill(1)
+    trio.put(b"known to 0 and 2 alone")
+    trio.kill(0, 2)
+    roll_back()
+    trio.start(1, 2)
+    assert waits_for(trio, 1, absent=0) and waits_for(trio, 2, absent=0)
+    trio.start(0)
+    trio.voters()
+    assert trio.pointer() == b"known to 0 and 2 alone"
+
+
+def test_two_empty_disks_wait_for_the_third_and_found_nothing(trio):
+    trio.kill(0, 1, 2)
+    wipe(trio, 0)
+    wipe(trio, 2)
+    trio.start(0, 2)
+    assert waits_for(trio, 0, absent=1) and waits_for(trio, 2, absent=1)
+    trio.start(1)
+    trio.until(lambda: all("Most keepers have lost" in member.error for member in trio.members.values()))
+    assert not any(member.pid for member in trio.members.values())
+
+
+def test_after_a_reboot_the_operator_can_go_on_without_a_keeper_for_that_outage_only(trio):
+    def reboot():
+        trio.kill(*trio.members)
+        for note in trio.run.directory.glob("keeper-*/etcd.custody"):
+            note.unlink()
+        trio.start(0, 2)
+        assert waits_for(trio, 0, absent=1) and waits_for(trio, 2, absent=1)
+
+    reboot()
+    for gone, why in ({0}, "answers, so it is not gone"), ({3}, "from 0 to 2"):
+        with pytest.raises(HeadraceError, match=why):
+            go_on_without(trio.run, gone)
+    go_on_without(trio.run, {1})
+    assert trio.pointer() == b"first"
+    trio.until(lambda: is_current(trio, 0) and is_current(trio, 2))
+    trio.kill(0)
+    trio.start(0)  # a process that restarts needs nobody's word
+    trio.put(b"second")
+    reboot()
+
+
+def test_custody_is_broken_by_a_boot_by_time_by_a_later_write_and_by_a_copy(new_cluster, monkeypatch):
+    alone, wal = lone_member_after_a_crash(new_cluster)
+    data, note = data_directory(alone.run, 0), alone.run.keeper_directory(0) / "etcd.custody"
+    note.touch()
+    assert is_current(alone, 0)
+    with monkeypatch.context() as patch:
+        as_it_is = custody.Custody._as_it_is
+        patch.setattr(custody.Custody, "_as_it_is", lambda *given: replace(as_it_is(*given), boot="another"))
+        assert not is_current(alone, 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(custody, "BELIEVED_FOR_S", -1.0)
+        assert not is_current(alone, 0)
+    os.utime(note, (0, wal.stat().st_ctime - custody.LAST_WRITES_S - 0.1))
+    assert not is_current(alone, 0)
+    copy(data, alone.run.directory / "copy")
+    shutil.rmtree(data)
+    (alone.run.directory / "copy").rename(data)
+    note.touch()
+    assert not is_current(alone, 0)
+
+
+@pytest.mark.parametrize("copied", ["", "etcd", "etcd alone"])
+def test_a_copy_of_another_keepers_directory_joins_as_a_new_member(trio, copied):
+    before, folder = trio.voters(), copied.removesuffix(" alone")
+    trio.until(lambda: all(is_current(trio, index) for index in range(3)))
+    trio.kill(0, 1, 2)
+    source, target = (trio.run.keeper_directory(index) / folder for index in (1, 2))
+    shutil.rmtree(trio.run.keeper_directory(2) if copied == "etcd alone" else target)
+    target.parent.mkdir(exist_ok=True)
+    copy(source, target)
+    trio.start(0, 1, 2)
+    after = trio.voters()
+    assert after[:2] == before[:2] and after[2] not in before
+    trio.kill(0)
+    assert trio.pointer() == b"first"
+
+
+def test_a_write_that_a_power_cut_tore_is_stepped_over_wherever_it_ends(new_cluster):
+    alone, wal = lone_member_after_a_crash(new_cluster)
+    whole, found = read_log(data_directory(alone.run, 0)), list(frames(wal))
+    end, entry = found[-1][0] + len(found[-1][1]), max((f for _, f in found if f[9] == ENTRY), key=len)
+
+    def tear(kept):
+        with wal.open("r+b") as file:
+            file.seek(end)
+            file.write((2048).to_bytes(8, "little") + entry[8:kept].ljust(2048, b"\0"))
+
+    for kept in range(8, len(entry)):
+        tear(kept)
+        assert read_log(data_directory(alone.run, 0)) == whole, kept
+    tear(16)
+    alone.start(0)
+    assert alone.pointer() == b"first"
+
+
+def test_a_member_killed_before_its_first_entry_starts_again(new_cluster):
+    alone, wal = lone_member_after_a_crash(new_cluster)
+    os.truncate(wal, next(at for at, frame in frames(wal) if frame[9] == ENTRY))
+    shutil.rmtree(data_directory(alone.run, 0) / "member/snap")
+    alone.start(0)
+    alone.put(b"begun")
+
+
+def test_a_lone_member_that_etcd_rejects_says_so_and_keeps_its_files(new_cluster):
+    alone, wal = lone_member_after_a_crash(new_cluster)
+    database = data_directory(alone.run, 0) / "member/snap/db"
+    with database.open("r+b") as file:
+        file.write(b"\xa5" * 10000)
+    before = list(frames(wal))
+    alone.start(0)
+    alone.until(lambda: "etcd keeps failing" in alone.members[0].error)
+    assert list(frames(wal)) == before and database.exists()

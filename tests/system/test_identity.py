@@ -1,0 +1,132 @@
+"""A run is founded once, with one number of keepers, and is never taken for another or for its older self."""
+
+import os
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+
+import headrace
+from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.messages import Ask
+from headrace.core.run import Run
+from headrace.launch.local import no_keeper
+from headrace.launch.move import move_keepers
+from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.keepers import ask
+from headrace.storage.identity import check_identity, record_identity
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
+from tests.system.test_missed_end import close_empty_run
+
+
+def command(*words):
+    argv = [*HEADRACE, *map(str, words)]
+    return subprocess.run(argv, env=os.environ | ENV, capture_output=True, text=True, timeout=PATIENCE_S)
+
+
+def error_of_resume(directory):
+    with headrace.LocalRun(directory, feeders=0, stagers=0) as run:
+        status = until(lambda: (seen := run.status()) and (seen.get("live") or seen.get("error")) and seen)
+    return status["error"] or ""
+
+
+def test_a_lone_keeper_goes_on_neither_from_nothing_nor_from_a_backup(tmp_path):
+    keeper, backup, latest = (tmp_path / name for name in ("keeper-0", "backup", "latest"))
+    close_empty_run(tmp_path)
+    subprocess.run(["cp", "-a", "--sparse=always", keeper, backup], check=True)
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
+        until(lambda: run.status().get("phase") == "running")
+        headrace.stop(tmp_path)
+        run.wait(PATIENCE_S)
+    keeper.rename(latest)
+    assert "lost etcd's data" in error_of_resume(tmp_path)
+    shutil.rmtree(keeper)
+    backup.rename(keeper)
+    assert "etcd has forgotten" in error_of_resume(tmp_path)
+    shutil.rmtree(keeper)
+    latest.rename(keeper)
+    assert not error_of_resume(tmp_path)
+
+
+def test_the_number_of_keepers_is_fixed_for_every_keeper_and_for_a_move(tmp_path):
+    close_empty_run(tmp_path)
+    settings, [first] = tmp_path / "run.toml", Run.open(tmp_path).config.run.keepers
+    before = settings.read_text()
+    with free_keepers(5) as free:
+        settings.write_text(before.replace(f'"{first}"', f'"{first}", "{free[0]}", "{free[1]}"'))
+        for words in ("keeper", "--index=1"), ("move", f"--keepers={','.join(free[2:])}"):
+            refused = command(words[0], tmp_path, words[1])
+            assert refused.returncode == 2 and f'This run has keepers = ["{first}"]' in refused.stderr
+        assert not (tmp_path / "keeper-1/etcd").exists()
+
+        settings.write_text(before)
+        with socket.create_server(("127.0.0.1", int(first.rpartition(":")[2]) + 2)):  # it needs no old port
+            move_keepers(Run.open(tmp_path), free[:1])
+        assert not error_of_resume(tmp_path)
+
+
+def test_two_runs_with_one_secret_and_one_address_are_two_runs(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_SECRET", os.urandom(16).hex())
+    first, second = tmp_path / "first", tmp_path / "second"
+    with free_keepers(1) as keepers:
+        for directory in (first, second):
+            directory.mkdir()
+            create_run(directory, {"run": {"keepers": keepers}})
+        with headrace.LocalRun(second, feeders=0, stagers=0) as run:
+            until(lambda: run.status().get("live"))
+            assert "another id" in ask(Run.open(first), Ask(), PATIENCE_S).refusal
+            assert command("stop", first, "--no-wait").returncode == 2
+            assert run.status()["phase"] == "running"
+            until((second / "reached-0.json").exists)
+    assert Run.open(first).local_address("feeder") != Run.open(second).local_address("feeder")
+    (second / "keeper-0").rename(first / "keeper-0")
+    for verb in ("keeper", "export"):
+        assert "belongs to another run" in command(verb, first).stderr
+
+
+def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
+    create_run(tmp_path, {"run": {"keepers": ["a:1"]}})
+    run, keeper = Run.open(tmp_path), tmp_path / "keeper-0"
+    keeper.mkdir()
+    (keeper / "head.json").touch()
+    (keeper / "keepers.json").write_text('["b:1"]')
+    with pytest.raises(headrace.HeadraceError, match="This run has keepers"):
+        check_identity(run, 0)
+    assert record_identity(run, 0)
+    good = (record := keeper / "identity.json").read_bytes()
+    record.write_bytes(good.replace(b"a:1", b"c:1"))
+    check_identity(run, 0)
+    assert record_identity(run, 0) and record.read_bytes() == good
+    record.write_bytes(seal_json(unseal_json(good).replace(b'"format":2', b'"format":3')))
+    with pytest.raises(headrace.HeadraceError, match="a later Headrace"):
+        check_identity(run, 0)
+
+
+def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):
+    with free_keepers(3) as keepers, ExitStack() as exits:
+        create_run(tmp_path, {"run": {"keepers": keepers}})
+        for index in (0, 2):
+            keeper = exits.enter_context(
+                subprocess.Popen([*HEADRACE, "keeper", tmp_path, f"--index={index}"])
+            )
+            exits.callback(keeper.kill)
+        advice = f"`headrace go-on {tmp_path} --without 1`"
+        until(lambda: advice in headrace.status(tmp_path).get("waiting", ""))
+        assert advice in no_keeper(Run.open(tmp_path))
+        assert advice in headrace.overview(tmp_path)["verdict"]["sentence"]
+        assert command("go-on", tmp_path, "--without", "1").returncode == 0
+        until(lambda: headrace.status(tmp_path)["live"])
+
+
+def test_run_toml_is_synced_before_it_has_its_name_and_its_directory_after(tmp_path, monkeypatch):
+    synced = []
+
+    def fsync(file):
+        path = os.readlink(f"/proc/self/fd/{file}")
+        synced.append((os.path.relpath(path, tmp_path), (tmp_path / "run.toml").exists()))
+
+    monkeypatch.setattr(os, "fsync", fsync)
+    create_run(tmp_path, {})
+    assert synced.index(("run.toml.new", False)) < synced.index((".", True))
