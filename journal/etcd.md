@@ -43,39 +43,35 @@ added as a learner and promoted. Each step follows from the disk and the member 
 of how far it got.
 
 **With none**, keepers hold a roll call: one signed UDP datagram each way, on the number of the peer port, which
-etcd uses for TCP only. Each reads the end of its own log from the files. They wait up to 2 s for everybody, and then
+etcd uses for TCP only. Each reads the end of its own log from the files. They wait for everybody, and then
 a bare majority starts: those running already, then the longest logs. A winner needs all of their votes, so it has the
-longest log. The rest join as above. Empty members found a cluster only if nobody present has ever seen a leader, or
-has a `head.json`.
+longest log. The rest join as above. Empty members found a cluster only if all have been heard, and none has ever seen a leader, or
+has a `head.json` or a `reached-N.json`. At first they waited only 2 s, which [lost commits](bug-102-old-disk-outvotes.md). That entry says when fewer than all will do.
 
 **A learner is no part of a majority.** At first the roll call did not know that, and a voter that restarted beside one
-waited out the 6 s below. The wrong guess was etcd's own timeout of 5.6 s, which was in the same log. Now a member notes
+waited 6 s, after which more members start. The wrong guess was etcd's own timeout of 5.6 s, which was in the same log. Now a member notes
 in `etcd.learner` that it has no vote yet, and ranks last. From the voter's start to the next swap took 6.3-6.5 s
 before, and 0.5-0.7 s after (three runs each, on a fully busy machine).
 
 | | |
 |---|---|
-| First start, to the first swap | 0.6-0.8 s (2 s more with only a majority up) |
+| First start, to the first swap | 0.6-0.8 s |
 | `kill -9` of two members, or of all, to the next swap | 0.4-1.2 s; 0.9-1.7 s |
 | Empty disk, until it votes and serves again | 0.15-2.1 s in six runs; 5.7 and 6.2 s in two. The log of the second shows etcd losing its own announcement and waiting out its timeout. |
 
 ### What cannot be detected
 
-- An old disk, when there is no quorum and every member that holds a later entry is destroyed or stays silent for
-  over 2 s. To the rest it looks like a member that lagged. Entries known only to the absent are lost.
-- The same, if the bare majority has not formed a quorum after 6 s: then all members with a log start, since one of
-  the chosen may be damaged, and plain Raft decides.
-- The same, if another keeper was stopped between its member's promotion and the removal of `etcd.learner`. That takes two
+- An old disk, when every member that holds a later entry is destroyed too, or is declared gone with `headrace go-on`.
+- An old disk, if another keeper was stopped between its member's promotion and the removal of `etcd.learner`. That takes two
   bad disks, one after the other.
-- A majority of keeper directories wiped whole (or never used), while all others are silent for 2 s. That is just
-  what a first start looks like. The new cluster has the old one's identity, so a survivor must not be started beside it.
-- With one keeper: an old disk, or a directory wiped whole. With five: a forgotten vote in an election still under way.
+- A machine put back with its memory, or a file system rolled back by under ten minutes with no reboot, or rot in just the last 0.2 s of a killed keeper's log: each only beside a laggard and a late keeper.
+- A whole run directory put back from a backup on every keeper's machine, `reached-N.json` included. Nothing is left that knows better.
+- With five keepers: a forgotten vote in an election still under way.
 - Flipped bits in etcd's database file that leave it well-formed. The log has checksums; the database has none. etcd's
   check at start-up asks peers that may be paused, so it is off.
 
 If a majority has no data and a survivor is heard, nobody starts, and each that waits says why, in its log and
-in `status`. That includes one
-disk lost while the third keeper has never yet run.
+in `status`.
 
 ## The gateway
 

@@ -129,7 +129,7 @@ def test_after_a_reboot_the_operator_can_go_on_without_a_keeper_for_that_outage_
     reboot()
 
 
-def test_custody_is_broken_by_a_boot_by_time_by_a_later_write_and_by_a_copy(new_cluster, monkeypatch):
+def test_custody_is_broken_by_a_boot_by_time_by_any_damage_and_by_a_copy(new_cluster, monkeypatch):
     alone, wal = lone_member_after_a_crash(new_cluster)
     data, note = data_directory(alone.run, 0), alone.run.keeper_directory(0) / "etcd.custody"
     note.touch()
@@ -141,6 +141,12 @@ def test_custody_is_broken_by_a_boot_by_time_by_a_later_write_and_by_a_copy(new_
     with monkeypatch.context() as patch:
         patch.setattr(custody, "BELIEVED_FOR_S", -1.0)
         assert not is_current(alone, 0)
+    at, last = list(frames(wal))[-1]
+    with wal.open("r+b") as file:
+        for content in (bytes(len(last)), last):  # rot leaves no time of change
+            os.pwrite(file.fileno(), content, at)
+            note.touch()
+            assert is_current(alone, 0) == (content == last)
     os.utime(note, (0, wal.stat().st_ctime - custody.LAST_WRITES_S - 0.1))
     assert not is_current(alone, 0)
     copy(data, alone.run.directory / "copy")

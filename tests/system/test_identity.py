@@ -11,12 +11,15 @@ import pytest
 import headrace
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.messages import Ask
+from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.keepers import ask
 from headrace.storage.identity import check_identity, record_identity
+from tests.ledger.book import Book
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_missed_end import close_empty_run
 
@@ -130,3 +133,15 @@ def test_run_toml_is_synced_before_it_has_its_name_and_its_directory_after(tmp_p
     monkeypatch.setattr(os, "fsync", fsync)
     create_run(tmp_path, {})
     assert synced.index(("run.toml.new", False)) < synced.index((".", True))
+
+
+def test_an_old_close_that_a_keeper_catches_up_with_ends_nobody_beside_it(tmp_path):
+    with free_keepers(3) as keepers:
+        create_run(tmp_path, {"run": {"keepers": keepers}})
+        detector = CloseDetector(run := Run.open(tmp_path))
+        with subprocess.Popen([*HEADRACE, "keeper", tmp_path]) as keeper, ExitStack() as exits:
+            exits.callback(keeper.kill)
+            until(lambda: ask(run, Ask(), PATIENCE_S).alive)
+            Book().turn(Phase.CLOSED).store(run.keeper_directory(1))
+            until(lambda: not detector.missed_the_end())
+        assert detector.missed_the_end()

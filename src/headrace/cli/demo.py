@@ -31,7 +31,17 @@ PAUSE_S = 2.0
 SEED = 0
 MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
 PICTURE = "prediction.png"
-OWN = ("run.toml", "secret", "keeper-0", "logs", "begun", "exits.json", "simulating", PICTURE)
+OWN = (
+    "run.toml",
+    "secret",
+    "keeper-0",
+    "reached-0.json",
+    "logs",
+    "begun",
+    "exits.json",
+    "simulating",
+    PICTURE,
+)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:

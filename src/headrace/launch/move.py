@@ -21,9 +21,15 @@ from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import move_members, moving_mark
 from headrace.storage.etcd.recovery import startup_state_on_disk
 from headrace.storage.etcd.settings import peer_addresses
-from headrace.storage.identity import check_directories, check_keeper_count, record_identity, was_founded
+from headrace.storage.identity import (
+    BEGUN_FILE,
+    check_directories,
+    check_keeper_count,
+    record_identity,
+    was_founded,
+)
 
-FORMER_FILE, BEGUN_FILE = "former-keepers.json", "begun"
+FORMER_FILE = "former-keepers.json"
 
 
 def has_begun(run: Run) -> bool:
@@ -92,7 +98,7 @@ def _check_in_sight(run: Run) -> None:
             f"The directories of keepers {missing} are not in {run.directory}: put them back, "
             "or start a new run."
         )
-    if ((run.directory / BEGUN_FILE).exists() or was_founded(run)) and not has_begun(run):
+    if was_founded(run) and not has_begun(run):
         raise HeadraceError(
             f"The keepers' directories in {run.directory} have been emptied: put their files back, "
             "or start a new run."

@@ -12,13 +12,15 @@ from collections.abc import Callable
 
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
+from headrace.core.messages import Ask
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
+from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
 
 log = logging.getLogger(__name__)
 
-LOOK_EVERY_S = 1.0
+LOOK_EVERY_S, REPLY_S = 1.0, 0.5
 FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
 
 
@@ -52,7 +54,8 @@ class CloseDetector:
     def missed_the_end(self) -> bool:
         """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard."""
         close = last_close(self._run)
-        if close not in (None, self._earlier_close):
+        # A keeper that still answers may only be catching up with an old close, on its way to a resume.
+        if close not in (None, self._earlier_close) and not ask(self._run, Ask(), REPLY_S).alive:
             log.warning("The run closed while this process was out of touch")
             return True
         self._looks += 1

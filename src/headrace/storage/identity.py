@@ -21,6 +21,7 @@ from headrace.storage.etcd.recovery import startup_state_on_disk
 
 FORMAT = 2  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
 IDENTITY_FILE, FIRST_FORMATS_FILE = "identity.json", "keepers.json"
+BEGUN_FILE = "begun"  # left by `headrace move`, and by a Slurm job
 MOST_KEEPERS = 5
 
 T = TypeVar("T")
@@ -83,7 +84,8 @@ def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
 
 def was_founded(run: Run) -> bool:
     """Even a damaged mark shows that."""
-    return any(_mark_path(run, index).exists() for index in range(MOST_KEEPERS))
+    marks = [_mark_path(run, index) for index in range(MOST_KEEPERS)]
+    return any(path.exists() for path in (*marks, run.directory / BEGUN_FILE))
 
 
 def _mark_path(run: Run, index: int) -> Path:

@@ -2,30 +2,31 @@
 
 No disk can show that it is not an old copy of itself, so after an outage the keepers must all compare logs
 (recovery.py). But a process that merely restarts need not be doubted. While a keeper knows its member's log
-to be current, it touches this note several times a second. The next keeper believes the note only if
+to be current, it writes this note several times a second. The next keeper believes the note only if
 
 - the machine has not booted since, as it would have to come back from an image of its disk;
 - etcd's directory is the same inode with the same time of change, which no copy has;
-- nothing in that directory was changed after the note; and
+- the log goes at least as far as the note says, and nothing in the directory was changed after it; and
 - the note is recent, since a file system that is rolled back as a whole brings back an old note that fits.
 
 The note also says whose log this is, which exposes a directory that was copied from another keeper.
 """
 
 import contextlib
-import os
 import time
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.run import Run
 from headrace.storage.etcd.settings import data_directory
-from headrace.storage.etcd.wal import LogPosition
+from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log
 
-LAST_WRITES_S = 1.0  # etcd goes on writing between the note's last touch and the crash
+LAST_WRITES_S = 1.0  # etcd goes on writing between the last note and the crash
 BELIEVED_FOR_S = 600.0
+NOTE_BYTES = 512
 
 
 class CustodyNote(msgspec.Struct, frozen=True):
@@ -34,6 +35,7 @@ class CustodyNote(msgspec.Struct, frozen=True):
     boot: str
     inode: tuple[int, int]  # of etcd's directory, with its device
     changed_ns: int
+    extent: LogExtent
 
 
 class Custody:
@@ -51,30 +53,35 @@ class Custody:
 
     def is_unbroken(self, log: LogPosition) -> bool:
         with contextlib.suppress(OSError):
-            note, touched = self._as_it_is(log), self._path.stat().st_mtime
-            changed = max(path.stat().st_ctime for path in (self._data, *self._data.rglob("*")))
-            is_recent = changed - LAST_WRITES_S < touched > time.time() - BELIEVED_FOR_S
-            return is_recent and self._read() == note
+            if not (note := self._read()):
+                return False
+            now, noted_at = self._as_it_is(log), self._path.stat().st_mtime
+            changed_at = max(path.stat().st_ctime for path in (self._data, *self._data.rglob("*")))
+            is_recent = noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
+            return is_recent and now.extent >= note.extent and replace(now, extent=note.extent) == note
         return False
 
     def keep(self, log: LogPosition) -> None:
         """Call it often, for as long as that log is known to be current."""
         with contextlib.suppress(OSError):
-            note = self._as_it_is(log)
-            if note == self._written:
-                os.utime(self._path)
-            elif self._written is None or note.inode == self._written.inode:  # else it was swapped under us
-                self._path.write_bytes(seal_json(msgspec.json.encode(note)))
-                self._written = note
+            note, last = self._as_it_is(log), self._written
+            if last and (note.inode != last.inode or note.extent < last.extent):  # it was changed under us
+                return
+            # In place, so that neither a kill nor a full disk empties it.
+            with self._path.open("r+b" if self._path.exists() else "wb") as file:
+                file.write(seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES))
+            self._written = note
 
     def give_up(self) -> None:
         self._path.unlink(missing_ok=True)
 
     def _as_it_is(self, log: LogPosition) -> CustodyNote:
         boot, data = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), self._data.stat()
-        return CustodyNote(self._index, log.member_id, boot, (data.st_dev, data.st_ino), data.st_ctime_ns)
+        extent = measure_log(self._data, self._written.extent if self._written else None)
+        inode = data.st_dev, data.st_ino
+        return CustodyNote(self._index, log.member_id, boot, inode, data.st_ctime_ns, extent)
 
     def _read(self) -> CustodyNote | None:
         with contextlib.suppress(OSError, ValueError, msgspec.MsgspecError):
-            return msgspec.json.decode(unseal_json(self._path.read_bytes()), type=CustodyNote)
+            return msgspec.json.decode(unseal_json(self._path.read_bytes().rstrip()), type=CustodyNote)
         return None

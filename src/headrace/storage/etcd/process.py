@@ -362,11 +362,11 @@ class EtcdSupervisor:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 child.trim_log()
                 self._report_crowd(child)
-                if self._current and (own := self._state().log):
-                    custody.keep(own)
+                self._keep(custody)
                 votes = votes or self._become_voter()
         finally:
             child.kill()
+            self._keep(custody)
             self._child, self._running = None, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data()
@@ -374,6 +374,10 @@ class EtcdSupervisor:
             why = child.hindrance() or f"status {child.process.returncode}"
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
+
+    def _keep(self, custody: Custody) -> None:
+        if self._current and (own := self._state().log):
+            custody.keep(own)
 
     def _report_crowd(self, child: EtcdProcess) -> None:
         """etcd waits for ever for a TLS handshake on its client port, and has no setting that ends this."""

@@ -24,6 +24,7 @@ from headrace.storage.etcd.settings import data_directory
 from headrace.storage.etcd.wal import LogPosition, read_log
 
 FOUNDING_TERM = 1  # of the entries that each founder writes by itself, before any election
+WRITTEN_UNDER_A_LEADER = POINTER_FILE, "checkpoint/*", "segment/*", "archive/*"
 
 
 class StartupState(msgspec.Struct, frozen=True):
@@ -48,7 +49,7 @@ def startup_state_on_disk(run: Run, index: int, running: bool = False) -> Startu
     else:
         remains = [*data.glob("member/wal/*.wal"), *data.glob("member/snap/*.snap")]
         has_history = bool(remains) and not running
-    has_history |= (run.keeper_directory(index) / POINTER_FILE).exists()
+    has_history |= any(any(run.keeper_directory(index).glob(pattern)) for pattern in WRITTEN_UNDER_A_LEADER)
     learner = learner_mark(run, index).exists()
     # On a log with no entry, etcd knows no member and waits for ever. On another's, it is that other's twin.
     if not log or not log.last_index or (owner := custody.is_owner(log)) is False:

@@ -7,6 +7,7 @@ tore. The rest are left to etcd, which refuses to start on a damaged log.
 
 import contextlib
 import mmap
+import os
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ MEMBER_ID = 1
 ENTRY_TERM, ENTRY_INDEX = 2, 3
 SNAPSHOT_INDEX, SNAPSHOT_TERM = 1, 2
 RECORD_CHECKSUM, RECORD_DATA_TAG = 2, 0x1A
+HEAD_BYTES = 9  # of a frame: its length, and its record's first tag
 
 
 class LogPosition(NamedTuple):
@@ -39,15 +41,38 @@ def read_log(data_directory: Path) -> LogPosition | None:
     return None
 
 
+class LogExtent(NamedTuple):
+    """How far a log goes. A later extent compares as greater."""
+
+    file: str = ""
+    frames_bytes: int = 0
+    file_bytes: int = 0
+
+
+def measure_log(data_directory: Path, earlier: LogExtent | None = None) -> LogExtent:
+    """Reads only the frames after `earlier`, so it is cheap enough to follow a live log. Raises OSError."""
+    if not (path := max(data_directory.glob("member/wal/*.wal"), default=None)):
+        return LogExtent()
+    at = earlier.frames_bytes if earlier and earlier.file == path.name else 0
+    with path.open("rb") as file:
+        file_bytes = os.fstat(file.fileno()).st_size
+        while 0 < (nbytes := _frame_bytes(os.pread(file.fileno(), HEAD_BYTES, at))) <= file_bytes - at:
+            at += nbytes
+    return LogExtent(path.name, at, file_bytes)
+
+
+def _frame_bytes(head: bytes) -> int:
+    """0 if no frame begins so."""
+    length = int.from_bytes(head[:8], "little")
+    return 8 + (length & (1 << 56) - 1) + (length >> 56 & 7) if length and head[8:] == b"\x08" else 0
+
+
 def _last_records(content: mmap.mmap) -> dict[int, dict[int, int]]:
     """The leading integer fields of the last whole record of each type that we use."""
     starts, at = [], 0
-    while header := int.from_bytes(content[at : at + 8], "little"):
-        end = at + 8 + (header & (1 << 56) - 1) + (header >> 56 & 7)
-        if end > len(content) or content[at + 8] != 0x08:  # torn by a crash
-            break
+    while 0 < (nbytes := _frame_bytes(content[at : at + HEAD_BYTES])) <= len(content) - at:
         starts.append(at + 8)
-        at = end
+        at += nbytes
     while len(starts) > 1 and not _is_whole(content, starts[-1], before=starts[-2]):
         starts.pop()
     last, records = {content[start + 1]: start for start in starts}, {}
