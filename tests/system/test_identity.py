@@ -12,7 +12,7 @@ import headrace
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
-from headrace.core.run import Run
+from headrace.core.run import Run, check_settled, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
@@ -105,6 +105,22 @@ def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
     record.write_bytes(seal_json(unseal_json(good).replace(b'"format":2', b'"format":3')))
     with pytest.raises(headrace.HeadraceError, match="a later Headrace"):
         check_identity(run, 0)
+
+
+def test_no_flipped_bit_in_a_keepers_note_of_the_settings_stops_anybody(tmp_path):
+    create_run(tmp_path, {})
+    run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
+    note.parent.mkdir()
+    settle(run, 0)
+    good = note.read_bytes()
+    for bit in range(8 * len(good)):
+        note.write_bytes((int.from_bytes(good) ^ 1 << bit).to_bytes(len(good)))
+        check_settled(run)
+    settle(run, 0)
+    assert note.read_bytes() == good
+    note.write_text('{"seed":1,"held_out_share":0.0}')  # an older run's
+    with pytest.raises(headrace.HeadraceError, match="began with seed = 1"):
+        check_settled(run)
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

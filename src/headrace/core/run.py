@@ -16,6 +16,7 @@ from pathlib import Path
 
 import msgspec
 
+from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
@@ -142,7 +143,7 @@ def _read_secret(path: Path) -> bytes:
 SETTLED_FILE = "settled.json"
 
 
-class FixedSettings(msgspec.Struct):
+class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     seed: int
     held_out_share: float
     held_out_steps: int = 1
@@ -169,8 +170,11 @@ def settle(run: Run, index: int) -> None:
     """The caller holds that keeper's lock."""
     check_settled(run)
     if _read(run, index) is None:
-        with contextlib.suppress(OSError):  # a keeper whose disk is full must still start
-            (run.keeper_directory(index) / SETTLED_FILE).write_bytes(msgspec.json.encode(_of(run)))
+        path = run.keeper_directory(index) / SETTLED_FILE
+        # A keeper whose disk is full must still start.
+        with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+            file.write(seal_json(msgspec.json.encode(_of(run))))
+            os.fsync(file)
 
 
 def _of(run: Run) -> FixedSettings:
@@ -187,11 +191,14 @@ def _ensemble(config: Config) -> str:
 
 
 def _read(run: Run, index: int) -> FixedSettings | None:
+    """None if it is missing or damaged. Its keeper then writes it again."""
     try:
-        return msgspec.json.decode(
-            (run.keeper_directory(index) / SETTLED_FILE).read_bytes(), type=FixedSettings
-        )
-    except (OSError, msgspec.MsgspecError):
+        content = (run.keeper_directory(index) / SETTLED_FILE).read_bytes()
+        # An older run's note has no checksum. In a damaged one, the checksum stays as an unknown field.
+        with contextlib.suppress(ValueError):
+            content = unseal_json(content)
+        return msgspec.json.decode(content, type=FixedSettings)
+    except (OSError, ValueError, msgspec.MsgspecError):
         return None
 
 
