@@ -11,6 +11,7 @@ from headrace.core.run import Run, locked
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import render
 from headrace.storage.etcd.client import AdminClient
+from headrace.storage.etcd.move import check_not_moved
 
 # Nothing answers to these names, so only the detour lets members that remember them meet.
 FAR_AWAY = ["a.invalid:7400", "b.invalid:7400", "c.invalid:7400"]
@@ -87,6 +88,18 @@ def test_a_lone_keeper_moves(new_cluster):
     after = restarted(stopped(alone), new_cluster)
     assert after.pointer() == b"mine"
     assert len(after.voters()) == 1
+
+
+def test_a_move_that_is_refused_leaves_the_keepers_able_to_start(trio):
+    run = stopped(trio)
+    for host in ("b.invalid ", "http://b.invalid", "{nodes}-ib0", "bêta", "[fe80::1%eth0]"):
+        with pytest.raises(HeadraceError, match="as host:port"):
+            move_keepers(run, [FAR_AWAY[0], f"{host}:7400", FAR_AWAY[2]])
+    for index in (1, 2):
+        run.keeper_directory(index).rename(run.directory / f"elsewhere-{index}")
+    with pytest.raises(HeadraceError, match="gather them all"):
+        move_keepers(run, FAR_AWAY)
+    check_not_moved(run, 0)
 
 
 def test_moves_that_could_lose_the_run_are_refused(trio):

@@ -1,5 +1,7 @@
 """The settings in run.toml. docs/configuration.md describes each for users."""
 
+import ipaddress
+import re
 import tomllib
 from typing import Annotated, Literal
 
@@ -33,7 +35,7 @@ class RunSettings(Section, frozen=True):
         taken: set[tuple[str, int]] = set()
         for address in self.keepers:
             host, _, port = address.rpartition(":")
-            if not host or not port.isdecimal() or not 0 < int(port) < 65534:
+            if not _is_host(host) or not port.isdecimal() or not 0 < int(port) < 65534:
                 raise ValueError(f"write the keeper {address!r} as host:port")
             ports = {(host, int(port) + offset) for offset in range(3)}
             if ports & taken:
@@ -148,6 +150,14 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
         raise HeadraceError(
             f"Correct {source} (docs/configuration.md lists the settings): {problem}."
         ) from None
+
+
+def _is_host(text: str) -> bool:
+    """One that etcd can put in a URL. It would commit any other to its log, and then crash at every start."""
+    try:
+        return ipaddress.IPv6Address(text.removeprefix("[").removesuffix("]")).scope_id is None
+    except ValueError:
+        return bool(re.fullmatch(r"[A-Za-z0-9_.-]+", text))
 
 
 def _check_memory(memory_mb: float) -> None:

@@ -18,7 +18,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
-from headrace.storage.etcd.move import move_members, moving_mark
+from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
 from headrace.storage.etcd.recovery import startup_state_on_disk
 from headrace.storage.etcd.settings import peer_addresses
 from headrace.storage.identity import (
@@ -66,6 +66,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         if begun := has_begun(run):
             check_directories(run)
             note_begun(run)
+            check_can_move(run)
         if begun and len(keepers) != count:
             raise HeadraceError(f"This run began with {count} keeper(s): give as many.")
         former = former_keepers(run) if begun else {}

@@ -24,7 +24,6 @@ from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.storage.etcd.client import AdminClient, NoAnswer
 from headrace.storage.etcd.process import (
-    HOPELESS,
     MAX_TIMEOUT_S,
     POLL_S,
     WAIT_FOR_BARE_MAJORITY_S,
@@ -58,6 +57,16 @@ def check_not_moved(run: Run, index: int) -> None:
         raise HeadraceError("The keepers have just moved: start this one at its new address.")
 
 
+def check_can_move(run: Run) -> None:
+    """For a run that has begun, before anything is changed."""
+    count = len(run.config.run.keepers)
+    if not starters({index: startup_state_on_disk(run, index) for index in range(count)}, count):
+        raise HeadraceError(
+            f"Most keepers' directories are not in {run.directory}, or have lost etcd's data: "
+            "gather them all there, or start a new run."
+        )
+
+
 def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Address]) -> None:
     """The caller holds every keeper's lock.
 
@@ -69,8 +78,6 @@ def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Addre
         for index in states:  # nobody ever led, so nothing is recorded but the old addresses
             shutil.rmtree(data_directory(here, index), ignore_errors=True)
         return
-    if not starters(states, len(wanted)):
-        raise HeadraceError(HOPELESS)
     binary, local = find_etcd(), peer_addresses(here)
     context = write_credentials(here, 0).client_context()
     peers = [AdminClient(address, context, MAX_TIMEOUT_S) for address in client_addresses(here)]
@@ -91,7 +98,7 @@ def move_members(here: Run, known: Mapping[Address, int], wanted: Sequence[Addre
         def running() -> list[AdminClient]:
             for index, child in children.items():
                 alive = child.process.poll() is None
-                if not alive and (why := child.hindrance()):
+                if not (alive or moved) and (why := child.hindrance()):
                     raise HeadraceError(f"etcd ended with {why}: see {child.log_path}, and try again.")
                 states[index] = replace(states[index], running=alive, rejected=not alive)
             return [peers[index] for index in children if states[index].running]
