@@ -94,10 +94,10 @@ def _check_in_sight(run: Run) -> None:
     """
     count = len(run.config.run.keepers)
     missing = [index for index in range(count) if not run.keeper_directory(index).is_dir()]
-    if (run.directory / FORMER_FILE).exists() and len(missing) > count // 2:
+    if ((run.directory / FORMER_FILE).exists() or was_founded(run)) and len(missing) > count // 2:
         raise HeadraceError(
-            f"The directories of keepers {missing} are not in {run.directory}: put them back, "
-            "or start a new run."
+            f"The directories of keepers {missing} are not in {run.directory}: put them back "
+            "or gather them there, or else start a new run."
         )
     if was_founded(run) and not has_begun(run):
         raise HeadraceError(
