@@ -67,8 +67,6 @@ before, and 0.5-0.7 s after (three runs each, on a fully busy machine).
 - A machine put back with its memory, or a file system rolled back by under ten minutes with no reboot, or rot in just the last 0.2 s of a killed keeper's log: each only beside a laggard and a late keeper.
 - A whole run directory put back from a backup on every keeper's machine, `reached-N.json` included. Nothing is left that knows better.
 - With five keepers: a forgotten vote in an election still under way.
-- Flipped bits in etcd's database file that leave it well-formed. The log has checksums; the database has none. etcd's
-  check at start-up asks peers that may be paused, so it is off.
 
 If a majority has no data and a survivor is heard, nobody starts, and each that waits says why, in its log and
 in `status`.

@@ -329,17 +329,23 @@ def export(
     for caveat in source.caveats() if source.may_be_behind else ():
         print(caveat)
     weights: Part = "ema" if ema else "model"
-    parts = parts_of(commit, lambda _: data, [weights, "optimizer", "scheduler"] if optimizer else [weights])
+    others: list[Part] = ["optimizer", "scheduler"] if optimizer else []
+    parts = parts_of(commit, lambda _: data, [weights, "outside", *others])
     assert commit is not None
-    contents = parts.pop(weights)
+    contents, outside = parts.pop(weights), parts.pop("outside")
     if optimizer:
         contents = {
             "model": contents,
             **{str(part): v for part, v in parts.items()},
+            **({"outside": list(outside.values())} if outside else {}),
             "version": commit.file.number,
         }
     write_weights(contents, output)
     print(f"Wrote version {commit.file.number} to {output}.")
+    if outside and not optimizer:
+        print(
+            f'It lacks {len(outside)} parameter(s) from outside the model: --optimizer has them as "outside".'
+        )
 
 
 @app.command()

@@ -6,9 +6,10 @@ import gc
 import os
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
-from headrace.core.errors import HeadraceError
+from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
 from headrace.core.run import Run, locked, node_name, settle
@@ -44,6 +45,7 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
 
 
 def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
+    held = run.keeper_lock(index).stat()
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
     # It stays up when etcd cannot start, to say why, and because the others wait to hear from it.
@@ -60,36 +62,54 @@ def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) ->
         lambda: member.error,
         held_open,
         compactor,
+        mend_store=member.replace_member,
         store_waiting=lambda: member.waiting,
         high_water=high_water(run),
     )
     HighWaterWriter(run, index, world, lambda: keeper.pointer)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
-    _exit_without(run.keeper_lock(index), world, keeper)
+    _exit_without(run.keeper_lock(index), held, world, keeper)
     member.start()
     try:
         world.run()
     finally:
         compactor.close()
         member.stop()
+    if keeper.incomplete:
+        print(
+            f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
+            "make room on its disk or put back what this log names, and start all the keepers together.",
+            file=sys.stderr,
+        )
+        sys.exit(INCOMPLETE)
 
 
-def _exit_without(lock: Path, world: RealHost, keeper: Keeper) -> None:
-    """With its directory deleted, etcd would go on vouching for files that no longer exist."""
+def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Keeper) -> None:
+    """Ends the keeper once the file at its lock's path is not the one that it holds.
 
-    def look() -> bool:
-        with contextlib.suppress(OSError):  # a disk that only fails for a while has lost nothing
-            return lock.exists()
-        return True
+    With its directory deleted, etcd would go on vouching for files that no longer exist. One that was put in
+    its place is not this process's to write in.
+    """
 
-    def looked(there: bool) -> None:
-        if there:
-            return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, world, keeper))
+    def look() -> os.stat_result | None:
+        try:
+            return lock.stat()
+        except (FileNotFoundError, NotADirectoryError):
+            return None
+        except OSError:  # a disk that only fails for a while has lost nothing
+            return held
+
+    def looked(found: os.stat_result | None) -> None:
+        if found and os.path.samestat(found, held):
+            return world.after(LOOK_EVERY_S, lambda: _exit_without(lock, held, world, keeper))
+        if found:
+            sys.exit(f"{lock.parent} was replaced under this keeper: start it again to use the new one.")
         # If the others' are gone too, the commit pointer keeps them all from beginning a new run.
         with contextlib.suppress(OSError):
             lock.parent.mkdir(mode=0o700, exist_ok=True)
-        replace_durably(lock.with_name(POINTER_FILE), memoryview(keeper.pointer.to_json()))
+        if not os.path.exists(note := lock.with_name(POINTER_FILE)):
+            replace_durably(note, memoryview(keeper.pointer.to_json()))
         sys.exit(f"{lock} is gone: start this keeper again, and the others will refill its directory.")
 
     world.in_thread(look, looked)
@@ -102,7 +122,9 @@ class HighWaterWriter:
     """Notes how far the run has got, beside the keeper's directory: at each commit, and once a second."""
 
     def __init__(self, run: Run, index: int, world: RealHost, pointer: Callable[[], CommitPointer]) -> None:
-        self._run, self._index, self._world, self._pointer = run, index, world, pointer
+        # By its descriptor, so as never to write in a backup that is moved to the run's path.
+        self._run = replace(run, directory=Path(f"/proc/self/fd/{os.open(run.directory, os.O_RDONLY)}"))
+        self._index, self._world, self._pointer = index, world, pointer
         self._last, self._due_at = pointer(), 0.0
         self._serial = max(high_water(run, [index]), self._last.serial)
         self._look()

@@ -148,6 +148,7 @@ class EtcdProcess:
                 stdout=log,
                 stderr=log,
                 pass_fds=[settings.fileno()],
+                cwd=run.keeper_directory(index),
                 env=env | ({"HTTPS_PROXY": relocation.proxy} if relocation else {}),
             )
 
@@ -224,7 +225,7 @@ class EtcdSupervisor:
         self._gone: frozenset[int] = frozenset()
         self._timeout_s = MIN_TIMEOUT_S
         self._complained_at = -COMPLAIN_EVERY_S
-        self._stopping = threading.Event()
+        self._stopping, self._damaged = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=self._supervise, name="etcd-member", daemon=True)
 
     @property
@@ -250,6 +251,10 @@ class EtcdSupervisor:
         self._stopping.set()
         if self._thread.is_alive():
             self._thread.join()
+
+    def replace_member(self) -> None:
+        """Its data is damaged in a way that etcd does not notice. Any thread may call this."""
+        self._damaged.set()
 
     def _supervise(self) -> None:
         pause_s = POLL_S
@@ -357,9 +362,12 @@ class EtcdSupervisor:
             if self._data.exists():
                 shutil.rmtree(self._data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
+        self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
+                if self._damaged.is_set():
+                    break
                 child.trim_log()
                 self._report_crowd(child)
                 self._keep(custody)
@@ -369,7 +377,7 @@ class EtcdSupervisor:
             self._keep(custody)
             self._child, self._running = None, False
         if not self._stopping.is_set():
-            self._rejected = child.rejected_its_data()
+            self._rejected = child.rejected_its_data() or self._damaged.is_set()
             self._rejections = self._rejections + 1 if self._rejected and not joining else 0
             why = child.hindrance() or f"status {child.process.returncode}"
             log.warning("etcd ended with %s; see %s", why, child.log_path)
