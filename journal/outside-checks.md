@@ -1096,3 +1096,68 @@ Both were changed by their author, and nobody else has read the changes yet.
   The weights and their moving average were the same. Runs with `habits` now compare that count at each update, and not at a load. The rate and the optimizer's moments are compared as before, and other runs are unchanged.
   The records of 17009 cannot be judged again, since they hold only hashes. Seeds 17012, 17015 and 17018 were resumed in the same way, and passed.
   That change hid a real fault, and has been undone: see [bug 322](bug-322-scheduler-count-after-a-new-rate.md).
+
+## The sixteenth round: disks and clients, at commit ef7119d
+
+By a tester who wrote none of the code, with [the check from outside](../tests/outside/README.md). Seeds 81001 and 81002 used the check as it was. The others used it as it grew, so a seed
+may now draw other faults. Two runs shared four cores. Of 32 runs, 14 were clean. `plant.py` caught 35 of 35 planted violations in the record of seed 82041.
+
+### Added to the checker
+
+- `disks.py`: a late keeper; an old or empty disk with a laggard and a late keeper (102); most keepers on empty directories (103, 109); damaged `*.json` notes (107) and etcd files (101, 111);
+  a cloned disk (116); unwritable folders (115); a checkpoint copied back slowly (108); an export beside a stale keeper (304); reading while the keepers are frozen (311).
+- `clients.py`: the only replica validates, is in a long step or is frozen while others join (203, 206); validation at the end (204, 303); all leave together, in a handler, from a thread or after
+  a stager's restart (202, 207, 208); closing in `backward` (302); slow saves (201); a wrong step (301); rewinds in an outage (308); a twin rank (309).
+- `faults.py`: a keeper that cannot be called. Mixes with one and with five keepers. The judge now checks C12 and C13, and V11 strictly for trainers that were only busy.
+- **Injected, but never yet seen to fail, so their power is unproved:** `damaged_etcd_disk` (101, 111), `unwritable` (115), `closed_in_backward` (302), `paused_and_newcomers`, `busy_end` (204, 303, C13),
+  and `all_leave` "together" (202). Their bugs' own scripts are the better test.
+- **Still not in it:** 104 to 106, the backup half of 109, 110, 112, 113, 117 to 120, 205, 209 to 214, 305, 306, 312 to 320: launchers, `move`, power cuts and live figures. Nor are four of the six new finds.
+
+### Runs
+
+| Seed | Options | Faults | Violations | Bug |
+|---|---|---|---|---|
+| 81001 | `--seconds 70` | pause_many, cut_node x3, kill_for_long, storm x2, pause x2, cut_stagers x2, leave_and_join, partition, own_doing x2, terminate x2, all_of_a_kind, kill_etcd x2, in_transfer x3, cut_some_paths, kill_two, close_and_resume, in closing: closing x2 | D2 | 307 |
+| 81002 | `--seconds 70` | in_transfer x2, own_doing, no_trainers, cut_some_paths x2, read_live, pause x2, long_outage, in closing: closing | D2 | 307 |
+| 82001 | `--seconds 70 --faults clients` | busy_and_newcomers x2, all_leave x3, busy at the end | C12 V11 | 203, 206, 207 (judged again after a mistake in the judge was fixed) |
+| 82002 | `--seconds 70 --faults damaged_note,damaged_etcd_disk,unwritable,late_keeper` | damaged_note x4, unwritable x4, busy at the end, in closing: closing (disks: head.json: empty; head.json: digit; settled.json: digit; keepers.json: cut) | C7 F9 G1 G4 R2 R4 V6 | new: settled.json. G1, G4 and V6 were the judge's mistake with an unreadable ledger, since fixed |
+| 82003 | `--seconds 70 --faults clients` | busy_and_newcomers x3, closed_in_backward x2, all_leave, through a close and a resume, in closing: closing | R4 V11 | 206; R4 is 208 |
+| 82004 | `--seconds 70 --faults disks` | late_keeper, damaged_note (disks: settled.json: digit) | C7 F9 G1 G4 R1 R4 V6 | new: settled.json; G1, G4, V6 as in 82002 |
+| 82005 | `--seconds 70 --faults disks` | read_while_paused, disk_and_late_keeper, export_from_stale_disk, in closing: closing (disks: empty; empty) | C7 F9 | 304, 311 |
+| 82020 | `--seconds 50` | none | none |  |
+| 82006 | `--seconds 70` | kill, partition, lossy, read_live, disk_and_late_keeper (disks: old) | C3 C7 F9 R1 R4 | 102. The run also lost its only checkpoint |
+| 82007 | `--seconds 70` | no_trainers, cut_some_paths, damaged_etcd_disk, read_live, in_commit (disks: etcd: database) | none |  |
+| 82021 | `--seconds 45 --faults wrong_step,twin_rank,rewinds_in_outage,busy_beside_others,paused_and_newcomers,closed_in_backward --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "stop": false, "busy_end": true, "members": 0, "interrupts": false, "stagers": 3, "trainers": [[0,"plain",16],[1,"plain",16],[2,"ahead",16]]}'` | closed_in_backward x2, rewinds_in_outage x2, paused_and_newcomers, busy_beside_others, busy at the end | none |  |
+| 82025 | `--seconds 5 --faults slow_saves --mix '{"interrupts": false, "resume": false}'` | slow_saves, in closing: closing | none |  |
+| 82022 | `--seconds 60 --faults damaged_etcd_disk --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "keepers": 3, "busy_end": false}'` | damaged_etcd_disk x4 (disks: etcd: torn; etcd: database; etcd: database; etcd: torn) | none |  |
+| 82023 | `--seconds 45 --faults checkpoint_put_back,cloned_disk,cannot_be_called --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "keepers": 3, "busy_end": false}'` | cloned_disk x2 (disks: cloned; cloned) | R1 R2 | 116. After keeper 0 came back, the run stood for 60 s with all three keepers up |
+| 82024 | `--seconds 10 --faults majority_away --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "keepers": 3, "busy_end": false}'` | majority_away | C1 C3 C6 C7 G13 G4 V1 V13 | 103 |
+| 82011 | `--seconds 60 --faults kill,kill_two,pause,cut_node,everything,in_commit,in_restore,partition,all_of_a_kind --mix '{"early_death": false, "sleeper": 0, "keepers": 5, "busy_end": false}'` | kill_two, in_restore, cut_node, pause x2, in_commit, everything, in closing: closing | none |  |
+| 82012 | `--seconds 60 --faults kill,kill_two,pause,cut_node,everything,in_commit,in_restore,cut_stagers,close_and_resume --mix '{"early_death": false, "sleeper": 0, "keepers": 1, "group_size": 1, "busy_end": false, "stagers": 3, "trainers": [[0,"plain",1],[1,"fetch",2],[2,"loader",3]], "light": true, "step_s": 2.0}'` | close_and_resume x2, in closing: closing, cut_node, kill_two, in_commit, everything, pause x2, in closing: last version | none |  |
+| 82013 | `--seconds 60 --faults kill,kill_two,pause,cut_node,kill_for_long,pause_for_long,cut_some_paths,storm --mix '{"early_death": false, "sleeper": 0, "feeders": 19, "ranks": 19, "step_s": 1.0, "members": 0, "stagers": 2, "busy_end": false}'` | pause x3, cut_some_paths x2, cut_node x2, kill_for_long, kill_two, in closing: draining | none |  |
+| 82014 | `--seconds 60 --faults kill,kill_two,pause,cut_node,kill_for_long,pause_for_long,cut_some_paths,storm,in_restore --mix '{"early_death": false, "sleeper": 0, "busy_end": false, "settings": {"run.lost_after_s": 1, "training.grace_ms": 0}}'` | cut_node x2, storm, kill_etcd x2, leave_and_join, terminate, lossy, in_commit, cut_stagers, kill_for_long x3, kill | none |  |
+| 82026 | `--seconds 5 --faults slow_saves --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "busy_end": false, "members": 0, "interrupts": false, "stagers": 2, "trainers": [[0,"plain",16],[1,"plain",16]]}'` | slow_saves | C4 D6 | 201; D6: see below |
+| 82015 | `--seconds 60 --faults kill,kill_two,pause,cut_node,kill_for_long,pause_for_long,everything,all_of_a_kind,in_restore --mix '{"early_death": false, "sleeper": 0, "busy_end": false, "settings": {"run.lost_after_s": 30}}'` | cut_node x2, kill x2, pause_for_long | none |  |
+| 82027 | `--seconds 5 --faults rewinds_in_outage --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "busy_end": false, "members": 0, "interrupts": false}'` | rewinds_in_outage | D2 L6 R8 | 308; R8: see below |
+| 82028 | `--seconds 40 --faults wrong_step,twin_rank,closed_in_backward --mix '{"early_death": false, "sleeper": 0, "resume": false, "closing_fault": false, "busy_end": false, "members": 0, "interrupts": false, "stagers": 1, "trainers": [[0,"plain",16],[0,"plain",16],[0,"plain",16]]}'` | twin_rank x4, wrong_step x3, closed_in_backward x2 | V1 V7 | 301 |
+| 82010 | `--seconds 60` | none | none |  |
+| 82041 | `--seconds 30 --faults in_restore,kill --mix '{"held_out": true, "resume": false, "busy_end": false, "closing_fault": false, "members": 0}'` | in_restore x4, kill | none |  |
+| 82031 | `--seconds 80` | everything_and_disk, in_transfer x2, cloned_disk, twin_rank, kill_etcd, everything, pause, paused_and_newcomers, busy at the end, in closing: last version (disks: old; cloned) | C11 D2 | C11: 114 or 116; D2: 309 |
+| 82032 | `--seconds 80` | pause_many x4, leave_and_join, in_transfer, partition, own_doing x3, in_compaction, kill_two, wrong_step, storm, cut_stagers, pause x2, kill_etcd, cut_some_paths, cut_node, kill, in_commit | none |  |
+| 82033 | `--seconds 80 --faults clients` | busy_and_newcomers x2, closed_in_backward, paused_and_newcomers, busy_beside_others, all_leave | C12 D2 V11 | 206, 207, 307 |
+| 82034 | `--seconds 80` | terminate, cut_node, disk_and_late_keeper (disks: old) | C3 C7 F9 R1 R4 | 102, as in 82006 |
+| 82035 | `--seconds 80` | cannot_be_called, all_leave, cut_node, rewinds_in_outage, no_trainers, close_and_resume, lossy, cut_stagers, damaged_note, in closing: draining (disks: old; head.json: empty) | none |  |
+| 82036 | `--seconds 60 --faults checkpoint_put_back,cannot_be_called,unwritable` | unwritable x2, cannot_be_called x2 | R2 | new: the leader that cannot be called |
+| 82037 | `--seconds 80` | in_compaction, checkpoint_put_back | C7 C9 L1 R4 | 108 |
+
+Two violations are of no listed bug. The check was not loosened for either.
+- **D6, 82026.** The target's step took 459 ms on starved cores, so `target_dropped` was most likely true. The judge sees a missed deadline only in a receipt, and this one said `keep_rate`. Compare 321.
+- **R8, 82027.** After an outage of the keepers, with `ring_mb = 0.1` and large rows, the keep rate stayed near 0.1% for the last 10 s while the trainers had almost no fresh samples. A lead: see below.
+
+### Leads, not shown
+
+- With five keepers a commit and a segment are on only two (`Peers.copies`). If just those two die, a majority is up and cannot restore.
+- A damaged `keepers.json` makes that keeper refuse to start for good (`check_not_moved`).
+- The keep rate recovers by only 1.25 times in 2 s (`DRY_GROWTH`), and its demand counts bytes that never fit the ring: seed 82027.
+- A trainer that joins while the run closes, or whose stager is cut off then while it waits for a batch, is dismissed with no error and a blank or old model (`RunClosed`). The fix for 303 should cover it.
+- `train_on_versions` counts versions that a restore undid.
