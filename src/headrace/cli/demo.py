@@ -22,6 +22,7 @@ from headrace.examples.turbulence.plasma import SAMPLES_PER_STEP
 from headrace.launch.children import THREAD_VARIABLES
 from headrace.launch.local import LocalRun
 from headrace.launch.rundir import claim_directory
+from headrace.ledger.exits import EXITS_FILE, LOCK_FILE, STOP_FILE
 
 RANKS, FEEDERS, TRAINERS, GROUP_SIZE = 4, 2, 6, 2
 BATCH, REPLAY_SHARE, ROUND_MS = 128, 0.5, 40
@@ -31,7 +32,8 @@ PAUSE_S = 2.0
 SEED = 0
 MARK = ".demo"  # shows that a demo ran in a directory, and by its time when that ended
 PICTURE = "prediction.png"
-OWN = ("run.toml", "secret", "keeper-0", "logs", "begun", "exits.json", "simulating", PICTURE)
+OWN: tuple[str, ...] = ("run.toml", "secret", "keeper-0", "logs", "begun", "simulating", PICTURE)
+OWN += (EXITS_FILE, LOCK_FILE, STOP_FILE)
 
 
 def demo(directory: Path, seconds: float, console: Console) -> bool:

@@ -8,7 +8,6 @@ from rich.console import Console
 from rich.live import Live
 
 from headrace.core.messages import Ask
-from headrace.core.run import Run
 from headrace.launch.local import NO_KEEPER_S, LocalRun, no_keeper
 from headrace.launch.supervisor import FirstFailure
 from headrace.ledger.keepers import ask
@@ -24,7 +23,7 @@ def follow(
     run: LocalRun, console: Console, give_up: Callable[[], bool] = lambda: False
 ) -> Iterator[Overview]:
     """Shows and yields what a launched run is doing, until it has closed or `give_up` says so."""
-    watcher = Watcher(Run.open(run.directory))
+    watcher = Watcher(run.opened)
     warn_at = time.monotonic() + NO_KEEPER_S
     with _display(console) as show:
         while not run.closed:

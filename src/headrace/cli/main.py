@@ -140,6 +140,7 @@ def run(
     """
     from headrace.cli.follow import follow_to_mistake
     from headrace.cli.output import ProgramOutput
+    from headrace.watch.overview import Watcher
     from headrace.watch.terminal import render
 
     try:
@@ -169,11 +170,11 @@ def run(
         console.print(f"\n{name} exited with {failure.code}:\n{last_words}", style="red")
         console.print("Starting it again would not help, so the run was stopped. Correct it, and run again.")
         raise typer.Exit(1)
-    seen, failures = headrace.overview(run_dir), local.failures()
+    seen, failures = Watcher(local.opened).look(local.exits), local.failures()
     console.print(render(seen, console.width))
     for name, how in list(failures.items())[:1]:
         console.print(f"{how}:\n{local.log_tail(name)}", style="red")
-    if failures or not seen["succeeded"]:
+    if not seen["succeeded"]:
         raise typer.Exit(1)
 
 

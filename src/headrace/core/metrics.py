@@ -270,9 +270,10 @@ class SinceOpened(Struct, array_like=True):
     """What decides whether a run has succeeded, counted from when it was begun or last resumed."""
 
     offered: bool = False
-    updated: bool = False  # a gradient was applied
+    updated: bool = False  # a gradient was applied, and has not been undone
     stopping: bool = False  # the stream has ended, so a rank that is killed now has not failed
     failed: bytes = BitMap().serialize()
+    first_update: int = 0  # the version that made `updated` true
 
     @property
     def failed_ranks(self) -> list[int]:
@@ -286,7 +287,10 @@ class SinceOpened(Struct, array_like=True):
                 failed = BitMap.deserialize(self.failed) - BitMap(entry.opened_ranks + entry.finished_ranks)
                 self.failed = (failed | BitMap(() if self.stopping else entry.failed_ranks)).serialize()
         elif isinstance(entry, Version):
-            self.updated |= entry.decision.restores is None
+            if entry.decision.restores is not None:
+                self.updated &= entry.decision.restores >= self.first_update
+            elif not self.updated:
+                self.updated, self.first_update = True, entry.decision.version
         elif isinstance(entry, PhaseChange):
             self.stopping = entry.phase is not Phase.RUNNING
 

@@ -1,5 +1,6 @@
 """Builds the command, environment and log path of each process that a launcher starts."""
 
+import contextlib
 import os
 import shlex
 import shutil
@@ -15,6 +16,7 @@ from headrace.core.records import FileRef
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child
 from headrace.ledger.close_detector import last_close
+from headrace.ledger.exits import NAMES_VARIABLE
 
 THREAD_VARIABLES = ("OMP_NUM_THREADS", "MKL_NUM_THREADS", "OPENBLAS_NUM_THREADS", "NUMBA_NUM_THREADS")
 # A launcher keeps this file in the run directory until the simulation's processes have exited. Until then
@@ -55,6 +57,9 @@ class ChildFactory:
         """`local_rank` numbers the trainers of one machine. As under torchrun, each picks its GPU by it."""
         child = self.process(name, argv, node)
         child.env |= {"HEADRACE_NAME": name, "LOCAL_RANK": str(local_rank)}
+        child.env[NAMES_VARIABLE] = str(names := child.log.with_suffix(".names"))
+        with contextlib.suppress(OSError):
+            names.unlink()
         return child
 
     def process(self, name: str, argv: list[str], node: str, is_role: bool = False) -> Child:
@@ -62,7 +67,13 @@ class ChildFactory:
         asked = {**os.environ, **self.env}.get("OMP_NUM_THREADS", "").partition(",")[0]
         threads = asked or str(1 if is_role else max(1, self.threads))
         env = dict.fromkeys(THREAD_VARIABLES, threads) | {"PYTHONUNBUFFERED": "1"} | os.environ
-        for inherited in ("HEADRACE_RANK", "HEADRACE_RANKS", "HEADRACE_NAME", MEMBER_VARIABLE):
+        for inherited in (
+            "HEADRACE_RANK",
+            "HEADRACE_RANKS",
+            "HEADRACE_NAME",
+            NAMES_VARIABLE,
+            MEMBER_VARIABLE,
+        ):
             env.pop(inherited, None)
         env |= {**self.env, "HEADRACE_RUN": str(self.directory), "HEADRACE_NODE": node}
         if is_role:

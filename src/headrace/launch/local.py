@@ -1,5 +1,5 @@
 """`headrace.LocalRun`, which launches a whole run on this machine. It starts the same processes as a cluster
-would, and gives each a node name of its own.
+would, and gives each a node name of its own. policy.py says what it does when they fail.
 
 The run has closed when a keeper exits with 0. Unlike the phase on disk, that cannot be left over from
 an earlier run in the directory, and it needs no route to the keepers, which may be in a namespace.
@@ -17,26 +17,24 @@ from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
-from headrace.core.records import FileRef, Phase, TrainOn
+from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run, check_settled
 from headrace.launch.children import ChildFactory, command_of, hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
-from headrace.launch.mistakes import is_mistake
+from headrace.launch.mistakes import shared_mistake
+from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end
 from headrace.launch.reaper import reap
 from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run, free_keepers
 from headrace.launch.supervisor import TICK_S, Child, FirstFailure, Supervisor
 from headrace.ledger import client
 from headrace.ledger.close_detector import last_close, phase_on_disk
-from headrace.ledger.exits import record_exits
+from headrace.ledger.exits import Exits, forget_stop, is_stop_asked
 from headrace.ledger.keepers import ask
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE
 
 log = logging.getLogger(__name__)
 
-HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
-STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
 ROLES_START_S = 20.0  # the longest that ranks are held back
-ABANDON_S = 2.0  # how long a run that is given up on may take to close
 NO_KEEPER_S = 5.0  # how long an election may take before the user is told of it
 ETCD_MB = 130  # it sets aside two log files of 64 MB
 
@@ -115,14 +113,20 @@ class LocalRun:
         self._ranks_at_once = self._ranks * self._at_once
         self._queue: MemberQueue | None = None
         self._slots: dict[int, tuple[int, list[Child]]] = {}  # each running member, with its processes
+        self._first_simulations: list[list[Child]] = []  # the processes of the first one in each slot
         self._feeders, self._stagers, self._keepers = feeders, stagers, keepers
         self._settings = dict(settings or {})
         self._env = {variable: str(value) for variable, value in (env or {}).items()}
         self._restart_ranks, self._wrap = restart_ranks, wrap
         self._exits = contextlib.ExitStack()
         self._leaving = threading.Event()
+        self._recording = threading.Lock()  # both the user's thread and the follower note exits
+        self._only_closes = False  # it is the first part of another launch: see _finish_earlier_close
+        self._gave_up, self._has_given_up = "", threading.Event()  # why; and whether it has done closing
 
     def __enter__(self) -> Self:
+        if not self._only_closes:
+            forget_stop(self.directory)
         if self._ranks and (self.directory / "run.toml").exists():
             self._finish_earlier_close(Run.open(self.directory))
         with contextlib.ExitStack() as exits:
@@ -132,10 +136,17 @@ class LocalRun:
             )
             threads = len(os.sched_getaffinity(0)) // everybody
             self._make = ChildFactory(self.directory, threads, self._env, self._wrap)
-            to_reopen = last_close(opened := Run.open(self.directory))
+            # Read once, since run.toml may be edited for the next launch while this one goes on.
+            self.opened = opened = Run.open(self.directory)
+            self._launch = launch = Launch(opened)
+            exits.callback(launch.leave)
+            if (to_reopen := launch.earlier_close) and is_stop_asked(self.directory):
+                raise HeadraceError("The run was stopped as it was being resumed: launch it again to go on.")
+            self._queue = MemberQueue(opened, self._members) if self._members else None
             hold_stream(self.directory, bool(self._ranks))
             exits.callback(hold_stream, self.directory, False)
-            self._supervisor = Supervisor()
+            self._supervisor = Supervisor(lambda: launch.phase)
+            exits.callback(self._finish)
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
             self._supervisor.add(
@@ -146,8 +157,7 @@ class LocalRun:
             )
             if self._ranks:
                 self._await_roles(opened, to_reopen)
-                if self._members:
-                    self._queue = MemberQueue(opened, self._members)
+                if self._queue is not None:
                     self._tend_members(opened, self._queue)
                 else:
                     self._supervisor.add(*self._ranks_in(slot=0))
@@ -175,10 +185,14 @@ class LocalRun:
     def failures(self) -> dict[str, str]:
         """How each rank or trainer failed, if its latest exit was a failure.
 
-        A trainer that a signal killed is left out: the run is made to go on without it.
+        A trainer that was killed from outside is left out: the run is made to go on without it.
         """
-        trainers = [child for child in self._all("trainer") if 0 < (child.code or 0) <= 128]
-        return {child.name: how for child in self._all("rank") + trainers if (how := child.failure())}
+        return {c.name: how for c in self._all("rank") + self._all("trainer") if (how := c.failure())}
+
+    @property
+    def exits(self) -> Exits:
+        """What this launcher has recorded, for the verdict. A full disk may have refused the file."""
+        return self._launch.record.exits
 
     def log_tail(self, name: str) -> str:
         """The end of that process's log."""
@@ -189,25 +203,21 @@ class LocalRun:
 
         Nothing is drained. If the run does not close in time it is left as after a crash, and can be resumed.
         """
-        failed = [child for child in self._all("rank") + self._all("trainer") if child.first_failure]
-        if self._queue is not None and self._queue.has_succeeded:  # so it is that member's own trouble
-            failed = [child for child in failed if not child.name.startswith("rank")]
-        child = next((child for child in failed if is_mistake(child, has_trained)), None)
+        # A trainer or a member that fails while another does not has a trouble of its own.
+        trainers = self._all("trainer")
+        child = shared_mistake([[trainer] for trainer in trainers], has_trained)
+        if child is None and not (self._queue is not None and self._queue.has_succeeded):
+            child = shared_mistake(self._first_simulations, has_trained)
         if child is None or child.first_failure is None:
             return None
-        run = Run.open(self.directory)
-        if phase_on_disk(run) in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
+        if self._launch.phase in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
             return None
         self._supervisor.stop_restarting()
-        for program in self._all("trainer"):
-            if program.starts > 1:  # it would only fail again
-                self._supervisor.end(program)
-        give_up_at = time.monotonic() + ABANDON_S
-        while phase_on_disk(run) is not Phase.CLOSED and time.monotonic() < give_up_at:
-            ask(run, Stop(0.0, deadline_s=0.0, train_on=TrainOn(0.0, 0)), ABANDON_S / 4)
-            time.sleep(TICK_S)
-        role = "training" if child.name.startswith("trainer") else "simulation"
-        record_exits(run, **{role: f"{child.name} exited with {child.first_failure.code}"})
+        if not (has_state := has_trained() and trainers != [child]):
+            for program in trainers:
+                if program.starts > 1:  # it would only fail again
+                    self._supervisor.end(program)
+        self._launch.commit_and_close(has_state)
         return child.name, child.first_failure
 
     def hold(self, name: str) -> None:
@@ -233,12 +243,17 @@ class LocalRun:
 
     @property
     def closed(self) -> bool:
-        """Whether the run has closed. Raises HeadraceError if a process keeps failing."""
-        if self._keeper_finished():
-            return True
-        if self._supervisor.failure:
+        """Whether the run has closed. Raises HeadraceError once the launcher has given up.
+
+        It does so if every trainer, stager or feeder keeps failing, or most keepers do. Unless nothing has
+        been trained on, it first lets the simulation finish, and commits.
+        """
+        finished = self._keeper_finished()
+        if self._has_given_up.is_set():
+            raise HeadraceError(self._gave_up)
+        if self._supervisor.failure and not finished:
             raise HeadraceError(self._supervisor.failure)
-        return False
+        return finished and not self._gave_up
 
     def wait(self, timeout_s: float | None = None) -> None:
         """Wait until the run has closed, and the ranks and trainers that took part have exited.
@@ -256,20 +271,15 @@ class LocalRun:
                 if status.get("error"):
                     raise HeadraceError(status["error"])
             time.sleep(0.05)
-        reap(self._supervisor, self.directory)
-        ranks, trainers = (
-            next((how for name, how in self.failures().items() if name.startswith(role)), "")
-            for role in ("rank", "trainer")
-        )
-        if self._ranks or trainers:
-            record_exits(Run.open(self.directory), simulation=ranks, training=trainers)
+        reap(self._supervisor, self.opened)
+        self._finish()
 
     def status(self) -> dict[str, Any]:
         """As `headrace.status`, but empty while there is nothing to tell."""
         with contextlib.suppress(HeadraceError, OSError):
-            return client.status(self.directory)
+            return client.status_of(self.opened)
         with contextlib.suppress(HeadraceError):  # what spoilt the records may also have stopped the keepers
-            if error := ask(Run.open(self.directory), Ask(), client.REPLY_S).error:
+            if error := ask(self.opened, Ask(), client.REPLY_S).error:
                 return {"error": error}
         return {}
 
@@ -277,7 +287,9 @@ class LocalRun:
         """Close a run that an earlier launch left draining, or it would close under the new simulation."""
         if phase_on_disk(run) not in (Phase.DRAINING, Phase.CLOSING):
             return
-        with LocalRun(self.directory, feeders=0, stagers=0, env=self._env, wrap=self._wrap) as keepers:
+        keepers = LocalRun(self.directory, feeders=0, stagers=0, env=self._env, wrap=self._wrap)
+        keepers._only_closes = True
+        with keepers:
             warn_at = time.monotonic() + NO_KEEPER_S
             # If it had closed after all, they have opened it again.
             while not keepers.closed and phase_on_disk(run) is not Phase.RUNNING:
@@ -319,7 +331,7 @@ class LocalRun:
         """
         give_up_at = time.monotonic() + ROLES_START_S
         while to_reopen and last_close(run) == to_reopen and time.monotonic() < give_up_at:
-            if self._supervisor.failure:
+            if self._dead_end():
                 return
             time.sleep(0.02)
         self._await_feeders(run, give_up_at)
@@ -327,7 +339,9 @@ class LocalRun:
     def _await_feeders(self, run: Run, give_up_at: float) -> None:
         for feeder in self._all("feeder"):
             address = run.local_address("feeder", feeder.name)
-            while time.monotonic() < give_up_at and not (feeder.done or self._sees(feeder, address)):
+            while time.monotonic() < give_up_at and not self._sees(feeder, address):
+                if feeder.done or feeder.keeps_failing:
+                    break
                 if self._leaving.wait(0.02):
                     return
 
@@ -362,6 +376,8 @@ class LocalRun:
                 child.env["HEADRACE_RANK"] = str(rank)
             child.restart = self._restart_ranks
             children.append(child)
+        if len(self._first_simulations) < self._at_once:
+            self._first_simulations.append(children)
         return children
 
     def _tend_members(self, run: Run, queue: MemberQueue) -> bool:
@@ -378,7 +394,7 @@ class LocalRun:
                     queue.note_failed()
                 else:
                     queue.note_finished(member)
-            if queue and not self._supervisor.failure:
+            if queue and not self._dead_end():
                 self._await_feeders(run, time.monotonic() + ROLES_START_S)  # one may be restarting
                 member = queue.take()
                 self._slots[slot] = member, self._ranks_in(slot, member)
@@ -398,10 +414,58 @@ class LocalRun:
     def _keeper_finished(self) -> bool:
         return any(keeper.code == 0 for keeper in self._all("keeper"))
 
+    def _dead_end(self) -> str:
+        counts = {role: len(self._all(role)) for role in ("keeper", "stager", "feeder", "trainer")}
+        return dead_end([child.name for child in self._supervisor.failing()], counts)
+
+    def _note_exits(self) -> None:
+        simulation, training = (
+            next(filter(None, map(Child.failure, self._all(role))), "") for role in ("rank", "trainer")
+        )
+        self._launch.note(simulation if self._ranks else None, training)
+
+    def _finish(self) -> None:
+        with self._recording:
+            self._note_exits()
+            members = self._queue.exited_well if self._queue is not None else ()
+            self._launch.finish(self._gave_up, members=members)
+
+    def _give_up(self, why: str) -> None:
+        culprits = [child for child in self._supervisor.failing() if child.name.partition("-")[0] in why]
+        self._gave_up = f"{why}: {culprits[0].complaint() if culprits else 'see the logs.'}"
+        try:
+            self._launch.commit_and_close(has_state := self._launch.has_trained())
+            if has_state and self._launch.phase is Phase.CLOSED:
+                reap(self._supervisor, self.opened)
+                self._finish()
+        finally:
+            self._has_given_up.set()
+
     def _follow(self, run: Run) -> None:
+        """The launcher's own thread, from the start to the last exit."""
+        self._see_to_the_close(run)
+        if self._keeper_finished():
+            self._supervisor.stop_restarting()
+        while not self._gave_up and not self._leaving.is_set():
+            if all(child.done for child in self._all("rank") + self._all("trainer")):
+                return self._finish()  # for those who watch, as `wait` may be called much later
+            with self._recording:
+                self._note_exits()
+            self._leaving.wait(0.25)
+
+    def _see_to_the_close(self, run: Run) -> None:
         """End the stream once the ranks have exited, and stop the run if it does not then end by itself."""
-        stuck_since = None
+        stuck_since, told_of = None, set[str]()
         while not self._leaving.wait(TICK_S if self._queue else 0.25) and not self._keeper_finished():
+            with self._recording:
+                self._note_exits()
+            why, is_simulating = self._dead_end(), not all(rank.done for rank in self._all("rank"))
+            if self._launch.gives_up(why, is_simulating) and self._launch.phase is not Phase.CLOSED:
+                return self._give_up(why)
+            for child in self._supervisor.failing():
+                if child.name not in told_of:
+                    told_of.add(child.name)
+                    log.error("%s", child.complaint())
             if self._queue is not None and self._tend_members(run, self._queue):
                 continue
             if not self._ranks or not all(rank.done for rank in self._all("rank")):
@@ -414,7 +478,5 @@ class LocalRun:
             elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:
                 with contextlib.suppress(HeadraceError, OSError):
                     # With no deadline: trainers may take as long as they need over what is staged.
-                    ask(Run.open(self.directory), Stop(STOP_PATIENCE_S), client.REPLY_S)
+                    ask(run, Stop(STOP_PATIENCE_S), client.REPLY_S)
                 stuck_since = None
-        if self._keeper_finished():
-            self._supervisor.stop_restarting()

@@ -1,7 +1,9 @@
 """Which members of an ensemble a launcher has still to run.
 
-A launcher notes each member that has finished in a file of the run directory, so that a later launch runs
-only the others. The ledger cannot say that: a member may close its Producer and then fail, or put nothing.
+A member has finished only if a later launch has no reason to run it again, and that takes two witnesses.
+The launcher notes in a file each member that exited with 0, since one may close its Producer and then fail.
+The next launch asks the ledger what became of those members' samples, since a stop, a crash or a mistake in
+the training program may have lost them after the member had gone.
 """
 
 import contextlib
@@ -11,10 +13,14 @@ from collections import deque
 from headrace.core.ensemble import MEMBER_VARIABLE, MEMBERS_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
+from headrace.ledger.close_detector import latest_pointer
+from headrace.ledger.ledger import Ledger
+from headrace.ledger.members import complete_members
+from headrace.ledger.source import Source
 
 log = logging.getLogger(__name__)
 
-FINISHED_FILE = "finished-members"  # a line for each
+FINISHED_FILE = "finished-members"  # a line for each: its number, and the last segment before its launch
 HOPELESS = 8  # failures with no success, after which it must be the program that is wrong
 
 
@@ -30,13 +36,18 @@ def check_ensemble(run: Run, members: int, ranks_per_member: int) -> None:
 
 class MemberQueue:
     def __init__(self, run: Run, members: int) -> None:
+        """Make it before the launch's first update. It reads the ledger, if an earlier launch left notes."""
         self._path, self._members = run.directory / FINISHED_FILE, members
-        lines = self._path.read_text().split("\n")[:-1] if self._path.exists() else []
-        finished = {int(line) for line in lines if line.isdecimal()}
-        self._failures, self.has_succeeded = 0, bool(finished)
-        # Those that are held out go first, so that there is something to evaluate on from the start.
-        held_out = set(run.config.training.held_out_members)
-        self._waiting = deque(sorted(set(range(members)) - finished, key=lambda m: (m not in held_out, m)))
+        pointer = latest_pointer(run)
+        self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
+        noted = self._read_notes()
+        self._failures, self.has_succeeded = 0, bool(noted)
+        self.exited_well: set[int] = set()  # in this launch
+        left = set(range(members)) - self._confirm(run, noted)
+        # Held-out samples are only in the stagers' memory, so a launch that trains needs those members again.
+        # They go first, so that there is something to evaluate on from the start.
+        held_out = {member for member in run.config.training.held_out_members if member < members}
+        self._waiting = deque(sorted(left | held_out, key=lambda m: (m not in held_out, m)) if left else ())
         if skipped := members - len(self._waiting):
             log.warning("%d member(s) finished earlier. To run them again, delete %s.", skipped, self._path)
 
@@ -54,8 +65,9 @@ class MemberQueue:
 
     def note_finished(self, member: int) -> None:
         self.has_succeeded = True
+        self.exited_well.add(member)
         with contextlib.suppress(OSError), self._path.open("a") as file:  # at worst it runs again
-            file.write(f"{member}\n")
+            file.write(f"{member} {self._after_segment}\n")
 
     def note_failed(self) -> None:
         """One member's failure does not stop the others, but a program that never works does."""
@@ -63,3 +75,27 @@ class MemberQueue:
         if self._failures >= HOPELESS and not self.has_succeeded and self._waiting:
             log.error("%d members have failed and none has finished, so no more are started.", self._failures)
             self._waiting.clear()
+
+    def _read_notes(self) -> dict[int, int]:
+        lines = self._path.read_text(errors="replace").split("\n")[:-1] if self._path.exists() else []
+        notes = [line.partition(" ")[::2] for line in lines]
+        return {int(m): int(at or 0) for m, at in notes if m.isdecimal() and (at or "0").isdecimal()}
+
+    def _confirm(self, run: Run, noted: dict[int, int]) -> set[int]:
+        """Those of the noted members that the ledger bears out. The notes of the others are taken back."""
+        if not noted:
+            return set()
+        try:
+            # As after a crash, since training goes on from the latest checkpoint.
+            ledger = Source.with_records(run).follow(lambda source: Ledger.of(source, crashed=True))
+            finished = complete_members(run.config, ledger.summary, ledger.judged(), noted)
+        except HeadraceError as error:
+            log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)
+            return set()
+        if again := len(noted) - len(finished):
+            log.warning("%d member(s) ran earlier, but were not wholly trained on, and are run again.", again)
+            with contextlib.suppress(OSError):
+                draft = self._path.with_name(f"{FINISHED_FILE}.new")
+                draft.write_text("".join(f"{member} {noted[member]}\n" for member in sorted(finished)))
+                draft.replace(self._path)
+        return finished

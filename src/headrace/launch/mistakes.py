@@ -7,11 +7,12 @@ may take as long as importing PyTorch. Somebody who has just mistyped a name sho
 - soon after it began, with an error that Python raises for wrong code, such as NameError;
 - with any error, if it is a trainer and nothing has been trained on since the launch.
 
-A signal is never a mistake, and neither is any failure after a restart.
+A signal is never a mistake, and neither is any failure after a restart. The trainers all run one program, so
+it is at fault only if each of them has failed so; and likewise the members that an ensemble starts with.
 """
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from headrace.launch.supervisor import SETTLED_S, Child
 
@@ -22,6 +23,14 @@ WRONG_CODE = re.compile(
     r"|\S*python\S*: (can't open file|No module named) )"
 )
 ANY_EXCEPTION = re.compile(r"(?m)^(\S*[]:>] ?)?[\w.]+(Error|Exception): ")
+
+
+def shared_mistake(copies: Sequence[Sequence[Child]], has_trained: Callable[[], bool]) -> Child | None:
+    """A process that has shown a mistake, if one has in each copy of a program."""
+    if not all(any(child.first_failure for child in copy) for copy in copies):
+        return None
+    found = [next((child for child in copy if is_mistake(child, has_trained)), None) for copy in copies]
+    return found[0] if found and all(found) else None
 
 
 def is_mistake(child: Child, has_trained: Callable[[], bool]) -> bool:

@@ -7,6 +7,7 @@ comes here at once, so none may read the ledger.
 """
 
 import contextlib
+import logging
 import os
 import time
 from pathlib import Path
@@ -15,15 +16,18 @@ from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
 from headrace.ledger.source import Source, await_keepers
 from headrace.protocol.log_state import FinalAttendance
+
+log = logging.getLogger(__name__)
 
 GRACE_S = 3.0
 IDLE_S = 20.0  # a process that missed the close, say while paused, is ended after idling this long
 BUSY_SHARE = 0.05
 
 
-def reap(supervisor: Supervisor, directory: Path) -> None:
+def reap(supervisor: Supervisor, run: Run) -> None:
     """Wait for or end every process, and return when none is left."""
 
     def left_after(seconds: float) -> list[Child]:
@@ -37,7 +41,6 @@ def reap(supervisor: Supervisor, directory: Path) -> None:
     supervisor.stop_restarting()
     if not (left := left_after(GRACE_S)):
         return
-    run = Run.open(directory)
     pointer = Source(run, await_keepers(run)).pointer
     attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
     for child in left:
@@ -47,7 +50,10 @@ def reap(supervisor: Supervisor, directory: Path) -> None:
         before = {child.name: _cpu_s(supervisor.pid(child)) for child in left}
         for child in (left := left_after(IDLE_S)):
             if abs(_cpu_s(supervisor.pid(child)) - before[child.name]) < BUSY_SHARE * IDLE_S:
+                log.warning("Ending %s, which has been idle for %.0f s since the close.", child.name, IDLE_S)
                 supervisor.end(child)
+                if child.ended:  # by doing its part, it has made up for an earlier start's failure
+                    child.failed_with = 0
         left = left_after(0.1)
 
 
@@ -65,7 +71,8 @@ def _did_its_part(child: Child, attendance: FinalAttendance | None, settings: Si
             return not unfinished.range_cardinality(first, first + settings.ranks_per_member)
         return not unfinished
     started = time.time() - (time.monotonic() - child.started_at)
-    return attendance.trained_at.get(child.env["HEADRACE_NAME"], 0.0) > started
+    names = [child.env["HEADRACE_NAME"], *chosen_names(Path(child.env[NAMES_VARIABLE]))]
+    return any(attendance.trained_at.get(name, 0.0) > started for name in names)
 
 
 def _cpu_s(group: int | None) -> float:

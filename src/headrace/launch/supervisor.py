@@ -1,11 +1,15 @@
 """The process supervisor: it starts a set of processes, restarts those that fail, and leaves none behind.
 
+A user's program that keeps failing is given up. A role is only tried less often, since what stops it, such as
+a full disk, may pass. Neither ends any other process: policy.py says what follows for the run.
+
 One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
 Each leads a process group, which is killed with it. They write straight to their log files, so a
 slow launcher never blocks one; the logs are cut back from here.
 """
 
 import contextlib
+import logging
 import os
 import signal
 import subprocess
@@ -17,7 +21,10 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from headrace.core.records import Phase
 from headrace.launch import parent_death
+
+log = logging.getLogger(__name__)
 
 TICK_S = 0.05
 LOG_LIMIT_BYTES = 4 << 20  # NAME.log, and as much again in NAME.log.1
@@ -25,6 +32,19 @@ TERM_GRACE_S = 3.0
 STRIKES = 4  # this many failures in a row, each soon after its start, are a crash loop
 SETTLED_S = 60.0
 ROLE_SETTLED_S = 3.0
+LONGEST_PAUSE_S = 10.0  # between two starts
+CANNOT_START = 126  # as a shell says it
+# A process brings these on itself. Any other signal comes from outside, and says nothing of the program.
+CRASHES = (signal.SIGABRT, signal.SIGBUS, signal.SIGFPE, signal.SIGILL, signal.SIGSEGV, signal.SIGSYS)
+
+
+def signal_in(code: int) -> int:
+    """The signal that an exit stands for, or 0. A shell passes one on as 128 and its number."""
+    return -code if code < 0 else code - 128 if 128 < code < 128 + signal.NSIG else 0
+
+
+def was_killed(code: int) -> bool:
+    return signal_in(code) not in (0, *CRASHES)
 
 
 class FirstFailure(NamedTuple):
@@ -47,6 +67,7 @@ class Child:
 
     process: subprocess.Popen[bytes] | None = field(default=None, init=False)
     code: int | None = field(default=None, init=False)  # the latest exit; negative for a signal
+    failed_with: int = field(default=0, init=False)  # the latest exit that the launcher did not cause
     held: bool = field(default=False, init=False)
     done: bool = field(default=False, init=False)  # down, and never to be started again
     ended: bool = field(default=False, init=False)  # the launcher killed it, so its exit says nothing
@@ -55,27 +76,41 @@ class Child:
     due_at: float = field(default=0.0, init=False)
     strikes: int = field(default=0, init=False)
     log_start: int = field(default=0, init=False)  # the log's size at the latest start
+    start_error: str = field(default="", init=False)  # why the latest start did not happen
     first_failure: FirstFailure | None = field(default=None, init=False)
 
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
 
     def failure(self) -> str:
-        """How it last exited, if that was by itself and not with 0."""
-        if not self.code or self.ended:
+        """How it last exited by itself, if that was a failure.
+
+        A trainer that was killed has not failed, unless that kept happening: the run goes on without it.
+        """
+        code, is_trainer = self.failed_with, self.name.startswith("trainer")
+        if not code or (is_trainer and was_killed(code) and self.strikes < STRIKES):
             return ""
-        if self.code < 0:
-            return f"{self.name} was killed by signal {-self.code} ({signal.strsignal(-self.code)})"
-        return f"{self.name} exited with {self.code}"
+        if code < 0:
+            return f"{self.name} was killed by signal {-code} ({signal.strsignal(-code)})"
+        return f"{self.name} exited with {code}"
+
+    @property
+    def keeps_failing(self) -> bool:
+        is_back = self.process is not None and time.monotonic() > self.started_at + ROLE_SETTLED_S
+        return self.strikes >= STRIKES and bool(self.failed_with) and not is_back
 
     def complaint(self) -> str:
-        return f"{self.name} keeps exiting with {self.code}: fix what {self.log} says.\n{self.tail()}"
+        if self.start_error:
+            return f"Cannot start {self.name} ({self.start_error}): check `ulimit -a`, and the disk."
+        return f"{self.name} keeps exiting with {self.failed_with}: fix what {self.log} says.\n{self.tail()}"
 
 
 class Supervisor:
-    def __init__(self) -> None:
+    def __init__(self, phase: Callable[[], Phase | None] = lambda: None) -> None:
+        """`phase` is the run's. It is asked for only when a user's program has failed."""
+        self._phase = phase
         self.children: dict[str, Child] = {}
-        self.failure: str | None = None  # why it gave up on a process
+        self.failure: str | None = None  # why it supervises no more
         self._restarting = True
         self._closing = False
         self._changed = threading.Condition()
@@ -95,7 +130,13 @@ class Supervisor:
         with self._changed:
             self.children = self.children | {child.name: child for child in children}
             self._changed.notify_all()
-            self._changed.wait_for(lambda: self.failure or all(c.starts or c.done for c in children))
+            self._changed.wait_for(
+                lambda: self.failure or all(c.starts or c.done or c.keeps_failing for c in children)
+            )
+
+    def failing(self) -> list[Child]:
+        with self._changed:
+            return [child for child in self.children.values() if child.keeps_failing]
 
     def pid(self, child: Child) -> int | None:
         with self._changed:
@@ -130,7 +171,7 @@ class Supervisor:
                     self._changed.notify_all()
                     self._changed.wait(TICK_S)
             except OSError as error:
-                self.failure = f"Cannot start or watch the run's processes ({error}): check `ulimit -a`."
+                self.failure = f"Cannot watch the run's processes ({error}): check `ulimit -a`."
             finally:
                 self._end_all()
                 self.failure = self.failure or "This run is over: make a new LocalRun."
@@ -146,19 +187,34 @@ class Supervisor:
         if not self._restarting or (child.starts and not child.restart):
             child.done = True
         elif not child.held and time.monotonic() >= child.due_at:
+            # A program that fails after its loop must not do what follows the loop again, with no model.
+            if child.starts and not child.is_role and self._phase() in (Phase.CLOSING, Phase.CLOSED):
+                child.done = True
+            else:
+                self._try_to_start(child)
+
+    def _try_to_start(self, child: Child) -> None:
+        try:
             self._start(child)
+        except OSError as error:  # such as a fork that fails, or a file system that is away for a while
+            child.start_error, child.failed_with = str(error), CANNOT_START
+            log.warning("%s", child.complaint())
+            self._note_strikes(child, child.strikes + 1, first_pause_s=0.5)
+            child.code = CANNOT_START if child.done else child.code
+        else:
+            child.start_error = ""
 
     def _start(self, child: Child) -> None:
         argv = child.later_argv() if child.starts and child.later_argv else child.argv
         child.log.parent.mkdir(exist_ok=True)  # somebody may have cleared the logs away
-        with child.log.open("ab") as log:
-            child.log_start = log.tell()
+        with child.log.open("ab") as output:
+            child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
                 env=child.env,
                 stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
+                stdout=output,
+                stderr=output,
                 process_group=0,
             )
         self._tell_guard(child.process.pid)
@@ -169,25 +225,32 @@ class Supervisor:
         assert child.process is not None
         _signal(child, signal.SIGKILL)  # until the leader is reaped, no stranger can have the group's number
         self._tell_guard(-child.process.pid)
-        child.code = child.process.wait()
-        child.process = None
+        code, child.process = child.process.wait(), None
+        if not (child.ended or self._closing):
+            child.failed_with = code
+        child.code = code
 
     def _judge(self, child: Child) -> None:
         """Decides whether, and when, a process that has just exited runs again."""
         assert child.code is not None
         lived_s = time.monotonic() - child.started_at
-        by_signal = child.code < 0 or child.code > 128
-        if child.starts == 1 and child.code and not by_signal:
+        if child.ended:
+            child.done = True
+            return
+        if child.starts == 1 and child.code and not signal_in(child.code):
             last_words = _last_bytes(child.log, 8192, child.log_start).decode(errors="replace")
             child.first_failure = FirstFailure(child.code, lived_s, last_words)
-        # A role may choose to crash and start afresh; only a refusal, or failing at once, is hopeless.
+        # A role may choose to crash and start afresh; only a refusal, or failing at once, counts against it.
         settled_s = ROLE_SETTLED_S if child.is_role and child.code != 2 else SETTLED_S
-        child.strikes = 0 if by_signal or lived_s > settled_s else child.strikes + 1
-        child.due_at = time.monotonic() + 0.1 * 2**child.strikes
-        child.done = child.code == 0
-        if not child.done and child.strikes >= STRIKES:
-            child.done = True
-            self.failure = self.failure or child.complaint()
+        # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
+        excused = was_killed(child.code) and (child.is_role or self._phase() is not Phase.DRAINING)
+        self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
+        child.done |= child.code == 0
+
+    def _note_strikes(self, child: Child, strikes: int, first_pause_s: float = 0.1) -> None:
+        child.strikes = strikes
+        child.due_at = time.monotonic() + min(first_pause_s * 2 ** min(strikes, 10), LONGEST_PAUSE_S)
+        child.done = strikes >= STRIKES and not child.is_role
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]

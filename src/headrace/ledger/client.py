@@ -9,6 +9,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import CommitPointer, Phase, TrainOn
 from headrace.core.run import Run
+from headrace.ledger.exits import ask_launchers_to_stop, is_being_reopened
 from headrace.ledger.keepers import ask
 from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source, pointers_on_disk
@@ -16,6 +17,7 @@ from headrace.ledger.source import Source, pointers_on_disk
 REPLY_S = 1.0
 POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
+REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
 
 
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
@@ -24,7 +26,10 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
     A run that has not started yet reads as one with no records. With `exact`, the whole ledger of a run that
     is down is read, however large it is.
     """
-    run = Run.open(run_dir)
+    return status_of(Run.open(run_dir), exact)
+
+
+def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
     replies = ask(run, Ask(), REPLY_S)
     if replies.answer:
         return {**replies.answer.status, "live": True}
@@ -39,7 +44,7 @@ def stop(
     train_on_s: float | None = None,
     train_on_versions: int | None = None,
 ) -> None:
-    """Drain the stream, commit a checkpoint and close the run.
+    """Drain the stream, commit a checkpoint and close the run. It stays closed until it is launched anew.
 
     Args:
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
@@ -56,10 +61,19 @@ def stop(
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
+    ask_launchers_to_stop(run)
     heard: CommitPointer | None = None
     told_in_term: int | None = None
     heard_at = began_at = time.monotonic()
     while True:
+        if is_being_reopened(run):  # so the close on disk is not this launch's
+            if time.monotonic() - heard_at > REOPEN_S:
+                raise HeadraceError(f"A launcher is about to open {run.directory} again: end that launcher.")
+            time.sleep(POLL_S)
+            run = _with_moved_keepers(run)
+            if not is_being_reopened(run):
+                heard_at = time.monotonic()
+            continue
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
@@ -86,6 +100,12 @@ def stop(
                 "start its keepers, then stop it again."
             )
         time.sleep(POLL_S)
+
+
+def _with_moved_keepers(run: Run) -> Run:
+    """A Slurm job moves them as it begins."""
+    now = Run.open(run.directory)
+    return now if now.config.run.keepers != run.config.run.keepers else run
 
 
 def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn | None:

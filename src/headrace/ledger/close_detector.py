@@ -24,16 +24,16 @@ FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
 
 def last_close(run: Run) -> FileRef | None:
     """The ledger's final segment, if the disks here say that the run is closed. Each close has its own."""
-    pointer = _latest_pointer(run)
+    pointer = latest_pointer(run)
     return pointer.segment if pointer and pointer.phase is Phase.CLOSED else None
 
 
 def phase_on_disk(run: Run) -> Phase | None:
-    pointer = _latest_pointer(run)
+    pointer = latest_pointer(run)
     return pointer.phase if pointer else None
 
 
-def _latest_pointer(run: Run) -> CommitPointer | None:
+def latest_pointer(run: Run) -> CommitPointer | None:
     with contextlib.suppress(HeadraceError):
         return max(pointers_on_disk(run), key=lambda pointer: pointer.serial, default=None)
     return None

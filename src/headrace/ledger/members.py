@@ -1,18 +1,22 @@
 """What became of each member of an ensemble, and of its samples."""
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from pyroaring import BitMap
 
 from headrace.core.config import Config
 from headrace.core.ensemble import RankStates, members_by_state
+from headrace.core.records import Reason
 from headrace.core.samples import MAX_COUNT
-from headrace.ledger.fates import JudgedSpans
-from headrace.ledger.fold import Summary
+from headrace.ledger.fates import Fate, JudgedSpans
+from headrace.ledger.fold import Incarnation, Summary
 
 FINAL_STATES = ("used", "held_out", "dropped")
+# A sample that was dropped for one of these was meant to be trained on.
+MISHAPS = (Reason.RUN_ENDED, Reason.LINK_LOST, Reason.LOST, Reason.ROLLED_BACK)
 
 
 class EnsembleMember(NamedTuple):
@@ -55,6 +59,45 @@ def ensemble_members(
         EnsembleMember(member, state, *(counts[member][key] for key in ("offered", *FINAL_STATES)))
         for member, state in sorted(states.items())
     ]
+
+
+def lives_since(summary: Summary, after_segment: Callable[[int], float]) -> dict[int, Incarnation]:
+    """Each rank's latest incarnation, if that began after the segment that is given for the rank."""
+    latest = {rank: life for (rank, _), life in summary.incarnations.items()}
+    return {rank: life for rank, life in latest.items() if life.began_by > after_segment(rank)}
+
+
+def complete_members(
+    config: Config, summary: Summary, batches: Iterable[JudgedSpans], after_segment: Mapping[int, int]
+) -> set[int]:
+    """Those that there is no reason to run again, judged by what each put after its segment.
+
+    All their ranks that were heard of closed their Producers, no sample met with a mishap, and unless there
+    were none, some were trained on or held out.
+    """
+    member_of = config.simulation.member_of
+
+    def began_after(rank: int) -> float:
+        return after_segment.get(member_of(rank), math.inf)
+
+    lives = lives_since(summary, began_after)
+    wanting = {member_of(rank) for rank, life in lives.items() if life.closed != "finished"}
+    offering = {member_of(rank) for rank, life in lives.items() if life.unrecorded}
+    of_use = set[int]()
+    for judged in batches:
+        missed = judged.samples_by_put(_was_missed)
+        taken = judged.samples_by_put(lambda fate: fate.state in ("used", "held_out"))
+        for put, put_missed, put_taken in zip(judged.claims.puts, missed, taken, strict=True):
+            life = summary.incarnations.get((put.rank, put.incarnation))
+            if life and life.began_by > began_after(put.rank):
+                for members, samples in ((offering, put.count), (wanting, put_missed), (of_use, put_taken)):
+                    if samples:
+                        members.add(member_of(put.rank))
+    return set(map(member_of, lives)) - wanting - (offering - of_use)
+
+
+def _was_missed(fate: Fate) -> bool:
+    return fate.state not in FINAL_STATES or fate.reason in MISHAPS
 
 
 def _samples_by_put(judged: JudgedSpans, state: str) -> list[int]:

@@ -258,7 +258,8 @@ class Producer:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        self._end("finished" if kind is None else "aborted")
+        ends_well = kind is None or (isinstance(error, SystemExit) and error.code in (None, 0))
+        self._end("finished" if ends_well else "aborted")
 
     def _end(self, how: Ending) -> None:
         with self._lock:

@@ -71,7 +71,8 @@ class Attendance(Struct, array_like=True):
     def at_close(self, applied_at: dict[int, float]) -> bytes:
         """`applied_at` is the time of the last version that each trainer contributed to."""
         by_time = sorted((at, self.names[id]) for id, at in applied_at.items() if id in self.names)
-        final = FinalAttendance(self.running_ranks, self.ended_ranks, {name: at for at, name in by_time})
+        trained_at = {name: at for at, name in by_time}
+        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, bool(self.ranks.failed))
         return zlib.compress(msgpack.encode(final), 1)
 
 
@@ -79,6 +80,7 @@ class FinalAttendance(Struct, array_like=True):
     running_ranks: bytes
     ended_ranks: bytes
     trained_at: dict[str, float]  # by a trainer's name: the time of the last version with its gradient
+    any_failed: bool = False  # some rank's latest incarnation aborted or died
 
     @staticmethod
     def unpack(packed: bytes) -> "FinalAttendance":

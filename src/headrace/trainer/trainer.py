@@ -40,6 +40,7 @@ from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.core.trace import Recorder
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector
+from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.driver import ReplicaDriver
@@ -130,6 +131,7 @@ class Trainer:
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
         placement = self._device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
+        tell_launcher_of_name(name)
         offer_logging("trainer", f"{name}@{self._node}")
         self._recorder, self._tracing = Recorder(time.monotonic, lambda: self.version), 0
         replica.trace_hooks(self._recorder)

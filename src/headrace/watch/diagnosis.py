@@ -10,6 +10,7 @@ from typing import Any, Literal
 
 from headrace.core.records import Reason
 from headrace.core.run import Run
+from headrace.ledger.exits import Exits
 from headrace.ledger.keepers import Replies
 from headrace.watch.bottleneck import NOTICEABLE, WASTEFUL, bottleneck
 from headrace.watch.panels import BLOCK_LIMIT_MS, duration
@@ -49,9 +50,11 @@ def judge(run: Situation) -> Verdict:
     return _verdict("warning" if wasteful or incidents else "ok", found, incidents, limit)
 
 
-def succeeded(run: Situation) -> bool:
-    """Whether the simulation ended normally or was stopped on request, and a gradient was applied."""
-    return not any(_bad_endings(run))
+def succeeded(run: Situation) -> bool | None:
+    """Whether the simulation ended normally or was stopped on request, a gradient was applied, and no trainer
+    failed. None until that is known. The launchers' exit statuses and every view take the answer from here.
+    """
+    return not any(_bad_endings(run)) if run.is_decided else None
 
 
 def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
@@ -120,7 +123,7 @@ def _failures(run: Situation) -> Iterator[Finding]:
     if missing := status["samples"].get("unaccounted"):
         evidence = f"{plural(missing, 'sample')} neither used nor reported dropped"
         yield Finding("unaccounted", "Samples are unaccounted for", evidence, "run `headrace audit`")
-    if run.finished:
+    if run.is_decided:
         yield from _bad_endings(run)
     if current.lately.blocked[0] > BLOCK_LIMIT_MS:
         blocked_ms, step, rank = current.lately.blocked
@@ -138,14 +141,21 @@ def _failures(run: Situation) -> Iterator[Finding]:
 
 def _bad_endings(run: Situation) -> Iterator[Finding]:
     # Where a launcher saw the simulation exit, that decides: a rank may end well with its Producer open.
-    if simulation := run.exits.simulation if run.exits else _unclosed_ranks(run):
+    exits = run.exits or Exits()
+    if simulation := _unclosed_ranks(run) if exits.simulation is None else exits.simulation:
         yield Finding("simulation_failed", "The simulation failed", simulation, "see its log")
-    if run.exits and run.exits.training:
-        yield Finding("trainer_failed", "A trainer failed", run.exits.training, "see its log")
+    if exits.training:
+        yield Finding("trainer_failed", "A trainer failed", exits.training, "see its log")
+    if exits.gave_up:
+        yield Finding("launch_failed", "The launch failed", exits.gave_up, "see the logs")
     never = not run.status["samples"]["used"]
     if never and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
-    if never or (run.since_opened.offered and not run.since_opened.updated):
+    in_vain = run.since_opened.offered and not run.since_opened.updated
+    if exits.resumed_at:  # a closed run's last surviving update is its checkpoint
+        version, offered = exits.resumed_at
+        in_vain |= run.status["samples"]["offered"] > offered and run.status["committed"] <= version
+    if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
 
@@ -195,8 +205,14 @@ def _refused(run: Situation) -> Finding | None:
 
 def _waiting(run: Situation) -> Finding | None:
     status = run.status
-    if run.finished:
+    if run.is_decided:
         return None
+    if run.exits and run.exits.paused:
+        evidence = f"job {run.exits.job} has closed the run, to go on when it has nodes again"
+        return Finding("paused", "Paused", evidence, "wait, or end it with `headrace stop`")
+    if run.exits:
+        evidence = "the run is closed, but its launcher is opening it again, or waits for programs to exit"
+        return Finding("finishing", "Waiting for the launcher", evidence, "wait")
     if status.get("training_on"):
         evidence = "the stream has ended, and batches come from the reservoirs"
         return Finding("finishing", "Training on", evidence, "wait, or end it with `headrace stop`")
@@ -249,7 +265,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         advice = "raise its QueueLimit, or give the bridge more processes"
         yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
     if run.finished:
-        if run.exits and (evidence := _unclosed_ranks(run)):
+        if run.exits and run.exits.simulation is not None and (evidence := _unclosed_ranks(run)):
             what = f"{plural(len(run.since_opened.failed_ranks), 'rank')} not closed"
             yield Finding("ranks", what, evidence, "see in their logs that they ran to the end")
         return

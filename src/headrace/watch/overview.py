@@ -5,6 +5,7 @@ A live run's comes from one answer of its keeper. Only a run that is down is rea
 watcher's own process, and then once.
 """
 
+import contextlib
 import os
 import time
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ from headrace.core.messages import Ask
 from headrace.core.metrics import Coverage, MetricsHistory
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
-from headrace.ledger.exits import recorded_exits
+from headrace.ledger.exits import Exits, recorded_exits
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
@@ -44,19 +45,25 @@ class Watcher:
         self.run, self._exact = run, exact
         self._last: Overview = {}
         self._read_to: FileRef | None = None  # the last segment, when the records were last read
+        self._exits: Exits | None = None  # and what a launcher had said of them
 
-    def look(self) -> Overview:
-        """The overview. Raises HeadraceError if it has to read the records, and they are damaged."""
+    def look(self, exits: Exits | None = None) -> Overview:
+        """The overview. Raises HeadraceError if it has to read the records, and they are damaged.
+
+        A launcher gives its own `exits`. Anybody else reads them from the run's directory.
+        """
         replies = self._ask()
         # Keepers linger after the close, but by then the records have more to tell.
         closed = replies.answer is not None and replies.answer.pointer.phase is Phase.CLOSED
         if not closed and (seen := self._take_answer(replies)):
             return seen
         source = Source(self.run, replies)
-        if self._has_news(source.pointer):
+        closed = source.pointer is not None and source.pointer.phase is Phase.CLOSED
+        exits = (exits or recorded_exits(self.run)) if closed else None
+        if self._has_news(source.pointer) or (closed and exits != self._exits):
             try:
-                self._last = _compose_reading(self.run, read_records(self.run, source, self._exact))
-                self._read_to = source.pointer.segment if source.pointer else None
+                self._last = _compose_reading(self.run, read_records(self.run, source, self._exact), exits)
+                self._read_to, self._exits = source.pointer.segment if source.pointer else None, exits
             except MissingFile:
                 # With no disk in sight, files come from the keepers, which may exit before all are sent.
                 if pointers_on_disk(self.run) or not self._take_answer(replies):
@@ -75,10 +82,10 @@ class Watcher:
             return {"run": str(self.run.directory), "verdict": unreadable(str(error))}
 
     def follow(self) -> Iterator[Overview]:
-        """Yield overviews until the run has closed. It waits for a run that has not begun."""
+        """Yield overviews until the run's outcome is known. It waits for a run that has not begun."""
         while True:
             yield (seen := self.look())
-            if seen["phase"] == "closed":
+            if seen["succeeded"] is not None:
                 return
             time.sleep(EVERY_S)
 
@@ -88,7 +95,8 @@ class Watcher:
         status: dict[str, Any] = replies.answer.status | {"live": True}
         metrics_history = MetricsHistory.unpack(replies.answer.metrics_history)
         status["samples"]["unaccounted"] = metrics_history.current.unaccounted
-        self._last = compose(self.run, status, metrics_history, time.time())
+        exits = recorded_exits(self.run) if status["phase"] == "closed" else None
+        self._last = compose(self.run, status, metrics_history, time.time(), exits)
         return self._last
 
     def _ask(self) -> Replies:
@@ -97,10 +105,22 @@ class Watcher:
         deadline = time.monotonic() + (ELECTION_S if first else 0.0)
         while True:
             replies = ask(self.run, Ask(metrics_history=True), ASK_S if first else REPLY_S)
+            if not replies.alive and self._reopen():
+                continue
             settled = replies.answer.metrics_history if replies.answer else not replies.alive or replies.error
             if settled or time.monotonic() > deadline:
                 return replies
             time.sleep(0.1)
+
+    def _reopen(self) -> bool:
+        """Take up a new run.toml, if the keepers have gone by it. Each Slurm job moves them."""
+        with contextlib.suppress(HeadraceError):  # it may be in the middle of an edit
+            now = Run.open(self.run.directory)
+            moved = now.config.run.keepers != self.run.config.run.keepers
+            if moved or (now.link_key != self.run.link_key and ask(now, Ask(), REPLY_S).alive):
+                self.run = now
+                return True
+        return False
 
     def _has_news(self, pointer: CommitPointer | None) -> bool:
         """Whether the records could say more than what was last seen."""
@@ -118,7 +138,7 @@ class Watcher:
         return seen if closed else seen | {"verdict": out_of_touch(seen, replies, self.run)}
 
 
-def _compose_reading(run: Run, reading: Reading) -> Overview:
+def _compose_reading(run: Run, reading: Reading, exits: Exits | None) -> Overview:
     """The verdict is on the whole run, by the final totals. A folded ledger also knows what was used."""
     status, metrics_history, as_of, ledger = reading
     current, samples = metrics_history.current, dict(status["samples"])
@@ -129,13 +149,18 @@ def _compose_reading(run: Run, reading: Reading) -> Overview:
         metrics_history.coverage = Coverage()
         for put, used in ledger.each_puts_use():
             metrics_history.coverage.add(put.step, put.rank, put.count, used)
-    return compose(run, status, metrics_history, as_of)
+    return compose(run, status, metrics_history, as_of, exits)
 
 
-def compose(run: Run, status: dict[str, Any], metrics_history: MetricsHistory, as_of: float) -> Overview:
+def compose(
+    run: Run,
+    status: dict[str, Any],
+    metrics_history: MetricsHistory,
+    as_of: float,
+    exits: Exits | None = None,
+) -> Overview:
     current, live, closed = metrics_history.current, status["live"], status["phase"] == "closed"
     grid = panels.grid(current, finished=closed)
-    exits = recorded_exits(run) if closed else None
     situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits)
     rates = panels.rates(current.lately)
     if closed or not live:
@@ -146,7 +171,7 @@ def compose(run: Run, status: dict[str, Any], metrics_history: MetricsHistory, a
         "age_s": 0.0,
         "stale": not live and not closed,
         "verdict": judge(situation),
-        "succeeded": succeeded(situation) if closed else None,
+        "succeeded": succeeded(situation),
         "blocks": panels.blocks(metrics_history.blocks),
         "curves": panels.curves(metrics_history),
         "periods": panels.periods(metrics_history.periods.all, current.step_s),

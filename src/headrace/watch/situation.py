@@ -33,6 +33,11 @@ class Situation:
     def finished(self) -> bool:
         return bool(self.status["phase"] == "closed")
 
+    @property
+    def is_decided(self) -> bool:
+        """Whether the run has closed, and no launcher has an exit to wait for or means to open it again."""
+        return self.finished and (self.exits is None or self.exits.final)
+
     @cached_property
     def trainers(self) -> list[Cell]:
         return [cell for group in self.grid for cell in group if cell["state"] != "gone"]

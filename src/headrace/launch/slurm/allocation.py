@@ -140,6 +140,10 @@ class NodeRoles(Struct, frozen=True):
     def simulation(self, living: Collection[str]) -> list[str]:
         return [node for node in self.feeders if node in living][: self.simulating]
 
+    def count_processes(self, trainers_per_node: int) -> dict[str, int]:
+        roles = {"keeper": len(self.keepers), "stager": len(self.trainers), "feeder": len(self.feeders)}
+        return roles | {"trainer": len(self.trainers) * trainers_per_node}
+
     def room_for(
         self, ranks: int, ranks_per_node: int, living: Collection[str], busy: Mapping[str, int]
     ) -> list[str]:

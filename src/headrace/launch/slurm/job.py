@@ -4,7 +4,10 @@ Every start is the same, be it the first, a requeue or a new sbatch: move the ke
 resume. No promise depends on how the job before ended: a clean end only saves the work since the last commit.
 
 A run is closed for a pause just as it is for good, and a job can die in the middle of either. So one that
-means a pause leaves a mark, and the next, once it has seen that closing through, begins again.
+means a pause leaves a mark, and the next, once it has seen that closing through, begins again. So does a job
+that is newly submitted, whatever the closing was for. But `headrace stop` outranks a pause.
+
+policy.py says what the job does when processes fail.
 """
 
 import logging
@@ -24,6 +27,7 @@ from headrace.core.run import Run, check_settled
 from headrace.launch.children import hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
+from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory, free_keepers
 from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
@@ -31,11 +35,11 @@ from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
 from headrace.launch.supervisor import Supervisor
 from headrace.ledger.client import GIVE_UP_S
 from headrace.ledger.close_detector import phase_on_disk
-from headrace.ledger.exits import record_exits
+from headrace.ledger.exits import Exits, forget_stop, is_stop_asked, last_launch
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
 from headrace.transport.machine import RANKS_VARIABLE
-from headrace.watch.overview import overview
+from headrace.watch.overview import Watcher
 
 log = logging.getLogger(__name__)
 
@@ -47,8 +51,6 @@ RESTART_FILE, DRAINING, BUSY_TRAINERS, EVERYTHING = 0.4, 0.6, 0.8, 0.9
 ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
 LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
 ROLES_START_S = 120.0
-HANDOVER_S = 3.0  # for feeders to report the ranks' ends
-STOP_PATIENCE_S = 30.0
 PAUSE_FILE = "pausing"
 
 PATIENCE_S = 600.0  # with no keeper in charge, before the nodes are given back
@@ -134,21 +136,43 @@ def run_job(directory: Path, options: Options) -> None:
         exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = Supervisor()
         exits.callback(supervisor.close)
+        # Not by the count of requeues, since Slurm may requeue a job that has never run.
+        if not (earlier := last_launch(run)) or earlier.job != allocation.id:
+            forget_stop(run.directory)
+            if phase_on_disk(run) in (Phase.DRAINING, Phase.CLOSING):
+                (run.directory / PAUSE_FILE).touch()
         while True:
-            job = SlurmJob(Run.open(directory), options, allocation, supervisor, warnings)
+            launch = Launch(run := Run.open(directory), allocation.id)
+            exits.callback(launch.leave)
+            if launch.earlier_close and is_stop_asked(run.directory):
+                launch.leave()
+                log.info("The run was stopped while this job waited")
+                return _check_succeeded(run)
+            job = SlurmJob(run, launch, options, allocation, supervisor, warnings)
             try:
                 job.run_to_close()
             except Interrupted as why:
                 log.warning("%s", why)
                 job.commit_and_close()
                 if not job.is_over:
+                    job.finish(
+                        "" if allocation.requeues < options.requeues else "the job has no requeue left"
+                    )
                     return _requeue(allocation, options.requeues)
-            except HeadraceError:
+            except HeadraceError as error:
                 job.commit_and_close()
+                job.finish(str(error))
                 raise
+            job.finish()
             if job.is_over:
-                return job.check_succeeded()
-            log.info("That was the end of an earlier job's pause; going on")
+                return _check_succeeded(launch.run, launch.record.exits)
+            log.info("That was the end of an earlier job; going on")
+
+
+def _check_succeeded(run: Run, exits: Exits | None = None) -> None:
+    seen = Watcher(run).look(exits)
+    if not seen["succeeded"]:
+        raise HeadraceError(seen["verdict"]["sentence"])
 
 
 def _requeue(allocation: Allocation, most: int) -> None:
@@ -168,17 +192,25 @@ def _count_keepers(run: Run, allocation: Allocation) -> int:
 
 class SlurmJob:
     def __init__(
-        self, run: Run, options: Options, allocation: Allocation, supervisor: Supervisor, warnings: list[int]
+        self,
+        run: Run,
+        launch: Launch,
+        options: Options,
+        allocation: Allocation,
+        supervisor: Supervisor,
+        warnings: list[int],
     ) -> None:
         """Starts everything but the simulation. `warnings` grows when the time limit is near."""
         self._options, self._allocation, self._supervisor = options, allocation, supervisor
-        self._warnings = warnings
+        self._launch, self._warnings = launch, warnings
+        inherits_close = phase_on_disk(run) in (Phase.DRAINING, Phase.CLOSING)
         self._placement = placement = place(
             allocation.nodes, _count_keepers(run, allocation), options.trainer_nodes, options.spare_nodes
         )
         self._check_can_start(run)
         move_keepers(run, self._new_addresses(run), LOCKS_S)
-        self._run = run = Run.open(run.directory)
+        self._run = run = launch.run = Run.open(run.directory)
+        self._queue = MemberQueue(run, options.members) if options.members else None
         log.info(
             "After %d requeue(s), the keepers are at %s",
             allocation.requeues,
@@ -194,19 +226,22 @@ class SlurmJob:
         self._status: dict[str, Any] = {}
         self._ask_slurm_at = 0.0
         self._pause_mark = run.directory / PAUSE_FILE
-        self._failure = ""  # of a simulation that has been given up on
+        self._exits: dict[int | None, str] = {}  # by member: how its latest start failed, or nothing
+        if inherits_close and (earlier := launch.record.before) and earlier.simulation is not None:
+            self._exits[None] = earlier.simulation
+        self._dead_end = ""
         self._opened = self._finished = False  # the run has been seen running; the simulation has finished
 
     @property
     def is_over(self) -> bool:
         """Whether the run has closed for good, and not merely to be resumed by the next job."""
-        return self._closed and not self._pause_mark.exists()
+        return self._closed and (self._is_stopped or not self._pause_mark.exists())
 
     def run_to_close(self) -> None:
         """Run the simulation, and return once the run has closed."""
         self._await_roles()
-        if self._options.members:
-            self._run_members(MemberQueue(self._run, self._options.members))
+        if self._queue is not None:
+            self._run_members(self._queue)
         else:
             self._simulate()
         stop_at = time.monotonic() + HANDOVER_S
@@ -216,6 +251,9 @@ class SlurmJob:
                 ask(self._run, Stop(STOP_PATIENCE_S), 1.0)
                 stop_at = time.monotonic() + HANDOVER_S
             self._watch()
+        for simulation in self._simulations:
+            if simulation.code:
+                self._exits[simulation.member] = simulation.child.failure()
         self._report()
         end_steps(self._simulations)
         while self._nodes.code is None and not self._warnings:  # trainers may go on to evaluate
@@ -233,11 +271,23 @@ class SlurmJob:
         closing.close(self._run, self._nodes, self._options.drain_s)
         self._report()
 
-    def check_succeeded(self) -> None:
-        """For a run that is over. Raises if its simulation failed, or no gradient was applied."""
-        seen = overview(self._run.directory)
-        if not seen["succeeded"]:
-            raise HeadraceError(seen["verdict"]["sentence"])
+    def finish(self, gave_up: str = "") -> None:
+        """Record what this job saw, for the verdict."""
+        self._note_exits(self._nodes.trainer_failure())
+        members = self._queue.exited_well if self._queue is not None else ()
+        self._launch.finish(gave_up, paused=not gave_up and not self.is_over, members=members)
+
+    def _note_exits(self, training: str = "") -> None:
+        self._launch.note(next(filter(None, self._exits.values()), "") if self._exits else None, training)
+
+    @property
+    def _is_stopped(self) -> bool:
+        return is_stop_asked(self._run.directory)
+
+    @property
+    def _may_start(self) -> bool:
+        """Whether more of the simulation may be started now."""
+        return self._status.get("phase") == "running" and not (self._dead_end or self._is_stopped)
 
     @property
     def _closed(self) -> bool:
@@ -297,10 +347,11 @@ class SlurmJob:
                 if self._has_finished(ended):
                     return self._end_stream()
                 if self._is_given_up(ended):
-                    self._failure = ended.child.failure() or "its tasks did not all run"
                     raise HeadraceError(ended.complaint())
             self._heed_warning()
-            if not self._simulations and self._status.get("phase") == "running":
+            if not self._simulations and self._is_stopped:
+                return self._end_stream("The run has been stopped")
+            if not self._simulations and self._may_start:
                 self._start(self._placement.simulation(self._allocation.nodes), options.ranks_per_node)
             self._watch()
 
@@ -316,16 +367,15 @@ class SlurmJob:
                         queue.note_finished(ended.member)
                 elif self._is_given_up(ended):
                     log.error("%s", ended.complaint())
-                    self._failure = (
-                        ended.child.failure() or f"the tasks of {ended.child.name} did not all run"
-                    )
                     queue.note_failed()
                 else:
                     queue.put_back(ended.member)
             if not queue and not self._simulations:
                 return self._end_stream()
+            if not self._simulations and self._is_stopped:
+                return self._end_stream("The run has been stopped")
             self._heed_warning()
-            while queue and self._status.get("phase") == "running" and not self._warnings:
+            while queue and self._may_start and not self._warnings:
                 busy: Counter[str] = Counter()
                 for simulation in self._simulations:
                     busy.update(dict.fromkeys(simulation.nodes, simulation.ranks_per_node))
@@ -343,7 +393,7 @@ class SlurmJob:
         member: int | None = None,
         variables: dict[str, str] | None = None,
     ) -> None:
-        options = self._options
+        options, self._exits[member] = self._options, ""
         # Slurm would bind the members that share a node to the same cores.
         srun = ["--cpu-bind=none"] * (on_each < options.ranks_per_node) + options.srun
         self._simulations.append(
@@ -366,14 +416,16 @@ class SlurmJob:
         """Counts a failure, unless a node was lost, which is not the simulation's fault."""
         if set(ended.nodes) <= set(self._allocation.nodes):
             self._failures[ended.member] += 1
+            unrun = f"the tasks of {ended.child.name} did not all run"
+            self._exits[ended.member] = ended.child.failure() or unrun
             if self._failures[ended.member] > self._options.restarts:
                 return True
             what = "The simulation" if ended.member is None else f"Member {ended.member}"
             log.warning("%s did not finish: its srun exited with %d", what, ended.code)
         return False
 
-    def _end_stream(self) -> None:
-        log.info("The simulation has finished")
+    def _end_stream(self, why: str = "The simulation has finished") -> None:
+        log.info("%s", why)
         self._finished = True
         hold_stream(self._run.directory, False)
 
@@ -393,12 +445,10 @@ class SlurmJob:
         nodes.look()
         if status.get("error"):
             raise HeadraceError(status["error"])
-        if nodes.count_failed("trainer") == len(placement.trainers) * self._options.trainers_per_node:
-            raise HeadraceError("Every trainer keeps failing: fix what their logs say.")
-        if nodes.count_failed("stager") == len(placement.trainers):
-            raise HeadraceError("Every stager keeps failing: fix what their logs say.")
-        if 2 * nodes.count_failed("keeper") > len(placement.keepers):
-            raise HeadraceError("Most keepers keep failing: fix what their logs say.")
+        self._note_exits()
+        self._dead_end = dead_end(nodes.failed, placement.count_processes(self._options.trainers_per_node))
+        if self._launch.gives_up(self._dead_end, is_simulating=bool(self._simulations)):
+            raise HeadraceError(f"{self._dead_end}: fix what their logs say.")
         if nodes.code is not None and not self._closed:
             raise Interrupted(f"Headrace's step has ended early.\n{nodes.child.tail()}")
         feeders = len(set(placement.feeders).intersection(self._allocation.nodes))
@@ -416,8 +466,7 @@ class SlurmJob:
             raise Interrupted(shortage)
 
     def _report(self) -> None:
-        if self._finished or self._failure:
-            record_exits(self._run, simulation=self._failure)
+        self._note_exits()
         pointers = pointers_on_disk(self._run)
         version = max((pointer.commit.file.number for pointer in pointers if pointer.commit), default=None)
         saved = "no checkpoint" if version is None else f"version {version} committed"
@@ -449,8 +498,10 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                 raise HeadraceError("The run is not going on: submit this job again once it is.")
             if nodes:
                 nodes.look()
-                if nodes.count_failed("trainer") == len(allocation.nodes) * trainers_per_node:
-                    raise HeadraceError("Every trainer keeps failing: fix what their logs say.")
+                if why := dead_end(nodes.failed, nodes.spec.placement.count_processes(trainers_per_node)):
+                    raise HeadraceError(f"{why}: fix what their logs say.")
         if not nodes.spec.has_closed(Run.open(directory)):
             raise HeadraceError(f"Headrace's step has ended early.\n{nodes.child.tail()}")
+        if failure := nodes.trainer_failure():
+            raise HeadraceError(f"The run has closed, but {failure}: see its log.")
     log.info("The run has closed")

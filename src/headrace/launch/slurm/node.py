@@ -1,7 +1,7 @@
 """Supervises Headrace's processes on one node of a Slurm job, and restarts them as `headrace run` would.
 
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
-for each process that it has given up on.
+for each process that keeps failing, and at the end for each trainer whose last exit was a failure.
 """
 
 import os
@@ -16,6 +16,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef
 from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
+from headrace.launch.policy import phase_since
 from headrace.launch.reaper import reap
 from headrace.launch.slurm.allocation import Allocation, NodeRoles
 from headrace.launch.supervisor import Child, Supervisor
@@ -24,7 +25,7 @@ from headrace.ledger.close_detector import last_close
 SILENCE_S = 3.0
 TURN_S = 2.0
 
-SPEC_FILE, FAILED = "brief.json", ".failed"
+SPEC_FILE, FAILED, EXITED = "brief.json", ".failed", ".exited"
 TICK_S = 0.2
 LOOKS_PER_S = 100  # at the shared file system, by all nodes together
 
@@ -103,19 +104,23 @@ def run_node(directory: Path) -> None:
         time.sleep(1)
     if spec.has_closed(run):
         return
-    children, supervisor = _children(run, spec, _this_node()), Supervisor()
+    children = _children(run, spec, _this_node())
+    supervisor = Supervisor(lambda: phase_since(run, spec.earlier_close))
     turn, nodes = int(os.environ["SLURM_PROCID"]), int(os.environ["SLURM_NTASKS"])
     watchdog = JobWatchdog(
         directory / SPEC_FILE, _this_node(), spec.script_node, spec.may_requeue, turn, nodes
     )
-    look_at, noted = time.monotonic(), set[str]()
+    look_at, noted = time.monotonic(), dict[str, bool]()
     try:
         supervisor.add(*children)
         while not any(child.is_role and child.code == 0 for child in children):
+            if supervisor.failure:
+                raise HeadraceError(supervisor.failure)
             for child in children:
-                if child.done and child.code and child.name not in noted:
-                    noted.add(child.name)
-                    _leave_note(directory, child)
+                if (failing := child.keeps_failing) != noted.get(child.name):
+                    with suppress(OSError):  # the file system may be away for a while
+                        _leave_note(directory / f"{child.name}{FAILED}", child.complaint() if failing else "")
+                        noted[child.name] = failing
             if time.monotonic() > look_at:
                 look_at = time.monotonic() + max(1.0, nodes / LOOKS_PER_S)
                 watchdog.look()
@@ -124,7 +129,10 @@ def run_node(directory: Path) -> None:
                 if spec.has_closed(run):  # a role that was restarting just then never hears of it
                     break
             time.sleep(TICK_S)
-        reap(supervisor, run.directory)
+        reap(supervisor, run)
+        for child in children:
+            if not child.is_role and (how := child.failure()):
+                _leave_note(directory / f"{child.name}{EXITED}", f"{how}\n{child.tail()}")
     finally:
         supervisor.close()
 
@@ -133,10 +141,13 @@ def _this_node() -> str:
     return os.environ["SLURMD_NODENAME"]
 
 
-def _leave_note(directory: Path, child: Child) -> None:
-    draft = directory / f"{child.name}.draft"
-    draft.write_text(child.complaint())
-    draft.replace(directory / f"{child.name}{FAILED}")
+def _leave_note(path: Path, text: str) -> None:
+    """With no text, take it back."""
+    if text:
+        (draft := path.with_suffix(".draft")).write_text(text)
+        draft.replace(path)
+    else:
+        path.unlink(missing_ok=True)
 
 
 def _children(run: Run, spec: NodeSpec, node: str) -> list[Child]:

@@ -19,8 +19,9 @@ import msgspec
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
+from headrace.launch.policy import gist
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import FAILED, SPEC_FILE, NodeSpec
+from headrace.launch.slurm.node import EXITED, FAILED, SPEC_FILE, NodeSpec
 from headrace.launch.supervisor import Child, Supervisor
 
 log = logging.getLogger(__name__)
@@ -119,7 +120,7 @@ def end_steps(steps: Sequence[JobStep], timeout_s: float = END_S) -> None:
 class Nodes(JobStep):
     def __init__(self, supervisor: Supervisor, allocation: Allocation, run: Run, spec: NodeSpec) -> None:
         self.spec = spec
-        self.failed: dict[str, str] = {}  # why, for each process that its node has given up on
+        self.failed: dict[str, str] = {}  # why, for each process that keeps failing
         self._directory = run.directory / "jobs" / f"{allocation.id}.{allocation.requeues}"
         shutil.rmtree(self._directory, ignore_errors=True)
         self._directory.mkdir(parents=True)
@@ -134,13 +135,25 @@ class Nodes(JobStep):
         """Read the nodes' notes. Call it often: it also shows them that the batch script is alive."""
         with suppress(OSError):
             (self._directory / SPEC_FILE).touch()
-        for note in self._directory.glob(f"*{FAILED}"):
-            if note.stem not in self.failed:
-                self.failed[note.stem] = note.read_text()
-                log.error("%s", self.failed[note.stem])
+        with suppress(OSError):
+            before, self.failed = self.failed, self._notes(FAILED)
+            for name in self.failed.keys() - before.keys():
+                log.error("%s", self.failed[name])
 
-    def count_failed(self, role: str) -> int:
-        return sum(name.startswith(role) for name in self.failed)
+    def trainer_failure(self) -> str:
+        """How a trainer failed for good, if one has. Ask when the step has ended."""
+        notes = self._notes(FAILED) | self._notes(EXITED)  # its node may have gone before the end
+        text = next((text for name, text in notes.items() if name.startswith("trainer")), "")
+        if text:
+            log.error("%s", text)
+        return gist(text)
+
+    def _notes(self, suffix: str) -> dict[str, str]:
+        notes = {}
+        for note in sorted(self._directory.glob(f"*{suffix}")):
+            with suppress(FileNotFoundError):  # it has just been taken back
+                notes[note.stem] = note.read_text()
+        return notes
 
 
 class Simulation(JobStep):

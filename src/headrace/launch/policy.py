@@ -1,0 +1,155 @@
+"""What a launcher does when its processes fail, and what it reports. `headrace run` and Slurm both follow it.
+
+1. A process that fails is started again (supervisor.py). One that keeps failing stops no other.
+2. A run is at a *dead end* when it can train no more: all its trainers, stagers or feeders keep failing, or
+   most of its keepers. No more of the simulation is started then, but what is running is left to finish,
+   since its results are the user's whatever becomes of the model.
+3. The launcher gives up when that has ended. Only a launch that has never trained gives up at once.
+4. It commits before it gives up.
+
+The launcher only reports what it saw. Whether that is a success is decided in watch/diagnosis.py.
+"""
+
+import contextlib
+import logging
+import time
+from collections.abc import Collection, Mapping
+
+from headrace.core.errors import HeadraceError
+from headrace.core.messages import Stop
+from headrace.core.records import FileRef, Phase, TrainOn
+from headrace.core.run import Run
+from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
+from headrace.ledger.close_detector import last_close, latest_pointer
+from headrace.ledger.exits import Exits, ExitsWriter
+from headrace.ledger.keepers import ask
+from headrace.ledger.ledger import Ledger
+from headrace.ledger.members import lives_since
+from headrace.ledger.source import Source
+from headrace.protocol.log_state import FinalAttendance
+
+log = logging.getLogger(__name__)
+
+HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
+STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
+ABANDON_S = 2.0  # how long a run with nothing to commit may take to close
+
+
+def dead_end(failing: Collection[str], counts: Mapping[str, int]) -> str:
+    """Why the run can train no more, if so. `failing` names processes, and `counts` has each role's."""
+    for role, count in counts.items():
+        failed = sum(name.startswith(role) for name in failing)
+        if role == "keeper" and 2 * failed > count:
+            return "Most keepers keep failing"
+        if failed >= count > 0:
+            return f"Every {role} keeps failing"
+    return ""
+
+
+def gist(complaint: str) -> str:
+    """What went wrong, without the advice and the log that follow it."""
+    return complaint.partition("\n")[0].partition(": ")[0]
+
+
+def phase_since(run: Run, earlier_close: FileRef | None) -> Phase | None:
+    """The phase on disk, but None while that is the close that a launch is about to undo."""
+    pointer = latest_pointer(run)
+    if pointer is None or (pointer.phase is Phase.CLOSED and pointer.segment == earlier_close):
+        return None
+    return pointer.phase
+
+
+class Launch:
+    """One start of a run by a launcher. Make it before the keepers start, `finish` it, and `leave`."""
+
+    def __init__(self, run: Run, job: str = "") -> None:
+        self.run, pointer = run, latest_pointer(run)
+        self.earlier_close = last_close(run)
+        self._after_version = pointer.decision.version if pointer and pointer.decision else 0
+        self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
+        self._has_trained, self._told_of = False, ""
+        self.record = ExitsWriter(run, Exits(job=job, earlier_close=self.earlier_close))
+        if pointer and pointer.phase is Phase.RUNNING:  # a crash leaves no mark in the ledger to count from
+            offered = 0
+            with contextlib.suppress(HeadraceError, OSError):
+                offered = status_of(run)["samples"]["offered"]
+            self.record.note(resumed_at=(self._after_version, offered))
+
+    @property
+    def phase(self) -> Phase | None:
+        return phase_since(self.run, self.earlier_close)
+
+    def has_trained(self) -> bool:
+        """Whether this launch has made an update. Ask often, since a restore hides those before it."""
+        if not self._has_trained and (pointer := latest_pointer(self.run)) and pointer.decision:
+            updated = pointer.decision.version if pointer.decision.restores is None else 0
+            committed = pointer.commit.file.number if pointer.commit else 0
+            self._has_trained = max(updated, committed) > self._after_version
+        return self._has_trained
+
+    def gives_up(self, dead_end: str, is_simulating: bool) -> bool:
+        goes_on = self.has_trained() and is_simulating
+        if dead_end and goes_on and dead_end != self._told_of:
+            log.error("%s. The simulation is left to finish; `headrace stop` ends it sooner.", dead_end)
+        self._told_of = dead_end
+        return bool(dead_end) and not goes_on
+
+    def commit_and_close(self, has_state: bool) -> None:
+        """Without draining. If that cannot be done, the run is left as after a crash, and can be resumed.
+
+        `has_state` says whether a trainer may hold training that is not committed, and so is waited for.
+        """
+        stop = Stop(STOP_PATIENCE_S, drain=False) if has_state else Stop(0.0, False, 0.0, TrainOn(0.0, 0))
+        give_up_at = time.monotonic() + (GIVE_UP_S if has_state else ABANDON_S)
+        while self.phase is not Phase.CLOSED and time.monotonic() < give_up_at:
+            # The request is repeated, because a new leader has not heard it.
+            answer = ask(self.run, stop, REPLY_S if has_state else ABANDON_S / 4).answer
+            if has_state and answer and not answer.status.get("error"):
+                give_up_at = time.monotonic() + GIVE_UP_S
+            time.sleep(0.1)
+
+    def note(self, simulation: str | None, training: str) -> None:
+        """The failures so far. `simulation` is None if this launch has started none."""
+        close = last_close(self.run) if self.phase is Phase.CLOSED else None
+        self.record.note(close=close, simulation=simulation, training=training)
+
+    def finish(self, gave_up: str = "", paused: bool = False, members: Collection[int] = ()) -> None:
+        """Every exit has been noted. `members` are those of an ensemble that exited with 0."""
+        if (exits := self.record.exits).final or self._withdraws():
+            return
+        if exits.close and exits.simulation == "" and not paused:
+            self.record.note(simulation=self._failure_in_ledger(members))
+        self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
+
+    def leave(self) -> None:
+        """The launcher is exiting, whether or not it has finished."""
+        if not self.record.exits.final:
+            self._withdraws()
+        self.record.release()
+
+    def _withdraws(self) -> bool:
+        """A launch that never opened the run leaves the verdict on the one before as it was."""
+        if unopened := self.earlier_close is not None and self.phase is None:
+            self.record.withdraw()
+        return unopened
+
+    def _failure_in_ledger(self, members: Collection[int]) -> str:
+        """A rank can abort its Producer and yet exit with 0, as under the ADIOS2 plugin.
+
+        A member has also failed if a rank left its Producer open. The ledger is read only if one of
+        the two has happened.
+        """
+        pointer = latest_pointer(self.run)
+        if not (pointer and pointer.attendance and FinalAttendance.unpack(pointer.attendance).any_failed):
+            return ""
+        try:
+            summary = Source.with_records(self.run).follow(Ledger.of).summary
+        except HeadraceError as error:
+            return f"a rank ended without closing its Producer, and the ledger cannot say how ({error})"
+        settings = self.run.config.simulation
+        for rank, life in sorted(lives_since(summary, lambda rank: self._after_segment).items()):
+            member = settings.member_of(rank) if settings.ranks_per_member else None
+            if life.closed == "aborted" or (life.closed == "died" and member in members):
+                who = f"rank {rank}" if member is None else f"rank {rank}, of member {member},"
+                return f"{who} {'aborted' if life.closed == 'aborted' else 'did not close'} its Producer"
+        return ""
