@@ -379,3 +379,41 @@ def test_a_copys_script_trains_the_copy_and_leaves_the_original_alone(site, tmp_
     )
     assert state == "COMPLETED", said
     assert list(copy.glob("keeper-0/checkpoint/*")) and not list(user.directory.glob("keeper-*"))
+
+
+def test_a_new_job_goes_on_after_a_cancelled_drain_and_a_stop_in_the_queue_is_for_good(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    endless = shlex.join(simulation(close="", then="time.sleep(300)"))
+    slow = shlex.join(training(batch=1, step="time.sleep(0.5), trainer.step(loss)"))
+    programs = "--simulation", endless, "--training", slow, "--drain-s=0"
+    job = user.submit(1, *programs)
+    until(lambda: user.status()["committed"] > 0)
+    site.run(*HEADRACE, "stop", user.directory, "--no-wait")
+    site.run("scancel", job)
+    until(lambda: user.job(job)["JobState"] == "CANCELLED")
+    assert user.status()["phase"] == "draining"
+
+    job = user.submit(1, *programs)
+    until(lambda: "Starting the simulation" in user.output(job) or user.job(job)["JobState"] == "COMPLETED")
+    assert user.job(job)["JobState"] == "RUNNING", user.output(job)
+    committed = user.status()["committed"]
+    until(lambda: user.status()["committed"] > committed)
+    site.run("scontrol", "update", "NodeName=node1", "State=DRAIN", "Reason=test")
+    user.warn(job)
+    until(lambda: user.job(job)["JobState"] == "PENDING")
+    assert user.status()["verdict"]["code"] == "paused"
+    site.run(*HEADRACE, "stop", user.directory)
+    site.run("scontrol", "update", "NodeName=node1", "State=RESUME")
+    state, said = user.await_end(job)
+    assert state == "COMPLETED" and said.count("Starting the simulation") == 1, said
+    assert user.status()["succeeded"]
+
+
+def test_a_trainer_that_fails_after_its_loop_fails_the_job(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    *python, loop = training()
+    programs = "--simulation", shlex.join(simulation()), "--training", shlex.join([*python, f"{loop}1 / 0"])
+    state, said = user.await_end(user.submit(1, *programs))
+    assert state == "FAILED" and "ZeroDivisionError" in said
+    assert user.status()["verdict"]["code"] == "trainer_failed"

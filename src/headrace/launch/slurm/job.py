@@ -65,6 +65,7 @@ class Closing:
 
     def __init__(self, seconds_left: float) -> None:
         self._began_at, self._span_s = time.monotonic(), min(seconds_left, LONGEST_S)
+        self._whole_s = seconds_left  # only the job's own limit may cut the wait for the commit short
 
     def end_simulations(self, simulations: list[Simulation], warning: signal.Signals | None) -> None:
         if warning:
@@ -80,16 +81,19 @@ class Closing:
         drain_until = heard_at + min(drain_s, self._left_s(DRAINING))
         drain = drain_until > heard_at
         while not nodes.spec.has_closed(run):
-            if not self._left_s(EVERYTHING) or time.monotonic() > heard_at + GIVE_UP_S:
+            if self._is_past(EVERYTHING) or time.monotonic() > heard_at + GIVE_UP_S:
                 return
             # The request is repeated, because a new leader has not heard it.
-            patience_s = self._span_s if self._left_s(BUSY_TRAINERS) else 0.0
+            patience_s = 0.0 if self._is_past(BUSY_TRAINERS) else self._span_s
             answer = ask(run, Stop(patience_s, drain), 1.0).answer
             if answer and not answer.status.get("error"):
                 heard_at = time.monotonic()
                 drain = drain and heard_at < drain_until and bool(answer.status["trainers"])
             time.sleep(TICK_S)
         nodes.wait(min(self._left_s(EVERYTHING), EXIT_S))
+
+    def _is_past(self, share: float) -> bool:
+        return time.monotonic() >= self._began_at + share * self._whole_s
 
     def _left_s(self, share: float) -> float:
         return max(0.0, self._began_at + share * self._span_s - time.monotonic())
