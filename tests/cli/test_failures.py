@@ -159,7 +159,8 @@ def test_updates_count_only_while_one_of_them_survives(checkpoint, updated):
 
 
 def test_a_watcher_follows_keepers_that_have_moved_and_a_launcher_keeps_to_its_settings(tmp_path):
-    create_run(directory := tmp_path / "run", {"run": {"keepers": ["127.0.0.1:1"]}})
+    (directory := tmp_path / "run").mkdir()
+    create_run(directory, {"run": {"keepers": ["127.0.0.1:1"]}})
     watcher, toml = Watcher(Run.open(directory)), directory / "run.toml"
     assert not watcher.look()["live"]
     programs = {"simulation": simulation(then=awaiting(tmp_path / "go")), "training": training()}
