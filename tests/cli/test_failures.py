@@ -185,12 +185,12 @@ def test_a_stop_as_a_closed_run_is_being_resumed_stops_that_launch(tmp_path):
             run.wait(60)
 
     with headrace.LocalRun(directory := tmp_path / "run", stagers=0, feeders=0) as first:
-        headrace.stop(directory)
+        headrace.stop(directory, 0)
         first.wait(PATIENCE_S)
     with ThreadPoolExecutor() as pool:
         launched = pool.submit(resume)
         until((directory / "simulating").exists)
-        stopped = pool.submit(headrace.stop, directory)
+        stopped = pool.submit(headrace.stop, directory, 0)
         until(lambda: stopped.done() or (directory / "stop-asked").exists())
         (tmp_path / "go").touch()
         stopped.result()
