@@ -203,17 +203,21 @@ class LocalRun:
 
         Nothing is drained. If the run does not close in time it is left as after a crash, and can be resumed.
         """
+
+        def trained() -> bool:
+            return self._launch.has_trained() or has_trained()
+
         # A trainer or a member that fails while another does not has a trouble of its own.
         trainers = self._all("trainer")
-        child = shared_mistake([[trainer] for trainer in trainers], has_trained)
+        child = shared_mistake([[trainer] for trainer in trainers], trained)
         if child is None and not (self._queue is not None and self._queue.has_succeeded):
-            child = shared_mistake(self._first_simulations, has_trained)
+            child = shared_mistake(self._first_simulations, trained)
         if child is None or child.first_failure is None:
             return None
         if self._launch.phase in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
             return None
         self._supervisor.stop_restarting()
-        if not (has_state := has_trained() and trainers != [child]):
+        if not (has_state := trained() and trainers != [child]):
             for program in trainers:
                 if program.starts > 1:  # it would only fail again
                     self._supervisor.end(program)

@@ -67,13 +67,7 @@ def stop(
     heard_at = began_at = time.monotonic()
     while True:
         if is_being_reopened(run):  # so the close on disk is not this launch's
-            if time.monotonic() - heard_at > REOPEN_S:
-                raise HeadraceError(f"A launcher is about to open {run.directory} again: end that launcher.")
-            time.sleep(POLL_S)
-            run = _with_moved_keepers(run)
-            if not is_being_reopened(run):
-                heard_at = time.monotonic()
-            continue
+            run, heard_at = _await_reopening(run), time.monotonic()
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
@@ -102,10 +96,17 @@ def stop(
         time.sleep(POLL_S)
 
 
-def _with_moved_keepers(run: Run) -> Run:
-    """A Slurm job moves them as it begins."""
-    now = Run.open(run.directory)
-    return now if now.config.run.keepers != run.config.run.keepers else run
+def _await_reopening(run: Run) -> Run:
+    """Returns the run as it is then, since a Slurm job moves the keepers as it begins."""
+    give_up_at = time.monotonic() + REOPEN_S
+    while is_being_reopened(run):
+        replies = ask(run := Run.open(run.directory), Ask(), REPLY_S)
+        if error := replies.answer.status.get("error") if replies.answer else replies.error:
+            raise HeadraceError(error)
+        if time.monotonic() > give_up_at:
+            raise HeadraceError(f"A launcher is about to open {run.directory} again: end that launcher.")
+        time.sleep(POLL_S)
+    return Run.open(run.directory)
 
 
 def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn | None:

@@ -140,8 +140,8 @@ def run_job(directory: Path, options: Options) -> None:
         exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = Supervisor()
         exits.callback(supervisor.close)
-        # Not by the count of requeues, since Slurm may requeue a job that has never run.
-        if not (earlier := last_launch(run)) or earlier.job != allocation.id:
+        earlier = last_launch(run)  # Slurm may requeue a job that has never run, and that is a new one too
+        if not (allocation.requeues and earlier and earlier.job == allocation.id):
             forget_stop(run.directory)
             if phase_on_disk(run) in (Phase.DRAINING, Phase.CLOSING):
                 (run.directory / PAUSE_FILE).touch()
