@@ -34,6 +34,12 @@ def check_ensemble(run: Run, members: int, ranks_per_member: int) -> None:
         )
 
 
+def _read_as_crashed(source: Source) -> Ledger:
+    """A launch goes on from the latest checkpoint, also if the old keepers' addresses are only silent."""
+    source.crashed = True
+    return Ledger.of(source)
+
+
 class MemberQueue:
     def __init__(self, run: Run, members: int) -> None:
         """Make it before the launch's first update. It reads the ledger, if an earlier launch left notes."""
@@ -86,8 +92,7 @@ class MemberQueue:
         if not noted:
             return set()
         try:
-            # As after a crash, since training goes on from the latest checkpoint.
-            ledger = Source.with_records(run).follow(lambda source: Ledger.of(source, crashed=True))
+            ledger = Source.with_records(run).follow(_read_as_crashed)
             finished = complete_members(run.config, ledger.summary, ledger.judged(), noted)
         except HeadraceError as error:
             log.warning("Every member is run again, as the ledger cannot say which have finished. %s", error)
