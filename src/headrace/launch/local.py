@@ -183,11 +183,12 @@ class LocalRun:
         return {name: c.code for name, c in self._supervisor.children.items() if c.code is not None}
 
     def failures(self) -> dict[str, str]:
-        """How each rank or trainer failed, if its latest exit was a failure.
+        """How each rank or trainer failed, if its latest exit was a failure, and each keeper with gaps.
 
         A trainer that was killed from outside is left out: the run is made to go on without it.
         """
-        return {c.name: how for c in self._all("rank") + self._all("trainer") if (how := c.failure())}
+        judged = self._all("rank") + self._all("trainer") + [c for c in self._all("keeper") if c.finished]
+        return {child.name: how for child in judged if (how := child.failure())}
 
     @property
     def exits(self) -> Exits:
@@ -416,7 +417,7 @@ class LocalRun:
         return [child for name, child in self._supervisor.children.items() if name.startswith(role)]
 
     def _keeper_finished(self) -> bool:
-        return any(keeper.code == 0 for keeper in self._all("keeper"))
+        return any(keeper.finished for keeper in self._all("keeper"))
 
     def _dead_end(self) -> str:
         counts = {role: len(self._all(role)) for role in ("keeper", "stager", "feeder", "trainer")}
@@ -432,7 +433,8 @@ class LocalRun:
         with self._recording:
             self._note_exits()
             members = self._queue.exited_well if self._queue is not None else ()
-            self._launch.finish(self._gave_up, members=members)
+            gaps = next((how for name, how in self.failures().items() if name.startswith("keeper")), "")
+            self._launch.finish(self._gave_up or gaps, members=members)
 
     def _give_up(self, why: str) -> None:
         culprits = [child for child in self._supervisor.failing() if child.name.partition("-")[0] in why]
@@ -451,7 +453,7 @@ class LocalRun:
         if self._keeper_finished():
             self._supervisor.stop_restarting()
         while not self._gave_up and not self._leaving.is_set():
-            if all(child.done for child in self._all("rank") + self._all("trainer")):
+            if all(child.done for child in self._all("rank") + self._all("trainer") + self._all("keeper")):
                 return self._finish()  # for those who watch, as `wait` may be called much later
             with self._recording:
                 self._note_exits()

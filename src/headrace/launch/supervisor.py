@@ -21,6 +21,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
+from headrace.core.errors import INCOMPLETE
 from headrace.core.records import Phase
 from headrace.launch import parent_death
 
@@ -82,6 +83,11 @@ class Child:
     def tail(self, lines: int = 15) -> str:
         return "\n".join(_last_bytes(self.log, 4096).decode(errors="replace").splitlines()[-lines:])
 
+    @property
+    def finished(self) -> bool:
+        """It exited because its work was over. A keeper's is once the run has closed, whatever it lacks."""
+        return self.code == 0 or (self.is_role and self.code == INCOMPLETE)
+
     def failure(self) -> str:
         """How it last exited by itself, if that was a failure.
 
@@ -97,7 +103,7 @@ class Child:
     @property
     def keeps_failing(self) -> bool:
         is_back = self.process is not None and time.monotonic() > self.started_at + ROLE_SETTLED_S
-        return self.strikes >= STRIKES and bool(self.failed_with) and not is_back
+        return self.strikes >= STRIKES and not self.finished and not is_back
 
     def complaint(self) -> str:
         if self.start_error:
@@ -245,7 +251,7 @@ class Supervisor:
         # Kills count only in the drain, which would otherwise never end if one sample takes all the memory.
         excused = was_killed(child.code) and (child.is_role or self._phase() is not Phase.DRAINING)
         self._note_strikes(child, 0 if excused or lived_s > settled_s else child.strikes + 1)
-        child.done |= child.code == 0
+        child.done |= child.finished
 
     def _note_strikes(self, child: Child, strikes: int, first_pause_s: float = 0.1) -> None:
         child.strikes = strikes

@@ -277,9 +277,10 @@ class SlurmJob:
 
     def finish(self, gave_up: str = "") -> None:
         """Record what this job saw, for the verdict."""
-        self._note_exits(self._nodes.trainer_failure())
+        self._note_exits(self._nodes.failure("trainer"))
         members = self._queue.exited_well if self._queue is not None else ()
-        self._launch.finish(gave_up, paused=not gave_up and not self.is_over, members=members)
+        paused = not gave_up and not self.is_over
+        self._launch.finish(gave_up or ("" if paused else self._nodes.failure("keeper")), paused, members)
 
     def _note_exits(self, training: str = "") -> None:
         self._launch.note(next(filter(None, self._exits.values()), "") if self._exits else None, training)
@@ -506,6 +507,6 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
                     raise HeadraceError(f"{why}: fix what their logs say.")
         if not nodes.spec.has_closed(Run.open(directory)):
             raise HeadraceError(f"Headrace's step has ended early.\n{nodes.child.tail()}")
-        if failure := nodes.trainer_failure():
+        if failure := nodes.failure("trainer"):
             raise HeadraceError(f"The run has closed, but {failure}: see its log.")
     log.info("The run has closed")

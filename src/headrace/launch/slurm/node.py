@@ -1,7 +1,7 @@
 """Supervises Headrace's processes on one node of a Slurm job, and restarts them as `headrace run` would.
 
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
-for each process that keeps failing, and at the end for each trainer whose last exit was a failure.
+for each process that keeps failing, and at the end for each whose last exit fails the run.
 """
 
 import os
@@ -113,7 +113,7 @@ def run_node(directory: Path) -> None:
     look_at, noted = time.monotonic(), dict[str, bool]()
     try:
         supervisor.add(*children)
-        while not any(child.is_role and child.code == 0 for child in children):
+        while not any(child.is_role and child.finished for child in children):
             if supervisor.failure:
                 raise HeadraceError(supervisor.failure)
             for child in children:
@@ -131,7 +131,7 @@ def run_node(directory: Path) -> None:
             time.sleep(TICK_S)
         reap(supervisor, run)
         for child in children:
-            if not child.is_role and (how := child.failure()):
+            if (child.finished or not child.is_role) and (how := child.failure()):
                 _leave_note(directory / f"{child.name}{EXITED}", f"{how}\n{child.tail()}")
     finally:
         supervisor.close()

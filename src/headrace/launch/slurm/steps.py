@@ -141,10 +141,11 @@ class Nodes(JobStep):
             for name in self.failed.keys() - before.keys():
                 log.error("%s", self.failed[name])
 
-    def trainer_failure(self) -> str:
-        """How a trainer failed for good, if one has. Ask when the step has ended."""
-        notes = self._notes(FAILED) | self._notes(EXITED)  # its node may have gone before the end
-        text = next((text for name, text in notes.items() if name.startswith("trainer")), "")
+    def failure(self, role: str) -> str:
+        """How a trainer, or a keeper, ended in failure, if one has. Ask when the step has ended."""
+        # A trainer that keeps failing is given up, and its node may have gone before the end.
+        notes = (self._notes(FAILED) if role == "trainer" else {}) | self._notes(EXITED)
+        text = next((text for name, text in notes.items() if name.startswith(role)), "")
         if text:
             log.error("%s", text)
         return gist(text)
