@@ -11,7 +11,7 @@ Nor was `link_lost` ever counted, and a feeder's heir counted again what it inhe
 An heir sends corrections for the puts that it inherits. The ring says which event batch counted a put, since only the leader knows whether that was filed. A block says which batch offers it, for a feeder that dies with no heir.
 
 **What is left.** Counts cannot place a sample if neither its offer nor its arrival was filed, as when a feeder and a stager lose power together. The live `lost` is then too low by at most the number of such samples, which lie in an open range: 4 of the simulator's first 100 seeds.
-If an heir dies too before its first batch is filed, a put can be counted twice. In neither case does a sample stay in flight.
+The ring names two of the batches that counted a put, so if three feeders in a row die with it unconfirmed, it can be counted twice. In neither case does a sample stay in flight.
 
 **Cost.** The protocol is now version 3: `Hello`, `Block` and `EventBatch` have new fields, with defaults, so older ledgers are read. An event batch grows by about 30 bytes for each link in use, and so do the log state's figures in etcd, before compression.
 The books of a broken link are kept for 2,000 segments.

@@ -39,8 +39,8 @@ OFFER = batch(FEEDER, offered=10, holding=10)
 RECOUNT = batch(
     HEIR,
     corrections=(
-        Correction(FEEDER, 0, {"holding": 4}),
-        Correction(FEEDER, 1, {"offered": -10, "holding": -10}),
+        Correction(FEEDER, {"holding": 4}),
+        Correction(FEEDER, {"offered": -10, "holding": -10}, ((FEEDER, 1),)),
     ),
     offered=10,
     holding=6,
@@ -66,6 +66,15 @@ def test_losses_are_counted_once(case):
     for order in permutations(entries):
         samples = after(order).figures()["samples"]
         assert (samples["dropped"], samples["in_flight"]) == (dropped, in_flight), order
+
+
+@pytest.mark.parametrize("filed", [[], [OFFER], [RECOUNT], [OFFER, RECOUNT]])
+def test_a_put_is_counted_once_by_three_feeders_in_turn(filed):
+    undone = Correction(FEEDER, {"offered": -10, "holding": -10}, ((FEEDER, 1), (HEIR, 1)))
+    third = batch(4, corrections=(Correction(HEIR, {"holding": 4}), undone), offered=10, holding=6)
+    for order in permutations([*filed, third, Lost(FEEDER), Lost(HEIR)]):
+        samples = after([Joined(4, "feeder", "a"), *order]).figures()["samples"]
+        assert (samples["offered"], samples["dropped"]) == (10, {"lost": 4}), order
 
 
 def test_a_feeder_that_was_only_silent_has_lost_nothing():

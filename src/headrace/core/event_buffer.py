@@ -28,6 +28,7 @@ BATCH_OVERHEAD_BYTES = 512
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
+Batches = tuple[tuple[int, int], ...]  # each a writer and a number
 
 
 class EventBuffer:
@@ -41,7 +42,7 @@ class EventBuffer:
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
-        self._corrections: defaultdict[tuple[int, int], Counter[str]] = defaultdict(Counter)
+        self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[EventBatch] = deque()
         self._waiting_bytes = 0
         self._sent = 0
@@ -76,9 +77,9 @@ class EventBuffer:
         self._handoff(sender, self.writer, link, offered_in).received += samples
         self.counts["holding"] += samples
 
-    def correct(self, feeder: int, batch: int, counts: dict[str, int]) -> None:
+    def correct(self, feeder: int, counts: dict[str, int], once_filed: Batches = ()) -> None:
         """See Correction."""
-        self._corrections[feeder, batch].update(counts)
+        self._corrections[feeder, once_filed].update(counts)
 
     def note_put(self, rank: int, step: int, offered: int, kept: int, blocked_ms: float) -> None:
         """For the metrics, which do not tell a step's kinds apart. Call it beside the put's rows."""
@@ -156,7 +157,10 @@ class EventBuffer:
             failed_ranks=tuple(sorted(failed)),
             trainers=tuple(trainers.items()),
             handoffs=tuple(self._handoffs.values()),
-            corrections=tuple(Correction(*key, dict(counts)) for key, counts in self._corrections.items()),
+            corrections=tuple(
+                Correction(feeder, dict(counts), filed)
+                for (feeder, filed), counts in self._corrections.items()
+            ),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES

@@ -211,8 +211,9 @@ class Correction(Struct, array_like=True):
     """Counts to add in the name of a dead feeder, whose heir has taken over some of its puts."""
 
     feeder: int
-    batch: Natural  # they apply only once this event batch of that feeder is filed
     counts: dict[Name, Tally]
+    # Feeders and their event batches. If there are any, the counts apply once, as soon as one is filed.
+    once_filed: tuple[tuple[int, Natural], ...] = ()
 
 
 class EventBatch(Record, tag="Page"):  # the tag is its name on disk

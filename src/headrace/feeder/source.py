@@ -230,7 +230,7 @@ class RingSource:
         # What has been sent is in the dead feeder's books, and the rest in ours.
         unbooked = 0 if reader.is_recorded(place) or not chunks else chunks[-1][1].hi
         if self._predecessor and unbooked != here:
-            event_buffer.correct(self._predecessor, 0, {"holding": unbooked - here})
+            event_buffer.correct(self._predecessor, {"holding": unbooked - here})
 
         def on_gone(all_taken: bool) -> None:
             self._held_puts -= 1
@@ -264,8 +264,9 @@ class RingSource:
         if not reader.is_recorded(place):
             event_buffer.counts.update(counts)
             event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms)
-            if earlier := reader.counted_in(place):  # only the leader knows whether that batch was filed
-                event_buffer.correct(*earlier, {key: -n for key, n in (counts | {"holding": intact}).items()})
+            if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
+                undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
+                event_buffer.correct(earlier[0][0], undone, earlier)
             reader.mark_counted_in(place, event_buffer.writer, event_buffer.open_batch)
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
 

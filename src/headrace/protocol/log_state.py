@@ -9,6 +9,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Mapping
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from msgspec import Struct, field, msgpack
@@ -278,12 +279,13 @@ class LogState(Struct):
         self._book(account, batch.counts)
         for handoff in batch.handoffs:
             self._enter_handoff(handoff)
-        waiting, account.corrections = account.corrections, []
-        for correction in batch.corrections:
-            (dead := self._account(correction.feeder)).has_heir = True
-            self._count_strays(dead)
         self._count_strays(account)
-        for correction in (*waiting, *batch.corrections):
+        for correction in [each for each in account.corrections if self._is_due(each)]:
+            for feeder in {feeder for feeder, _ in correction.once_filed}:
+                with suppress(ValueError):  # that account has been forgotten
+                    self._account(feeder).corrections.remove(correction)
+            self._book(self._account(correction.feeder), correction.counts)
+        for correction in batch.corrections:
             self._enter_correction(correction)
         self.attendance.enter(batch)
         self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
@@ -346,11 +348,17 @@ class LogState(Struct):
 
     def _enter_correction(self, correction: Correction) -> None:
         """A dead feeder's last event batch may come after its heir's first, or never."""
-        account = self._account(correction.feeder)
-        if account.last_batch >= correction.batch:
-            self._book(account, correction.counts)
-        else:
-            account.corrections.append(correction)
+        waits_for = {feeder for feeder, _ in correction.once_filed}
+        for dead in map(self._account, (correction.feeder, *waits_for)):
+            dead.has_heir = True
+            self._count_strays(dead)
+        if not waits_for or self._is_due(correction):
+            return self._book(self.accounts[correction.feeder], correction.counts)
+        for feeder in waits_for:
+            self.accounts[feeder].corrections.append(correction)
+
+    def _is_due(self, correction: Correction) -> bool:
+        return any(self._account(feeder).last_batch >= batch for feeder, batch in correction.once_filed)
 
     def _enter_score(self, score: Evaluated) -> None:
         restored_at, checkpoint = self.restore

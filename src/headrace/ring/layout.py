@@ -31,6 +31,8 @@ RECORDED, STAGED, SETTLED = range(18, 21)
 # and its marks on a chunk, which start at 0.
 SENT, SENDER, FREED = range(21, 24)
 SLOT_WORDS = 24
+# Until a put is recorded, idle words name the feeders and batches that counted it: negated, as no serial is.
+COUNTED_IN = (STAGED, RECORDED), (SENDER, SENT)
 
 NO_SLOT = NO_STEP = STREAM_ENDED = -1
 MAX_RELAYED = 1 << 48  # of a stream's id, and of its steps' numbers

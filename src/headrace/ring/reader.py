@@ -162,18 +162,21 @@ class RingReader:
     def is_recorded(self, place: Place) -> bool:
         return self._ring.get(place.slot, ring.RECORDED) == place.serial
 
-    def counted_in(self, place: Place) -> tuple[int, int] | None:
-        """The feeder and event batch that counted a put, if the put is not yet known to be recorded."""
-        feeder, batch = -self._ring.get(place.slot, ring.STAGED), -self._ring.get(place.slot, ring.RECORDED)
-        return (feeder, batch) if min(feeder, batch) > 0 and max(feeder, batch) <= 1 << 62 else None
+    def counted_in(self, place: Place) -> tuple[tuple[int, int], ...]:
+        """The first and the latest feeder that counted a put not yet recorded, each with its event batch."""
+        marks = []
+        for words in ring.COUNTED_IN:
+            feeder, batch = (-self._ring.get(place.slot, word) for word in words)
+            if not (0 < feeder <= 1 << 62 and 0 < batch <= 1 << 62):
+                break
+            marks.append((feeder, batch))
+        return tuple(marks)
 
     def mark_counted_in(self, place: Place, feeder: int, batch: int) -> None:
-        """In the words of two later marks, and negated, so that neither can equal a serial."""
-        self._ring.set(
-            place.slot, ring.RECORDED, 0
-        )  # so that dying here pairs no feeder with another's batch
-        self._ring.set(place.slot, ring.STAGED, -feeder)
-        self._ring.set(place.slot, ring.RECORDED, -batch)
+        first, latest = ring.COUNTED_IN
+        self._ring.set(place.slot, latest[1], 0)  # so that dying here pairs no feeder with another's batch
+        for word, value in zip(latest if self.counted_in(place) else first, (feeder, batch), strict=True):
+            self._ring.set(place.slot, word, -value)
 
     def mark_recorded(self, place: Place) -> None:
         self._ring.set(place.slot, ring.RECORDED, place.serial)
