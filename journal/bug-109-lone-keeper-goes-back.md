@@ -11,4 +11,4 @@ or leads it from an earlier pointer. It stops with an error. The way on from old
 
 **Cost.** One more small synced write a second, off the keeper's loop. A backup from the last second before a crash, with no commit since, can pass. So can one of the whole run directory.
 
-**Test.** `test_a_lone_keeper_goes_on_neither_from_nothing_nor_from_a_backup`, in `tests/system/test_identity.py`. `tests/observer/test_planted.py` used this bug to plant a lost commit, and now deletes the note as well. `tests/system/test_separate_machines.py` expects the new file.
+**Test.** `test_a_lone_keeper_goes_on_neither_from_nothing_nor_from_a_backup`, in `tests/system/test_identity.py`. `tests/observer/test_planted.py` and one test in `tests/system/test_damage.py` went on from an old copy of a lone keeper, and now delete the note as well. `tests/system/test_separate_machines.py` expects the new file.

@@ -60,6 +60,7 @@ def test_a_keeper_exits_once_another_directory_is_moved_to_its_path_and_says_if_
         until(lambda: "keeper-0" in run.exit_codes())
     assert before == {path.relative_to(own): path.read_bytes() for path in own.rglob("*") if path.is_file()}
 
+    (rig.directory / "reached-0.json").unlink()  # or the keeper would refuse to go back to that copy
     (own / "checkpoint" / file.name).write_bytes(b"rot")
     with headrace.LocalRun(rig.directory, feeders=0, stagers=0) as run:
         until(lambda: run.status().get("phase") == "running")
