@@ -342,7 +342,10 @@ class SlurmJob:
             if self._status.get("trainers") and self._status["feeders"] >= self._placement.simulating:
                 return
         if not self._status and not self._warnings and not self._closed:
-            raise HeadraceError(f"No keeper has taken charge: see {self._run.directory}/logs/keeper-0.log.")
+            waiting = ask(self._run, Ask(), 1.0).waiting
+            raise HeadraceError(
+                f"No keeper has taken charge: see {self._run.directory}/logs/keeper-0.log. {waiting}".rstrip()
+            )
 
     def _simulate(self) -> None:
         """Run the simulation, with restarts, until it has finished or the run has been stopped."""
