@@ -58,7 +58,7 @@ def _follows(revision: int, replaced: int | None) -> bool:
     return not replaced or revision == replaced + 1
 
 
-class Reading(NamedTuple):
+class SoundAnswer(NamedTuple):
     """One member's answer, which matches its checksums."""
 
     contents: Contents  # without the seal
@@ -69,11 +69,11 @@ class Reading(NamedTuple):
         return self.vouched and self.serial >= least_serial
 
 
-def _check(stored: Contents, all_keys: bool = True) -> Reading | None:
+def _check(stored: Contents, all_keys: bool = True) -> SoundAnswer | None:
     """None if it is damaged."""
     revision, keys = stored
     if POINTER_KEY not in keys:
-        return None if keys else Reading(stored, 0, vouched=True)
+        return None if keys else SoundAnswer(stored, 0, vouched=True)
     try:
         encoded, replaced = unseal(keys[POINTER_KEY])
         pointer = msgpack.decode(encoded, type=CommitPointer)
@@ -82,7 +82,7 @@ def _check(stored: Contents, all_keys: bool = True) -> Reading | None:
     if all_keys and replaced is not None and pointer.others != checksum_of_others(keys):
         return None
     vouched = replaced is not None and _follows(revision, replaced)
-    return Reading((revision, keys | {POINTER_KEY: encoded}), pointer.serial, vouched)
+    return SoundAnswer((revision, keys | {POINTER_KEY: encoded}), pointer.serial, vouched)
 
 
 class CheckedStore:
@@ -148,7 +148,7 @@ class CheckedStore:
         It ends as soon as the answers so far settle that, so a paused member costs nothing.
         """
         count, ended = self._members.count, False
-        silent, damaged, sound = set[int](), set[int](), dict[int, Reading]()
+        silent, damaged, sound = set[int](), set[int](), dict[int, SoundAnswer]()
 
         def answered(member: int, stored: Contents | None) -> None:
             nonlocal ended
@@ -182,7 +182,7 @@ class CheckedStore:
     def _check_own(self) -> None:
         """The pointer that we knew before asking was in etcd by then, so no sound member has an older one."""
         least_serial, own = self._peers.pointer.serial, self._peers.index
-        others: list[Reading | None] = []
+        others: list[SoundAnswer | None] = []
 
         def own_answered(stored: Contents | None) -> None:
             reading = stored and _check(stored)
