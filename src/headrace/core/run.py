@@ -51,7 +51,8 @@ class Run:
         return Run(path, parse_config(text, str(path / "run.toml")), _read_secret(path / "secret"))
 
     def key(self, purpose: str) -> bytes:
-        """A key of its own for each use of the secret."""
+        """A key of its own for each use of the secret, and for each run that shares it."""
+        purpose = f"run/{self.config.run.id}/{purpose}" if self.config.run.id else purpose
         return hmac.digest(self.secret, purpose.encode(), "sha256")
 
     @property
@@ -142,7 +143,7 @@ def _read_secret(path: Path) -> bytes:
 SETTLED_FILE = "settled.json"
 
 
-class FixedSettings(msgspec.Struct):
+class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     seed: int
     held_out_share: float
     held_out_steps: int = 1
@@ -168,14 +169,12 @@ def check_settled(run: Run) -> None:
 def settle(run: Run, index: int) -> None:
     """The caller holds that keeper's lock."""
     check_settled(run)
-    if _read(run, index) is None:  # one that is torn or damaged counts as none
+    if _read(run, index) is None:
         path = run.keeper_directory(index) / SETTLED_FILE
-        with (
-            contextlib.suppress(OSError),
-            path.open("wb", buffering=0) as note,
-        ):  # a full disk stops no keeper
-            note.write(seal_json(msgspec.json.encode(_of(run))))
-            os.fsync(note)
+        # A keeper whose disk is full must still start.
+        with contextlib.suppress(OSError), path.open("wb", buffering=0) as file:
+            file.write(seal_json(msgspec.json.encode(_of(run))))
+            os.fsync(file)
 
 
 def _of(run: Run) -> FixedSettings:
@@ -192,12 +191,13 @@ def _ensemble(config: Config) -> str:
 
 
 def _read(run: Run, index: int) -> FixedSettings | None:
+    """None if it is missing or damaged. Its keeper then writes it again."""
     try:
         content = (run.keeper_directory(index) / SETTLED_FILE).read_bytes()
-        # Runs from before there were checksums have none.
-        return msgspec.json.decode(
-            unseal_json(content) if b"checksum" in content else content, type=FixedSettings
-        )
+        # An older run's note has no checksum. In a damaged one, the checksum stays as an unknown field.
+        with contextlib.suppress(ValueError):
+            content = unseal_json(content)
+        return msgspec.json.decode(content, type=FixedSettings)
     except (OSError, ValueError, msgspec.MsgspecError):
         return None
 
