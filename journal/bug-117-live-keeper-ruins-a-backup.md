@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_directory_that_is_moved_to_a_keepers_path_is_left_alone` in `tests/etcd/test_disk.py`, and the last test in `tests/system/test_damage.py`.
+**Test.** `test_a_directory_that_is_moved_to_a_keepers_path_is_left_alone` in `tests/etcd/test_disk.py`, and `test_a_keeper_exits_once_another_directory_is_moved_to_its_path` in `tests/system/test_damage.py`.

@@ -47,8 +47,8 @@ def test_a_damaged_etcd_member_is_replaced_and_if_all_are_damaged_the_run_stops(
     assert b"books/idr" not in (rig.directory / "keeper-2/etcd/member/snap/db").read_bytes()
 
 
-def test_a_keeper_exits_once_another_directory_is_moved_to_its_path_and_says_if_its_copy_has_gaps(rig):
-    file = close_a_run(rig, keepers=1).commit.file
+def test_a_keeper_exits_once_another_directory_is_moved_to_its_path(rig):
+    close_a_run(rig, keepers=1)
     own, good = rig.directory / "keeper-0", rig.directory.with_name("good")
     shutil.copytree(own, good)
     with rig.launch() as run:
@@ -60,6 +60,9 @@ def test_a_keeper_exits_once_another_directory_is_moved_to_its_path_and_says_if_
         until(lambda: "keeper-0" in run.exit_codes())
     assert before == {path.relative_to(own): path.read_bytes() for path in own.rglob("*") if path.is_file()}
 
+
+def test_a_keeper_whose_copy_has_gaps_says_so_as_it_exits_and_keeps_the_damaged_file(rig):
+    file, own = close_a_run(rig, keepers=1).commit.file, rig.directory / "keeper-0"
     (own / "checkpoint" / file.name).write_bytes(b"rot")
     with headrace.LocalRun(rig.directory, feeders=0, stagers=0) as run:
         until(lambda: run.status().get("phase") == "running")
