@@ -12,6 +12,7 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
+from headrace.core.chunks import WHOLE
 from headrace.core.records import Commit, Decision, FileRef
 from headrace.ledger.ledger import parts_of
 from headrace.trainer.replica import TorchReplica
@@ -161,3 +162,19 @@ def test_checking_a_sound_hook_changes_nothing_and_one_that_only_reads_is_called
     for replica in (checked, plain):
         update(replica, 1, 2)
     assert checked.digest() == plain.digest() and len(calls) == 2
+
+
+def test_a_forward_pass_on_another_thread_does_not_get_into_a_save():
+    def pass_once(*_):
+        if passes:
+            model.steps = model.steps + passes.pop()
+
+    model, make = hooked()
+    replica, passes = make(), []
+    model.register_state_dict_pre_hook(pass_once)
+    expected, room = replica.save(), np.empty(1 << 20, np.uint8)
+    passes += [1, 1]  # while its entries are checked, and while they are read
+    saving = replica.begin_save(WHOLE, room)
+    saving.start()
+    assert saving.wait() is not None and not passes
+    assert room[: saving.nbytes].tobytes() == expected

@@ -290,7 +290,7 @@ class TorchReplica:
 
     def begin_save(self, share: Share, room: Bytes) -> ShareCopy:
         self._check_entries()
-        return ShareCopy(snapshot.image(self._state()), share, room)
+        return ShareCopy(snapshot.image(self._state(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
         self._load(data)
@@ -352,13 +352,16 @@ class TorchReplica:
                 "choose by that."
             )
 
-    def _state(self) -> dict[str, Any]:
-        """Of the version, even between a forward pass and its step, which it leaves undisturbed."""
+    def _state(self, reads: int = 1) -> dict[str, Any]:
+        """Of the version, even between a forward pass and its step, which it leaves undisturbed.
+
+        A trainer may be closed while another thread is in that pass, so a save reads again if it got between.
+        """
         passing = {module: module.get_extra_state() for module in self._extras}
         passing = {module: copy.deepcopy(extra) for module, extra in passing.items()}
-        for _ in range(MOST_READS):  # a trainer may be closed while another thread is in a forward pass
+        for left in reversed(range(reads)):
             model, is_undisturbed = self._read_entries()
-            if is_undisturbed:
+            if not left or is_undisturbed():
                 break
         for module, extra in passing.items():
             module.set_extra_state(extra)
@@ -370,7 +373,7 @@ class TorchReplica:
             **self._optimizing_state(),
         }
 
-    def _read_entries(self) -> tuple[dict[str, Any], bool]:
+    def _read_entries(self) -> tuple[dict[str, Any], Callable[[], bool]]:
         for module, extra in self._extras.items():
             module.set_extra_state(copy.deepcopy(extra))
         homes = [(buffer.current, buffer) for buffer, _ in self._buffers]
@@ -379,9 +382,13 @@ class TorchReplica:
             name: settled.get(id(value), value) if isinstance(value, Tensor) else copy.deepcopy(value)
             for name, value in self._model.state_dict(keep_vars=True).items()
         }
-        extras = [module.get_extra_state() for module in self._extras]
-        same_extras = snapshot.digest(extras) == snapshot.digest([*self._extras.values()])
-        return model, same_extras and all(buffer.current is current for current, buffer in homes)
+
+        def is_undisturbed() -> bool:
+            extras = [module.get_extra_state() for module in self._extras]
+            same_extras = snapshot.digest(extras) == snapshot.digest([*self._extras.values()])
+            return same_extras and all(buffer.current is current for current, buffer in homes)
+
+        return model, is_undisturbed
 
     def _optimizing_state(self) -> dict[str, Any]:
         optimizer = dict(self._optimizer.state_dict())
