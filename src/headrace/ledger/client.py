@@ -9,6 +9,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import CommitPointer, Phase, TrainOn
 from headrace.core.run import Run
+from headrace.ledger.exits import ask_launchers_to_stop, is_being_reopened
 from headrace.ledger.keepers import ask
 from headrace.ledger.reading import read_records
 from headrace.ledger.source import Source, pointers_on_disk
@@ -16,6 +17,7 @@ from headrace.ledger.source import Source, pointers_on_disk
 REPLY_S = 1.0
 POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
+REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
 
 
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
@@ -24,11 +26,15 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
     A run that has not started yet reads as one with no records. With `exact`, the whole ledger of a run that
     is down is read, however large it is.
     """
-    run = Run.open(run_dir)
+    return status_of(Run.open(run_dir), exact)
+
+
+def status_of(run: Run, exact: bool = False) -> dict[str, Any]:
     replies = ask(run, Ask(), REPLY_S)
     if replies.answer:
         return {**replies.answer.status, "live": True}
-    return read_records(run, Source(run, replies), exact).status | {"error": replies.error or None}
+    held_up = {"error": replies.error or None} | ({"waiting": replies.waiting} if replies.waiting else {})
+    return read_records(run, Source(run, replies), exact).status | held_up
 
 
 def stop(
@@ -39,7 +45,7 @@ def stop(
     train_on_s: float | None = None,
     train_on_versions: int | None = None,
 ) -> None:
-    """Drain the stream, commit a checkpoint and close the run.
+    """Drain the stream, commit a checkpoint and close the run. It stays closed until it is launched anew.
 
     Args:
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
@@ -56,15 +62,18 @@ def stop(
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
+    ask_launchers_to_stop(run)
     heard: CommitPointer | None = None
     told_in_term: int | None = None
     heard_at = began_at = time.monotonic()
     while True:
+        if is_being_reopened(run):  # so the close on disk is not this launch's
+            run, heard_at = _await_reopening(run), time.monotonic()
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
         request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on)
-        answer, alive, error, _, refusal = ask(run, request if tell else Ask(), REPLY_S)
+        answer, alive, error, _, refusal, waiting = ask(run, request if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.pointer, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
@@ -82,10 +91,24 @@ def stop(
             raise HeadraceError(f"{refusal}.")
         elif time.monotonic() - heard_at > GIVE_UP_S:
             raise HeadraceError(
-                f"No keeper of {run.directory} is in charge and the run has not closed: "
+                waiting
+                or f"No keeper of {run.directory} is in charge and the run has not closed: "
                 "start its keepers, then stop it again."
             )
         time.sleep(POLL_S)
+
+
+def _await_reopening(run: Run) -> Run:
+    """Returns the run as it is then, since a Slurm job moves the keepers as it begins."""
+    give_up_at = time.monotonic() + REOPEN_S
+    while is_being_reopened(run):
+        replies = ask(run := Run.open(run.directory), Ask(), REPLY_S)
+        if error := replies.answer.status.get("error") if replies.answer else replies.error:
+            raise HeadraceError(error)
+        if time.monotonic() > give_up_at:
+            raise HeadraceError(f"A launcher is about to open {run.directory} again: end that launcher.")
+        time.sleep(POLL_S)
+    return Run.open(run.directory)
 
 
 def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn | None:

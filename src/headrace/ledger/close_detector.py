@@ -12,33 +12,35 @@ from collections.abc import Callable
 
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Host
+from headrace.core.messages import Ask
 from headrace.core.records import CommitPointer, FileRef, Phase
 from headrace.core.run import Run
+from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
 
 log = logging.getLogger(__name__)
 
-LOOK_EVERY_S = 1.0
+LOOK_EVERY_S, REPLY_S = 1.0, 0.5
 FIRST_COMPLAINT, LOOKS_BETWEEN_COMPLAINTS = 5, 60
 
 
 def last_close(run: Run) -> FileRef | None:
     """The ledger's final segment, if the disks here say that the run is closed. Each close has its own."""
-    pointer = _latest_pointer(run)
+    pointer = latest_pointer(run)
     return pointer.segment if pointer and pointer.phase is Phase.CLOSED else None
 
 
 def phase_on_disk(run: Run) -> Phase | None:
-    pointer = _latest_pointer(run)
+    pointer = latest_pointer(run)
     return pointer.phase if pointer else None
 
 
 def committed_on_disk(run: Run) -> int:
-    pointer = _latest_pointer(run)
+    pointer = latest_pointer(run)
     return pointer.commit.file.number if pointer and pointer.commit else -1
 
 
-def _latest_pointer(run: Run) -> CommitPointer | None:
+def latest_pointer(run: Run) -> CommitPointer | None:
     with contextlib.suppress(HeadraceError):
         return max(pointers_on_disk(run), key=lambda pointer: pointer.serial, default=None)
     return None
@@ -57,7 +59,8 @@ class CloseDetector:
     def missed_the_end(self) -> bool:
         """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard."""
         close = last_close(self._run)
-        if close not in (None, self._earlier_close):
+        # A keeper that still answers may only be catching up with an old close, on its way to a resume.
+        if close not in (None, self._earlier_close) and not ask(self._run, Ask(), REPLY_S).alive:
             log.warning("The run closed while this process was out of touch")
             return True
         self._looks += 1
