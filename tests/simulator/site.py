@@ -143,7 +143,8 @@ class Site:
     def _stager(self, process: Process) -> Stager:
         memory, anywhere = Memory(), f"{process.machine}:0"
         process.on_exit.append(memory.abandon)
-        stager = Stager(process, memory, self._config, partial(self._end, process))
+        count = partial(self._count_trainers, process.machine)
+        stager = Stager(process, memory, self._config, partial(self._end, process), count_trainers=count)
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data
@@ -151,6 +152,10 @@ class Site:
         rack = f"rack-{int(process.machine.removeprefix('node-')) % racks}" if racks else ""
         stager.start(process.machine, listen(stager, 512), listen(stager, 24), rack)
         return stager
+
+    def _count_trainers(self, machine: str) -> int:
+        here = [post.program for post in self.of("trainer") if post.machine == machine and post.alive]
+        return sum(loop.has_attached and not loop.driver.dismissed for loop in here)
 
     def _feeder(self, process: Process) -> Feeder:
         feeder = Feeder(process, self._config, process.machine, partial(self._end, process))

@@ -41,6 +41,7 @@ class TrainingLoop(Receiver):
             self.id, name, self.replica, process.now, self._copy, self._on_version, evaluator, self._poll
         )
         self._link: Link | None = None
+        self.has_attached = False  # and so holds a seat: see transport/presence.py
         self._inbox: deque[tuple[Message, Bytes] | None] = deque()
         self._waiting: Callable[[], bool] | None = None  # tried after each message, until it gets on
         self._read_up = False  # whether all that has come is read before each try
@@ -109,7 +110,7 @@ class TrainingLoop(Receiver):
         if self._link is not None:
             return
         if found := self._find_stager():
-            self._link = self._process.dial(found[0], self)
+            self._link, self.has_attached = self._process.dial(found[0], self), True
             self.driver.connected(self._link.send, found[1], pins=False)
         else:
             self._wake(self._process.now() + RECONNECT_S)

@@ -283,8 +283,13 @@ def trace(
 def stop(
     run_dir: RunDir,
     patience_s: Annotated[
-        float, Option(min=0, help="Drain for at most this long. What is left is reported as dropped.")
-    ] = 30,
+        float | None,
+        Option(
+            min=0,
+            help="Drain for at most this long, then drop what is left and undo what only a busy trainer "
+            "holds. Without it, drain for 30 s and wait for such a trainer.",
+        ),
+    ] = None,
     wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
     train_on_s: Annotated[
         float | None, Option(min=0, max=1e9, help="After the drain, train on the reservoirs for this long.")

@@ -103,6 +103,8 @@ class TrainingSettings(Section, frozen=True):
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = 32.0  # for each fresh sample; stager/batching.py
     train_on_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     train_on_versions: Count = 0
+    wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/absences.py
+    wait_for_node_s: Positive = 60.0  # whose trainers may be alive, though no stager answers for it
 
     def __post_init__(self) -> None:
         if (self.train_on_s or self.train_on_versions) and not self.replay_share:

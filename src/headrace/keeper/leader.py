@@ -156,7 +156,9 @@ class Leader:
         self._checkpoints = CheckpointSchedule(
             commit_log, membership, rounds, config, peers.copies, host.random, now
         )
-        self._shutdown = Shutdown(commit_log, membership, rounds, config, now.awake)
+        self._shutdown = Shutdown(
+            commit_log, membership, rounds, self._checkpoints.absences, config, now.awake
+        )
 
         self._recorder = Recorder(host.now, lambda: commit_log.version)
         self._tracer = Tracer(host, rounds, self._recorder)
@@ -278,7 +280,7 @@ class Leader:
                 ruined=self._repair.ruined,
                 frozen=shutdown.frozen,
                 final=shutdown.needs_final_commit,
-                patient=not shutdown.is_out_of_patience(now),
+                past_deadline=shutdown.may_undo(now),
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
@@ -412,6 +414,7 @@ class Leader:
         error = self._checkpoints.error or self._checkpoints.ruin
         status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
         status |= {"etcd_leader": self._store.leader, "error": error or None}
+        status["waiting_for"] = self._checkpoints.waiting_for or None
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

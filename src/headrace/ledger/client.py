@@ -2,8 +2,11 @@
 
 import operator
 import os
+import threading
 import time
+from collections.abc import Callable
 from typing import Any
+from weakref import WeakMethod
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask, Stop
@@ -16,6 +19,15 @@ from headrace.ledger.source import Source, pointers_on_disk
 REPLY_S = 1.0
 POLL_S = 0.1
 GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
+DRAIN_S = 30.0  # unless the user says otherwise
+
+# The `close` of each trainer whose loop has been entered: the thread that did so, and its run's secret.
+_loops: dict[WeakMethod[Callable[[], None]], tuple[int, bytes]] = {}
+
+
+def close_before_stop(run: Run, close: Callable[[], None]) -> None:
+    """A trainer gives its state only inside its own calls, which it cannot make while its thread waits."""
+    _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.secret
 
 
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
@@ -33,7 +45,7 @@ def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False
 
 def stop(
     run_dir: str | os.PathLike[str] | None = None,
-    patience_s: float = 30,
+    patience_s: float | None = None,
     wait: bool = True,
     *,
     train_on_s: float | None = None,
@@ -41,10 +53,15 @@ def stop(
 ) -> None:
     """Drain the stream, commit a checkpoint and close the run.
 
+    If it waits, it first closes any `Trainer` of this run whose loop is on the calling thread, which commits
+    the version that it holds.
+
     Args:
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
         patience_s: Training ends this long after the call at the latest, and what is left is dropped as
-            `run_ended`. The last commit and the close come after that.
+            `run_ended`. The last commit and the close come after that. It is also the deadline for a trainer
+            that is busy elsewhere: what only that one holds is then undone. Without it, training ends after
+            30 s, and the last commit waits for such a trainer.
         wait: If false, return as soon as the keepers have agreed to stop.
         train_on_s: After the drain, train on replayed samples for this long; `patience_s` then bounds only
             the drain. Without this or the next, the run trains on as its settings say, but within
@@ -52,10 +69,14 @@ def stop(
             once it has drained.
         train_on_versions: The same, for this many versions.
     """
+    keeps_training, patience_s = patience_s is None, DRAIN_S if patience_s is None else patience_s
     if not patience_s >= 0:
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
+    for loop, owner in list(_loops.items()) if wait else ():
+        if owner == (threading.get_ident(), run.secret) and (close := loop()):
+            close()
     heard: CommitPointer | None = None
     told_in_term: int | None = None
     heard_at = began_at = time.monotonic()
@@ -63,7 +84,7 @@ def stop(
         # A keeper that has taken over does not know the patience, and may not know of the stop.
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
-        request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on)
+        request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on, keeps_training=keeps_training)
         answer, alive, error, _, refusal = ask(run, request if tell else Ask(), REPLY_S)
         if answer:
             heard, heard_at = answer.pointer, time.monotonic()

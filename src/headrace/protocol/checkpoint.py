@@ -88,6 +88,7 @@ class Checkpoint:
         self.phase, self.donors = CheckpointPhase.ASKING, donors
         self.snapshot: Snapshot | None = None  # the first description, which the others must match
         self._copies, self._deadline = copies, answer_by
+        self.saving_s, self._asked_at = 0.0, now  # what the donors took to describe their shares
         self._described: set[int] = set()
         self._lost: set[int] = set()
         self._heard_at = dict.fromkeys(donors, now)
@@ -119,6 +120,7 @@ class Checkpoint:
         self._described.add(donor)
         if len(self._described) < len(self.donors):
             return []
+        self.saving_s = now - self._asked_at
         self.phase, self._deadline = CheckpointPhase.STORING, now + transfer_time_s(first.file.nbytes)
         return self._collect(now)
 

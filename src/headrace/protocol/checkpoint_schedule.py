@@ -5,8 +5,9 @@ version. The first commit is version 0.
 
 The run is restored when no replica is left, or none can be trusted. A restore is never begun while a commit
 is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
-overtake the other (C4, C5). If trainers are left that can no longer be brought up to date, what they hold is
-committed first, so that the restore undoes only the versions that they lack.
+overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
+that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
+the versions that they lack (I20).
 
 A resumed run may take other hyperparameters, but only at a version that is a commit's state.
 """
@@ -22,7 +23,8 @@ from headrace.core.config import Config
 from headrace.core.files import transfer_time_s
 from headrace.core.layout import Member, ModelSpec
 from headrace.core.messages import Snapshot, Status
-from headrace.core.records import Commit, Decision, FileRef, Version
+from headrace.core.records import Commit, Decision, FileRef, Phase, Version
+from headrace.protocol.absences import Absences, describe
 from headrace.protocol.checkpoint import (
     Checkpoint,
     CheckpointEvent,
@@ -39,7 +41,8 @@ from headrace.protocol.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.membership import Membership, SetModel
 
-FIRST_TIMEOUT_S, LONGEST_TIMEOUT_S = 1.0, 600.0
+FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
+SHORT_OF_VOTES_S = 2.0  # before that is worth telling
 RETRY_S = 0.2
 NO_STATE_ANYWHERE_S = 1.0
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
@@ -71,7 +74,7 @@ class Outlook:
     ruined: FileRef | None  # a checkpoint of which no keeper has a good copy
     frozen: bool  # no further update will be made
     final: bool  # the run closes once the current version is saved or, failing that, undone
-    patient: bool  # and meanwhile may wait for a trainer that is only busy, as nobody is kept from training
+    past_deadline: bool  # the user has said not to wait any longer for a trainer that is busy
 
 
 @dataclass(slots=True)
@@ -106,6 +109,7 @@ class AskDonors:
     machine: Checkpoint
     donors: list[Member]
     version: int
+    state: int  # see WantSnapshot
 
 
 @dataclass(slots=True)
@@ -161,7 +165,10 @@ class CheckpointSchedule:
         self._config, self._copies, self._random = config, copies, random
         self.error = ""  # with which trainers are dismissed
         self.ruin = ""  # outlasts those trainers, for people to see; one that has the state may still come
+        self.absences = Absences(commit_log, membership, config, now.awake)
+        self.waiting_for = ""  # replicas, in words for people
         self._retry_at = 0.0  # for a commit or a restore
+        self._is_unconfirmed = False  # a minority holds the current version, and the deadline has passed
         # Commits.
         self._attempt: _CommitAttempt | None = None
         self._entered = commit_log.pointer.commit  # the latest, which may not be in the commit pointer yet
@@ -169,6 +176,7 @@ class CheckpointSchedule:
         age_s = max(0.0, now.wall - self._entered.time) if self._entered else 0.0
         self._due_at = now.monotonic + config.training.checkpoint_every_s - age_s
         self._timeout_s = FIRST_TIMEOUT_S
+        self._overdue = -1  # the version of a save that was given up on, and will do if it still comes
         self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
         self._suspects: list[int] = []  # the donors that the last failure was put down to
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
@@ -176,9 +184,7 @@ class CheckpointSchedule:
         self.restore_phase = RestorePhase.NONE
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
-        self._salvaged_at = (
-            -1
-        )  # a version. Each gets one try, or a trainer that never answers would stop the run.
+        self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
         self._split_commit, self._splits, self._refuse_until = -1, 0, float("-inf")
         self._first_split_at = 0.0  # since that commit
 
@@ -216,7 +222,7 @@ class CheckpointSchedule:
             case ConsiderCommit(outlook):
                 return self._consider_commit(outlook, now)
             case ConsiderRestore(outlook):
-                return self._consider_restore(outlook, now)
+                return self._consider_restore(outlook, now) + self._note_wait(outlook, now)
             case CheckpointRead(found):
                 return self._on_read(found, now)
             case Restored():
@@ -227,7 +233,7 @@ class CheckpointSchedule:
 
     def _donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
-        if self._rounds.disputed:
+        if self._rounds.disputed or self._is_unconfirmed:
             return []
         return [s for s in statuses if s.replicas or (self._commit_log.pointer.decision is None and s.model)]
 
@@ -239,10 +245,14 @@ class CheckpointSchedule:
 
     def _consider_commit(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         pointer, statuses, final = self._commit_log.pointer, outlook.statuses, outlook.final
+        short_s = self._rounds.unconfirmed_s(now.awake)
+        self._is_unconfirmed = outlook.past_deadline and short_s > self._config.run.lost_after_s
         donors = self._donors(statuses)
-        awaited = final and outlook.patient and any(status.trainers > status.active for status in statuses)
-        if donors or awaited or not (final or any(status.active or status.model for status in statuses)):
-            self._replica_seen_at = now.awake
+        is_needed = final or any(status.active or status.model for status in statuses)
+        is_ending = self._commit_log.log_state.phase is Phase.DRAINING
+        self.absences.survey(statuses, bool(donors), is_needed or is_ending, outlook.past_deadline, now.awake)
+        if donors or not is_needed:
+            self._replica_seen_at, self._salvaged = now.awake, set()
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
         committed = pointer.commit.file.number if pointer.commit else -1
         due = final or self._is_ruined(outlook) or now.monotonic >= self._due_at
@@ -285,13 +295,17 @@ class CheckpointSchedule:
         chosen = self._random.sample(donors, 1 if version < 0 else shares)  # before version 0, states differ
         # All must save the same version. Asked for the next, each does so just after its update.
         version += len(chosen) > 1 and self._is_moving(donors, outlook, now)
+        # A trainer moves on as soon as it has saved, so a slow one would never have the latest version ready.
+        if len(chosen) == 1 and self._newest_saved < self._overdue < version:
+            version = self._overdue
         saving_s = transfer_time_s(nbytes) - transfer_time_s(0)
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
         machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
         self._attempt = _CommitAttempt(machine, version, chosen[0].model, now.monotonic)
         members = [self._membership.seen[donor.stager].member for donor in chosen]
-        return [*effects, AskDonors(machine, members, version), *self._watch(donors, outlook, now)]
+        ask = AskDonors(machine, members, version, self._commit_log.states.get(version, 0))
+        return [*effects, ask, *self._watch(donors, outlook, now)]
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
@@ -335,11 +349,13 @@ class CheckpointSchedule:
         self._most_shares, self._suspects = max(1, shares // 2), why.suspects
         self._switched |= why.slow
         if why.overdue:  # a trainer answers only between its steps
-            self._timeout_s = min(2 * self._timeout_s, LONGEST_TIMEOUT_S)
+            self._timeout_s *= 2
+        self._overdue = attempt.version if why.overdue and shares == 1 else -1
         return [Notice(logging.DEBUG, f"Giving up a checkpoint from {shares} donors: {why}"), *self._close()]
 
     def _on_stored(self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant) -> list[ScheduleEffect]:
-        self._retry_at, self._timeout_s = now.awake + RETRY_S, max(FIRST_TIMEOUT_S, self._timeout_s / 2)
+        self._retry_at, self._overdue = now.awake + RETRY_S, -1
+        self._timeout_s = max(FIRST_TIMEOUT_S, self._timeout_s / 2, 2 * attempt.machine.saving_s)
         self._most_shares = min(2 * len(attempt.machine.donors), MOST_SHARES)
         self._suspects, self._switched = [], False
         effects: list[ScheduleEffect] = [ReleaseDonors()]
@@ -370,6 +386,12 @@ class CheckpointSchedule:
     def _consider_restore(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         commit, statuses, ruined = self._commit_log.pointer.commit, outlook.statuses, self._is_ruined(outlook)
         donors = self._donors(statuses)
+        best = None if donors else self._worth_salvaging(statuses)
+        if (
+            self.absences.holding_more_than(best[0] if best else self._newest_saved)  # I20: it is only busy
+            or (self.absences.is_patient and any(s.lacks and s.catching_up for s in statuses))
+        ):
+            self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
         no_good_replica = gone or self._rounds.disputed
         if no_good_replica and ruined and commit:
@@ -382,11 +404,13 @@ class CheckpointSchedule:
         self.ruin = self.ruin if ruined and not donors else ""
         if not no_good_replica or self.saved:
             return []
-        if gone and (furthest := self._worth_salvaging(statuses)):
-            if not self._can_ask(furthest.lacks - 1, now):
+        if gone and best:  # I20: what a trainer that is left behind holds is committed first
+            version, holder = best
+            if not self._can_ask(version, now):
                 return []
-            self._salvaged_at = self._commit_log.version
-            return self._ask([furthest], furthest.lacks - 1, outlook, now)
+            self._salvaged.add(version)
+            self._overdue = -1
+            return self._ask([holder], version, outlook, now)
         if gone and self._phase is not CheckpointPhase.ENDED:  # a commit may yet come of that attempt
             return []
         return self._begin_restore(now)
@@ -398,11 +422,35 @@ class CheckpointSchedule:
         )
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 
-    def _worth_salvaging(self, statuses: list[Status]) -> Status | None:
-        """The stager whose trainers hold the latest version that is left, if that is not yet saved."""
-        furthest = max(statuses, key=lambda status: status.lacks, default=None)
-        untried = self._salvaged_at < self._commit_log.version
-        return furthest if furthest and furthest.lacks - 1 > self._newest_saved and untried else None
+    def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
+        """The latest version that an active trainer still holds, if that is not saved, and its stager.
+
+        One whose digest this leader never saw gets a single try, since its stager may not know that either.
+        """
+        states, is_patient = self._commit_log.states, self.absences.is_patient
+        held = [
+            (version, status)
+            for status in statuses
+            for version, state in status.behind
+            if version > self._newest_saved and state in (0, states.get(version, state))
+            if version not in self._salvaged or (version in states and is_patient)
+        ]
+        return max(held, key=lambda each: each[0], default=None)
+
+    def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
+        before, self.waiting_for = self.waiting_for, ""
+        is_ending = self._commit_log.log_state.phase is Phase.DRAINING
+        if self._rounds.unconfirmed_s(now.awake) > SHORT_OF_VOTES_S:
+            self.waiting_for = self.absences.describe_vote()
+        elif is_ending or any(status.active or status.model for status in outlook.statuses):
+            later = self.absences.holding_more_than(self._newest_saved)
+            awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
+            self.waiting_for = describe(awaited) if awaited else ""
+        return (
+            [Notice(logging.INFO, f"Waiting for {self.waiting_for}")]
+            if self.waiting_for and not before
+            else []
+        )
 
     def _begin_restore(self, now: Instant) -> list[ScheduleEffect]:
         """Only to the latest commit, and only if a good copy has just been read (C5)."""
@@ -418,7 +466,11 @@ class CheckpointSchedule:
     def _on_read(self, found: bool, now: Instant) -> list[ScheduleEffect]:
         (version, checkpoint), rounds = self._restoring, self._rounds
         self._retry_at = now.awake + RETRY_S
-        revived = self._donors(self._membership.answering(now.awake)) or self._commit_log.version != version
+        statuses = self._membership.answering(now.awake)
+        revived = self._donors(statuses) or self._commit_log.version != version
+        if not rounds.disputed:  # a holder may have been heard of while the checkpoint was being read
+            awaited = self.absences.holding_more_than(self._newest_saved)
+            revived = revived or bool(awaited or self._worth_salvaging(statuses))
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived

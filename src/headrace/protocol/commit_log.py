@@ -13,6 +13,7 @@ This machine alone changes the log state (log_state.py). The leader's other mach
 changes through effects that are events here.
 """
 
+from collections import OrderedDict
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -49,6 +50,7 @@ from headrace.protocol.commit_log_events import (
     LogEffect,
     LogEvent,
     NameArchive,
+    NoteLostNode,
     Published,
     RecordDigest,
     Resign,
@@ -70,6 +72,7 @@ from headrace.protocol.swap import POINTER_KEY, CompareAndSwap, Contents, SwapEn
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
 MAX_UNARCHIVED_VERSIONS = 256
+MAX_STATES = 1 << 16
 MAX_UNFILED_BYTES = 128 << 20
 
 
@@ -109,6 +112,7 @@ class CommitLog:
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
         self.filed_bytes = 0  # of this term's segments
+        self.states: OrderedDict[int, int] = OrderedDict()  # the digests of the versions before, if seen here
         self._news: list[Entry] = []
         # The next segment.
         self._entries: list[Entry] = []
@@ -164,11 +168,14 @@ class CommitLog:
                 self._append(entry)
             case SetLayout(layout):
                 log_state.layout = layout
+            case NoteLostNode(name):
+                # One more, as a version that is being decided may yet reach it.
+                log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case SetKeepRate(rate):
                 log_state.keep_rate = rate
-            case SetStop(patience_s, deadline, train_on):
+            case SetStop(patience_s, deadline, train_on, undo_at):
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
-                log_state.stop_train_on = train_on
+                log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
             case Decide():
@@ -207,6 +214,10 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
+        if isinstance(entry, Version) and entry.decision.base_state:
+            self.states[entry.decision.version - 1] = entry.decision.base_state
+            if len(self.states) > MAX_STATES:
+                self.states.popitem(last=False)
 
     def _take_batches(self, writer: int, durable: int, batches: list[EventBatch]) -> None:
         """Takes each event batch once and in order. The writer repeats what is not confirmed."""

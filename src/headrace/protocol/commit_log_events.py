@@ -29,6 +29,13 @@ class SetLayout:
 
 
 @dataclass(slots=True)
+class NoteLostNode:
+    """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
+
+    name: str
+
+
+@dataclass(slots=True)
 class SetKeepRate:
     rate: float
 
@@ -40,6 +47,7 @@ class SetStop:
     patience_s: float | None
     deadline: float | None  # a time of day
     train_on: TrainOn | None
+    undo_at: float | None  # the time of day from which no busy trainer is waited for
 
 
 @dataclass(slots=True)
@@ -53,7 +61,15 @@ class FileSegment:
 
 
 Write = (
-    Append | BatchesArrived | SetLayout | SetKeepRate | SetStop | BeginTrainingOn | FileReceipts | FileSegment
+    Append
+    | BatchesArrived
+    | SetLayout
+    | NoteLostNode
+    | SetKeepRate
+    | SetStop
+    | BeginTrainingOn
+    | FileReceipts
+    | FileSegment
 )
 
 

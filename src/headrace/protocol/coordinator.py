@@ -28,6 +28,7 @@ from headrace.protocol.commit_log_events import RecordDigest
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
+from headrace.protocol.quorums import count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -183,6 +184,12 @@ class Coordinator:
         """The replicas are evenly split on the current version's digest."""
         return self.round.vote.disputed
 
+    def unconfirmed_s(self, now: float) -> float:
+        """For how long something has been waiting for more votes on the current version's digest."""
+        vote = self.round.vote
+        is_settled = vote.state or vote.disputed or self._commit_log.pointer.state
+        return 0.0 if is_settled or vote.short_since is None else now - vote.short_since
+
     @property
     def cutoff(self) -> bool:
         return self.round.phase is RoundPhase.CUTTING_OFF
@@ -306,6 +313,7 @@ class Coordinator:
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
+        electorate, absent_voters = self._electorate()
         survey = Surveyed(
             [status for status in self.statuses() if status.stager not in silent],
             self.routes,
@@ -315,8 +323,23 @@ class Coordinator:
             membership.answer_s,
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
+            left_out=[s for s in electorate if s.stager in silent or s.stager in self.suspected],
+            absent_voters=absent_voters,
         )
         return self._step_round(survey, now)
+
+    def _electorate(self) -> tuple[list[Status], int]:
+        """Each member's last status, however old, and how many more live replicas have a vote."""
+        if self._commit_log.pointer.state or self.round.vote.state:
+            return [], 0
+        members, (restored_at, _) = self._membership.members, self._commit_log.log_state.restore
+        last = [seen.status for stager, seen in self._membership.seen.items() if stager in members]
+        heard = [status for status in last if status]
+        wait_s = self._config.training.wait_for_trainer_s
+        absent = sum(a.version >= restored_at and a.for_s < wait_s for s in heard for a in s.absent)
+        # A new leader knows nothing of a stager until that answers, so it supposes it to be like the rest.
+        unheard = (len(last) - len(heard)) * max(map(count_voters, heard), default=0)
+        return heard, absent + unheard
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -329,7 +352,8 @@ class Coordinator:
         about_to_decide = self.round.phase in (RoundPhase.SUMMING, RoundPhase.DECIDING)
         if self._commit_log.pointer.state or self._digest_sent or about_to_decide:
             return []
-        if not (state := self.round.vote.count(self.statuses(), 0, self._membership.patience_s, now)):
+        statuses, absent = self._electorate()
+        if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, absent)):
             return []
         self._digest_sent = True
         return [RecordDigest(self.version, state)]

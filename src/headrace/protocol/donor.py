@@ -11,12 +11,13 @@ is never copied or committed (C1).
 Whoever asks hangs up, served or not. stager/catch_up.py is the shell.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
-from headrace.core.chunks import Share, chunk_at
+from headrace.core.chunks import MOST_SHARES, Share, chunk_at
 from headrace.core.fetch import WINDOW
 from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
@@ -149,6 +150,7 @@ class SnapshotDonor:
         self._held: list[_HeldShare] = []
         self._arrival: _HeldShare | None = None  # the one that the joiner is fetching
         self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the leader
+        self._saved: deque[int] = deque(maxlen=MOST_SHARES)  # their digests are kept, however slow the saves
         self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
 
     @property
@@ -167,6 +169,8 @@ class SnapshotDonor:
                 effects = self._drop_unused(now)
             case ReaderAsked(reader, WantSnapshot() as wanted):
                 self._requests[reader] = wanted, now
+                if wanted.state:
+                    self._states[wanted.version] = wanted.state
             case ShareSaved():
                 effects = self._on_saved(event, now)
             case ReaderAsked(reader, WantChunk() as wanted):
@@ -187,13 +191,16 @@ class SnapshotDonor:
                 return self._drop(arrival, now) if arrival and not whole else []
         if self._requests:
             effects += self._check_records(run, now)
-            effects += self._serve(run, [each for each in sessions if each.is_active(run, now)], now)
+            effects += self._serve(run, list(sessions), now)
         return effects
 
     # Finding a share for each request.
 
-    def _serve(self, run: RunFacts, active: list[TrainerSession], now: float) -> Effects:
+    def _serve(self, run: RunFacts, sessions: list[TrainerSession], now: float) -> Effects:
         effects: Effects = []
+        active = [session for session in sessions if session.is_active(run, now)]
+        # A trainer is silent while it saves, for as long as that takes. It is for the reader to give up.
+        coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
         saving = {session: session.saving.request.share for session in active if session.saving}
         for reader, (wanted, asked_at) in list(self._requests.items()):
             able = _able_to_save(wanted.version, active, run)
@@ -204,7 +211,7 @@ class SnapshotDonor:
                 self._requests.pop(reader, None)
                 held.readers.setdefault(reader, [])
                 effects.append(AnswerReader(reader, held.snapshot))
-            elif not fits and not able:
+            elif not fits and not able and wanted.share not in coming:
                 self._requests.pop(reader, None)
                 effects.append(AnswerReader(reader, Unavailable()))
             elif not fits and wanted.share not in saving.values():
@@ -228,6 +235,7 @@ class SnapshotDonor:
 
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = self._file_bytes or session.state_bytes + HEADER_BYTES  # Saved says if it is too small
+        self._saved.append(session.sent)
         ask = AskToSave(session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes))
         return [*self._make_room(wanted.share, now), ask]
 
@@ -252,7 +260,7 @@ class SnapshotDonor:
             if run.assignment.state:
                 self._states[decision.version] = run.assignment.state
             while len(self._states) > MOST_UPDATES:
-                del self._states[next(iter(self._states))]
+                del self._states[next(version for version in self._states if version not in self._saved)]
 
     def _check_records(self, run: RunFacts, now: float) -> Effects:
         """A share waits while its version's digest may yet go on record, and goes if that is another."""

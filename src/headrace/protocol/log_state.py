@@ -142,6 +142,9 @@ class LogState(Struct):
     furthest_step: int = 0  # that any rank has put
     metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
     forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
+    stop_undo_at: float | None = None  # the time of day from which a stop waits for no busy trainer
+    # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
+    lost_nodes: dict[str, int] = field(default_factory=dict)
 
     @property
     def closed(self) -> bool:
@@ -240,12 +243,13 @@ class LogState(Struct):
                 self._enter_version(entry)
             case Commit(file):
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
+                self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
             case PhaseChange(phase):
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
-                    self.stop_train_on = self.training_on_from = None
+                    self.stop_train_on = self.training_on_from = self.stop_undo_at = None
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -291,6 +295,7 @@ class LogState(Struct):
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
             self.uncommitted, self.restore = [], (number, version.decision.restores)
+            self.lost_nodes = {}
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
             return
         keep_latest(self.metrics, version.decision.metrics)

@@ -24,7 +24,7 @@ from headrace.core.layout import Layout, Member, ModelSpec, arrange
 from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Status
 from headrace.core.records import Joined, Lost, Phase
 from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import Append, FileSegment, SetLayout
+from headrace.protocol.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
 from headrace.protocol.effects import Notice
 from headrace.protocol.round import Reported
 
@@ -108,7 +108,9 @@ class Invite:
     stager: int
 
 
-MembershipEffect = HeartbeatBegan | RefuseJoin | Invite | Reported | Append | SetLayout | FileSegment | Notice
+MembershipEffect = (
+    HeartbeatBegan | RefuseJoin | Invite | Reported | Append | NoteLostNode | SetLayout | FileSegment | Notice
+)
 
 
 @dataclass(slots=True)
@@ -117,6 +119,10 @@ class Seen:
     answered_at: float  # when the last heartbeat that it answered was sent
     status: Status | None = None
     slowest_s: float = 0.0  # of its recent answers; it fades
+
+    @property
+    def may_have_trainers(self) -> bool:
+        return self.status is None or bool(self.status.trainers or self.status.absent)
 
 
 class Membership:
@@ -295,7 +301,10 @@ class Membership:
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
         name = self._members.pop(stager).name
-        return [Notice(logging.WARNING, f"Stager {name} is lost"), Append(Lost(stager))]
+        effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {name} is lost")]
+        if stager in self.seen and self.seen[stager].may_have_trainers:
+            effects.append(NoteLostNode(name))
+        return [*effects, Append(Lost(stager))]
 
     def _rearrange(self, model: ModelSpec | None = None) -> list[MembershipEffect]:
         """The new layout takes effect when the segment that explains it is published."""

@@ -10,26 +10,33 @@ from headrace.core.messages import Status
 
 
 class Vote:
-    """The replicas' vote on a version's digest. Only gradients from the agreed weights count (I3)."""
+    """The replicas' vote on a version's digest. Only gradients from the agreed weights count (I3).
+
+    Every live replica has a vote, however slow it is to cast it. Half are enough once the rest have had a
+    moment, so that one of two does not hold the other up. Fewer never are, unless all have voted.
+    """
 
     def __init__(self, version: int, lost_after_s: float) -> None:
         self._version, self._lost_after_s = version, lost_after_s
         self.state = 0  # the agreed digest; 0 while too few have voted, or it is a tie
         self.disputed = False  # it has been a tie, so none of the replicas can be trusted
-        self._began_at: float | None = None
+        self.short_since: float | None = None  # something has been waiting for more votes since then
 
-    def count(self, statuses: list[Status], recorded: int, patience_s: float | None, now: float) -> int:
+    def count(
+        self, statuses: list[Status], recorded: int, patience_s: float | None, now: float, absent: int = 0
+    ) -> int:
         """`recorded` is the digest that is already on record, or 0. Returns `state`.
 
         With no `patience_s`, nothing is waiting for the result yet, so only a majority settles it.
+        `absent` counts the live replicas that are not among these statuses' active ones.
         """
         self.state = recorded or self.state  # I3: a digest that is on record is never voted on again
         if self.state:
             return self.state
         votes: Counter[int] = Counter()
-        voters = 0
+        voters = absent
         for status in statuses:
-            voters += max(status.replicas, status.active - status.blank)
+            voters += count_voters(status)
             for state, count in status.votes.items() if status.version == self._version else ():
                 votes[state] += count
         if not votes:
@@ -37,13 +44,25 @@ class Vote:
         (state, count), *rival = votes.most_common(2)
         waited = False
         if patience_s is not None:
-            self._began_at = now if self._began_at is None else self._began_at
+            self.short_since = now if self.short_since is None else self.short_since
             # Replicas that disagree prove that one is wrong, and then late votes are worth the wait.
-            waited = now - self._began_at > patience_s + (self._lost_after_s if rival else 0.0)
+            waited = now - self.short_since > patience_s + (self._lost_after_s if rival else 0.0)
+        if 2 * count < voters:  # I3: a minority's result is not taken for want of the others' votes
+            waited = False
         if 2 * count > voters or votes.total() >= voters or waited:
             self.disputed |= bool(rival) and rival[0][1] == count  # I3: neither side of a tie is trusted
             self.state = 0 if self.disputed else state
         return self.state
+
+
+def count_voters(status: Status) -> int:
+    """The active replicas that have the stager's version, or can reach it without a snapshot.
+
+    A stager fetches nothing more while one of its trainers is stranded, so then no laggard of its can.
+    """
+    if status.blank and status.lacks:
+        return status.replicas
+    return max(status.replicas, status.active - status.blank)
 
 
 class Copies:

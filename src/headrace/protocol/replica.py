@@ -36,6 +36,8 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Present,
+    Probe,
     Reached,
     Save,
     Saved,
@@ -281,6 +283,8 @@ class ReplicaMachine:
                 self._on_verdict(message)
             case Update():
                 return self._check_before(message)
+            case Probe():
+                return [Present()]
             case Exhausted():
                 self._asked, self.exhausted = False, True
             case EvalBatch() if self._may_evaluate(message):

@@ -41,6 +41,8 @@ class Surveyed:
     answer_s: float  # how long a healthy stager takes to answer
     alone: bool  # only one stager answers, so there can be no second copy
     rows_are_whole: bool  # no link between stagers is known to have been cut lately
+    left_out: list[Status] = field(default_factory=list)  # the other members' last, as they vote too
+    absent_voters: int = 0  # see `Vote.count`
 
 
 @dataclass(slots=True)
@@ -188,7 +190,8 @@ class Round:
         patience_s: float | None = survey.patience_s
         if not submissions:  # I3: the first trainer to begin may be the wrong one, so all votes are awaited
             patience_s = None
-        if not self.vote.count(survey.statuses, survey.recorded_state, patience_s, now):
+        voting = survey.statuses + survey.left_out
+        if not self.vote.count(voting, survey.recorded_state, patience_s, now, survey.absent_voters):
             return self._drop_plan()
         candidates = self._candidates(survey)
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []

@@ -32,6 +32,8 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Present,
+    Probe,
     Reached,
     Saved,
     Slot,
@@ -52,6 +54,7 @@ from headrace.protocol.session_events import RunFacts, ServedBatch
 from headrace.protocol.speed import EXTENSION_AFTER_MISSES, Speed
 
 LONG_COMPUTE_S = 0.1
+PROBE_AFTER_S = 1.0
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
     "This trainer was cut off for so long that the keepers no longer know whether its last gradient was "
@@ -84,6 +87,8 @@ class TrainerSession:
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
         self._random = random
         self.heard_at = now
+        self._is_probed = False  # until it is next heard
+        self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
         self.dismissed = False
         self._told_committed = -1
@@ -116,7 +121,7 @@ class TrainerSession:
     @property
     def obliged(self) -> bool:
         """Whether it owes the stager a message, so that its silence means something."""
-        return bool(self.owed) or self.saving is not None or self.is_computing
+        return bool(self.owed) or self.saving is not None or self.is_computing or self._is_probed
 
     @property
     def supplied(self) -> bool:
@@ -164,7 +169,9 @@ class TrainerSession:
     def step(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
         match event:
             case Message():
-                self.heard_at = now
+                if self._is_probed:
+                    self._longest_probe_s = max(self._longest_probe_s, now - self.heard_at)
+                self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
                 effects = self._tell_committed(run) if run.committed > self._told_committed else []
@@ -181,7 +188,7 @@ class TrainerSession:
             case ev.UpdateAtHand(decision, vector, offset, token):
                 return self._move(decision.version, Update(decision, offset, run.version, token), now, vector)
             case ev.Ticked() if run.assignment and run.assignment.phase is Phase.DRAINING:
-                return [] if self.is_active(run, now) else self._revoke()  # so that the drain can end
+                return self._watch_in_drain(run, now)
             case ev.SnapshotAtHand():
                 return self._load(event, now)
             case ev.SaveWanted(request):
@@ -236,6 +243,8 @@ class TrainerSession:
                     effects = self._dismiss()
                 else:
                     self.leaving, self.wants = self.version, False
+            case Present():
+                pass
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]
@@ -274,6 +283,19 @@ class TrainerSession:
             return [*effects, ev.ReturnSamples(batch.draws)]
         # Retrying could go on for ever, if the samples themselves are the trouble.
         return [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
+
+    def _watch_in_drain(self, run: RunFacts, now: float) -> Effects:
+        """The drain ends only if a frozen trainer's samples go to others, and no update may come to test it.
+
+        A loop that is always this long between steps keeps its batches, or none of them would ever count.
+        """
+        if not self.is_active(run, now):
+            is_usual = self._is_probed and now - self.heard_at < 2 * self._longest_probe_s
+            return [] if is_usual else self._revoke()
+        if not self.obliged and now - self.heard_at > PROBE_AFTER_S:  # I18: a frozen trainer is found out
+            self.heard_at, self._is_probed = now, True
+            return [Probe()]
+        return []
 
     def _revoke(self) -> Effects:
         """Take back the samples of its batches. It may go on reading them, but to no effect."""

@@ -19,6 +19,7 @@ from enum import Enum, auto
 from headrace.core.config import Config
 from headrace.core.messages import Stop
 from headrace.core.records import Phase, PhaseChange, TrainOn
+from headrace.protocol.absences import Absences
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, BeginTrainingOn, FileSegment, SetStop
 from headrace.protocol.coordinator import Coordinator
@@ -87,16 +88,23 @@ class ShutdownPhase(Enum):
 
 class Shutdown:
     def __init__(
-        self, commit_log: CommitLog, membership: Membership, rounds: Coordinator, config: Config, now: float
+        self,
+        commit_log: CommitLog,
+        membership: Membership,
+        rounds: Coordinator,
+        absences: Absences,
+        config: Config,
+        now: float,
     ) -> None:
-        """The other three machines are only read. `now` is by the membership's clock."""
+        """The other four machines are only read. `now` is by the membership's clock."""
         self._commit_log, self._log_state, self._config = commit_log, commit_log.log_state, config
-        self._membership, self._rounds = membership, rounds
+        self._membership, self._rounds, self._absences = membership, rounds, absences
         self.phase = ShutdownPhase[self._log_state.phase.name]
         if self.phase is ShutdownPhase.DRAINING and self._log_state.training_on_from:
             self.phase = ShutdownPhase.TRAINING_ON
         self.last_samples = False  # see Assignment
         self._began_at = self._asked_at = now
+        self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
         self._drain = True  # no stop has asked to do without
 
@@ -114,11 +122,18 @@ class Shutdown:
         asked, training = self._log_state.stop_train_on, self._config.training
         return TrainOn(training.train_on_s, training.train_on_versions) if asked is None else asked
 
-    def is_out_of_patience(self, now: Instant) -> bool:
+    def may_undo(self, now: Instant) -> bool:
+        """Whether the user's deadline for a busy trainer has passed."""
+        return self._log_state.stop_undo_at is not None and now.wall >= self._log_state.stop_undo_at
+
+    def _is_out_of_patience(self, now: Instant) -> bool:
+        if self._absences.has_given_up:  # I18: a trainer that is frozen for good does not hold the drain
+            return True
         if self._log_state.stop_train_on:  # that stop's patience and deadline were for the drain
             return self._has_stalled(now)
         patience_s = self._log_state.stop_patience_s
-        return self._is_past_deadline(now) or (patience_s is not None and self._still_s(now) > patience_s)
+        is_still = patience_s is not None and self._still_s(now) > patience_s + 3 * self._batch_s()
+        return is_still or self._is_past_deadline(now) or self.may_undo(now)
 
     def step(self, event: ShutdownEvent, now: Instant) -> list[ShutdownEffect]:
         match self.phase, event:
@@ -142,7 +157,15 @@ class Shutdown:
     def _on_stop(self, request: Stop, now: Instant) -> list[ShutdownEffect]:
         """Of several requests, the earliest deadline and the least patience hold."""
         log_state = self._log_state
-        terms = SetStop(log_state.stop_patience_s, log_state.stop_deadline, log_state.stop_train_on)
+        terms = SetStop(
+            log_state.stop_patience_s,
+            log_state.stop_deadline,
+            log_state.stop_train_on,
+            log_state.stop_undo_at,
+        )
+        undo_in_s = request.deadline_s if request.patience_s else 0.0
+        if undo_in_s is not None and not (request.keeps_training or request.train_on):
+            terms.undo_at = min(now.wall + undo_in_s, terms.undo_at or math.inf)
         if request.deadline_s is not None:
             terms.deadline = min(now.wall + request.deadline_s, terms.deadline or math.inf)
         if request.train_on is not None or request.deadline_s is not None:
@@ -170,7 +193,9 @@ class Shutdown:
     def _on_draining(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
         effects: list[ShutdownEffect] = []
         drained = self._has_drained(progress.feeders_drained, now) or self._is_past_deadline(now)
-        if self.is_out_of_patience(now) or not self._drain:
+        if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
+            self._awaited_at = now.awake
+        if self._is_out_of_patience(now) or not self._drain:
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
             if self._has_trained_enough(now) or self._cannot_train_on(now):
@@ -211,12 +236,14 @@ class Shutdown:
         return nothing_left or self._has_stalled(now)
 
     def _still_s(self, now: Instant) -> float:
-        """How long there has been no new version, since the stop was asked for."""
-        return now.awake - max(self._rounds.decided_at, self._asked_at)
+        """How long there has been no new version, since the stop was asked for and with trainers at hand."""
+        return now.awake - max(self._rounds.decided_at, self._asked_at, self._awaited_at)
+
+    def _batch_s(self) -> float:
+        return max((status.compute_s for status in self._rounds.statuses()), default=0.0)
 
     def _has_stalled(self, now: Instant) -> bool:
-        batch_s = max((status.compute_s for status in self._rounds.statuses()), default=0.0)
-        patience_s = max(TRAIN_ON_PATIENCE_S + 3 * batch_s, self._log_state.stop_patience_s or 0)
+        patience_s = max(TRAIN_ON_PATIENCE_S + 3 * self._batch_s(), self._log_state.stop_patience_s or 0)
         return self._still_s(now) > patience_s
 
     def _is_past_deadline(self, now: Instant) -> bool:

@@ -3,6 +3,7 @@
 import logging
 import os
 import sys
+from functools import partial
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_settled, node_name, rack_name
@@ -12,12 +13,12 @@ from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import start_logging
 from headrace.transport.machine import node_bytes
 from headrace.transport.memory import Arena
+from headrace.transport.presence import SEATS, count_trainers
 
 log = logging.getLogger(__name__)
 
 MAX_FEEDER_LINKS = 20
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
-MAX_TRAINERS = 256
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
 
 
@@ -30,11 +31,11 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
         endings.append(expelled)
         world.stop()
 
-    stager = Stager(world, arena, run.config, end, node_bytes())
+    stager = Stager(world, arena, run.config, end, node_bytes(), partial(count_trainers, run, node))
     ip = own_address(run, host)
     local = run.local_address("stager", node)
     try:
-        world.listen(local, stager.trainers, limit=MAX_TRAINERS, share_fd=arena.fd)
+        world.listen(local, stager.trainers, limit=SEATS, share_fd=arena.fd)
     except HeadraceError:
         raise HeadraceError(
             f"The node {node_name(node)!r} has a stager already: stop it, or choose another --node."

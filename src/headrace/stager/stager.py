@@ -49,6 +49,7 @@ class Stager(Receiver):
         config: Config,
         on_end: Callable[[bool], None],
         node_bytes: int = USUAL_NODE_BYTES,
+        count_trainers: Callable[[], int] = lambda: 0,
     ) -> None:
         self.view = view = View(host, memory, config, new_id(host.random), self._changed, node_bytes)
         self._on_end = on_end
@@ -66,6 +67,7 @@ class Stager(Receiver):
             on_saved=lambda saved: self._donor.step(saved),
             on_update_sent=lambda: self._donor.step(TrainerMoved()),
             on_trace=lambda trace: self._uplink.send_trace(trace),
+            count_alive=count_trainers,
         )
         self._donor: DonorLinks = DonorLinks(view, self._log, self.trainers)
         self._joiner = JoinerLinks(view, self._log, self.trainers, self._donor)
@@ -265,6 +267,8 @@ class Stager(Receiver):
             stock=buffer.ready_bytes,
             intake=self._intake.rate,
             capacity=buffer.capacity,
+            absent=trainers.absent(),
+            behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.lacks)

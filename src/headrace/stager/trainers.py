@@ -4,13 +4,24 @@ Those machines decide. Here their effects are carried out on the links, the shar
 and the all-reduce, and passed from one machine to the other.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Link, Receiver, new_id
 from headrace.core.memory_budget import Models
-from headrace.core.messages import Attach, Begin, EvalLoss, Message, Snapshot, Trace, Tracing, WantEvalBatch
+from headrace.core.messages import (
+    Absent,
+    Attach,
+    Begin,
+    EvalLoss,
+    Message,
+    Snapshot,
+    Trace,
+    Tracing,
+    WantEvalBatch,
+)
 from headrace.core.records import Phase, TrainerEvent
 from headrace.protocol import session_events as ev
 from headrace.protocol.catch_up import UpdateLog
@@ -32,6 +43,7 @@ from headrace.stager.shuffle import Shuffler
 from headrace.stager.view import View
 
 RETAIN_S, MOST_RETAINED = 2.0, 16  # of dead trainers' slots
+COUNT_EVERY_S = 0.1
 MOST_IDS = 1 << 40  # of partial sums, in one stager's life
 
 
@@ -47,8 +59,9 @@ class Trainers(Receiver):
         on_saved: Callable[[ev.ShareSaved], None],
         on_update_sent: Callable[[], None],
         on_trace: Callable[[Trace], None],
+        count_alive: Callable[[], int],
     ) -> None:
-        """`report` sends a status at once."""
+        """`report` sends a status at once. `count_alive` counts this node's trainers, attached or not."""
         self._view, self._log = view, log
         self._buffer, self._eval_buffer, self._gate = shuffler.buffer, shuffler.eval_buffer, shuffler.gate
         self._to_allreduce, self._report = to_allreduce, report
@@ -60,10 +73,28 @@ class Trainers(Receiver):
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
         self._wake_at = 0.0
         self._has_served_model = False
+        self._count_alive = count_alive
+        self._unattached: list[tuple[int, float]] = []  # the run's version and the time when each was missed
+        self._count_at = 0.0  # it takes some time, so it is done only while one may be unattached
 
     def active(self) -> list[TrainerSession]:
         run, now = self._view.facts, self._view.clock()
         return [session for session in self.sessions.values() if session.is_active(run, now)]
+
+    def absent(self) -> tuple[Absent, ...]:
+        """The trainers on this node that are alive and not active."""
+        run, now = self._view.facts, self._view.clock()
+        if now >= self._count_at:
+            count = max(0, self._count_alive() - sum(not each.dismissed for each in self.sessions.values()))
+            earlier = self._unattached[-count:] if count else []  # the latest, as it is not known which came
+            self._unattached = earlier + [(run.version, now)] * (count - len(earlier))
+            self._count_at = now + COUNT_EVERY_S if count else math.inf
+        silent = (
+            Absent(each.name, each.sent, now - each.heard_at)
+            for each in self.sessions.values()
+            if not (each.is_active(run, now) or each.dismissed or each.is_candidate(run))
+        )
+        return (*silent, *(Absent("", version, now - at) for version, at in self._unattached))
 
     def candidates(self) -> list[TrainerSession]:
         return [session for session in self.sessions.values() if session.is_candidate(self._view.facts)]
@@ -102,6 +133,7 @@ class Trainers(Receiver):
     def on_down(self, link: Link) -> None:
         if session := self.sessions.pop(link, None):
             del self._links[session]
+            self._count_at = 0.0
             self.step(session, ev.LinkLost())
 
     def _attach(self, link: Link, attach: Attach) -> None:
@@ -113,6 +145,8 @@ class Trainers(Receiver):
             self.on_down(old)
         session = TrainerSession(attach, view.host.random, view.clock())
         self.sessions[link], self._links[session] = session, link
+        if self._unattached:
+            self._count_at = 0.0
         # I5: while a gradient is still here only this stager answers for it, as a new leader might count it.
         self._step_submissions(SessionOpened(session))
         self.step(session, ev.Welcomed(self._make_room_for(session)))

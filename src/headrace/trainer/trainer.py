@@ -26,6 +26,7 @@ from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
     BatchRef,
     Begin,
+    Dismiss,
     Gradient,
     MeanArrived,
     Message,
@@ -39,6 +40,7 @@ from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.core.trace import Recorder
+from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector
 from headrace.protocol.replica import Outcome
 from headrace.trainer.batch import Batch, Placement
@@ -54,6 +56,7 @@ from headrace.transport.blocking import Connection
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
 from headrace.transport.memory import ArenaView
+from headrace.transport.presence import Seat
 
 log = logging.getLogger(__name__)
 
@@ -145,6 +148,7 @@ class Trainer:
         )
         self._leave_timeout_s = LEAVE_TIMEOUT_S + replica.spec.nbytes / 10e6
         self._connection: Connection | None = None
+        self._seat = Seat(self._run, self._node, self._forget_link)
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._outstanding: list[Batch] = []
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
@@ -271,6 +275,7 @@ class Trainer:
         except HeadraceError as error:
             log.warning("Left without seeing version %d committed. %s", self.version, error)
         finally:
+            self._seat.release()
             self._disconnect()
             self._replica.close()
             self._in_use.release()
@@ -327,6 +332,7 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
+        close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
@@ -458,6 +464,8 @@ class Trainer:
             if self._prefetched and isinstance(received[0], Update) and has_step_hooks(self._optimizer):
                 # A transform would share the generator that is seeded alike for every replica's hooks.
                 futures.wait(self._prefetched.values())
+            if isinstance(received[0], Dismiss):
+                self._seat.release()
             self._driver.on_message(*received)
         return received is not None
 
@@ -519,11 +527,17 @@ class Trainer:
         except OSError:
             return None
         self._close_detector.heard()
+        self._seat.take()
         assert connection.shared_fd is not None
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
         self._driver.connected(self._send, memory, self._device.pins)
         return connection
+
+    def _forget_link(self) -> None:
+        """In a forked child, whose copy of it would hide this process's death from the stager."""
+        if self._connection:
+            self._connection.close()
 
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None

@@ -157,6 +157,9 @@ def _unclosed_ranks(run: Situation) -> str:
 
 def _stoppages(run: Situation) -> Iterator[Finding]:
     current = run.current
+    if awaited := run.status.get("waiting_for"):
+        evidence, _, advice = awaited.rpartition(": ")
+        yield Finding("awaiting_replicas", "Not training", f"waiting for {evidence}", advice)
     if not run.trainers and not run.status.get("trainers"):
         what = "trainer" if run.status.get("groups") else "stager"
         advice = "start the training program" + " and a stager beside it" * (what == "stager")

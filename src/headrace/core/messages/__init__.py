@@ -19,6 +19,7 @@ from headrace.core.messages.samples import (
 from headrace.core.messages.relay import FeederJoin, FeederAssignment, FeederReport, FeederReports, Redirect
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
+    Absent,
     Announcement,
     Bye,
     Expelled,
@@ -56,6 +57,8 @@ from headrace.core.messages.trainers import (
     MeanArrived,
     Gradient,
     Part,
+    Present,
+    Probe,
     Reached,
     Save,
     Saved,
@@ -76,6 +79,7 @@ __all__ = [
     "HUNGRY_FILL",
     "PARTNERS",
     "Abandon",
+    "Absent",
     "Announcement",
     "Answer",
     "Ask",
@@ -113,6 +117,8 @@ __all__ = [
     "NewLayout",
     "Part",
     "Plan",
+    "Present",
+    "Probe",
     "Reached",
     "Redirect",
     "Save",

@@ -20,6 +20,7 @@ class WantSnapshot(Message):
 
     version: int
     share: Share = WHOLE
+    state: int = 0  # from the leader: that version's digest on record, which the stager may never have heard
 
 
 class Snapshot(Message):

@@ -52,12 +52,16 @@ class Ask(Message):
 
 
 class Stop(Message):
-    """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is."""
+    """Drain, commit and close, giving up on training once it stands still this long. Answered as Ask is.
+
+    Only a deadline, or a patience of 0, gives up on what a busy trainer holds, so these must be the user's.
+    """
 
     patience_s: Annotated[float, Meta(ge=0)]
-    drain: bool = True  # if not, training ends now, and the patience is only for a busy trainer's snapshot
+    drain: bool = True  # if not, training ends now
     deadline_s: Annotated[float, Meta(ge=0)] | None = None  # give up this long from now, still or not
     train_on: TrainOn | None = None  # in place of the settings. The deadline is then only for the drain.
+    keeps_training: bool = False  # the deadline only ends training, and the last commit is still waited for
 
 
 class Answer(Message):

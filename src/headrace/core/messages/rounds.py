@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Int31, Natural, Seconds, Weight
+from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Weight
 from headrace.core.layout import Layout, Member, ModelSpec
 from headrace.core.messages.base import Cargo, Message
 from headrace.core.messages.samples import Stocking
@@ -93,6 +93,14 @@ class Assignment(Message):
     returning: tuple[int, ...] = ()  # suspected members that answer again, and wait for the routes to change
 
 
+class Absent(Struct, array_like=True):
+    """A trainer whose process is alive, but which is not answering its stager."""
+
+    name: Name  # empty if it has not attached to this stager yet
+    version: int  # the latest that it may hold, or -1
+    for_s: Amount
+
+
 class Status(Message):
     """A stager's state. The counts of trainers are for the round that builds on `version`."""
 
@@ -146,6 +154,9 @@ class Status(Message):
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     main: int = 0  # the latest version's main trainer, if it is here and means to stay
     has_served_model: bool = False  # a trainer with the run's model has attached, since this process began
+    absent: tuple[Absent, ...] = ()
+    # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.
+    behind: tuple[tuple[int, int], ...] = ()
 
 
 class EventBatches(Message):

@@ -193,6 +193,14 @@ class Keep(Message):
     state: int
 
 
+class Probe(Message):
+    """In a drain, to a trainer that has been silent and owes nothing else. It answers with Present."""
+
+
+class Present(Message):
+    pass
+
+
 class Leave(Message):
     """The trainer will go once the version that it holds is committed."""
 
