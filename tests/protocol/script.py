@@ -17,7 +17,7 @@ import msgspec
 
 from headrace.core.config import MB, Config, RunSettings, StagingSettings, TrainingSettings
 from headrace.core.host import Receiver
-from headrace.core.messages import Assignment, Begin, Message, Stop, WantBatch
+from headrace.core.messages import Answer, Assignment, Begin, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.swap import POINTER_KEY
 from tests.simulator.checks import Checks
@@ -134,6 +134,11 @@ class Run:
         """The latest that a stager has had from the leader."""
         return self.seen(Assignment, sender=self.leader)[-1].message
 
+    @property
+    def waiting_for(self) -> str | None:
+        """As `headrace status` last showed it."""
+        return self.seen(Answer)[-1].message.status["waiting_for"]
+
     def loop(self, trainer: str) -> TrainingLoop:
         return self.site.posts[trainer].program
 
@@ -177,9 +182,9 @@ class Run:
         goal = self.version + versions
         self.until(f"version {goal} is decided", lambda: self.version >= goal, within_s)
 
-    def stop(self, drain: bool = True) -> None:
+    def stop(self, drain: bool = True, **terms: Any) -> None:
         """As `headrace stop` asks the leader."""
-        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(Stop(30.0, drain))
+        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(Stop(30.0, drain, **terms))
 
     def close_and_audit(self) -> Checks:
         """Drains the run, and holds its ledger against every promise."""
@@ -268,6 +273,11 @@ class Run:
         link.send = lambda message: None if isinstance(message, WantBatch) else send(message)
         self.loop(trainer).driver._send = link.send
 
+    def keep_busy(self, trainer: str, seconds: float, when: str = "after") -> None:
+        """It makes no call for so long, "after" its step or "during" its batch."""
+        self.loop(trainer).busy = when, seconds
+        self.until(f"{trainer} is busy", lambda: self.loop(trainer).is_busy)
+
     def leave(self, trainer: str) -> None:
         """It asks for its version to be committed, after the gradient that it is computing."""
         self.site.posts[trainer].holds = 1
@@ -282,13 +292,14 @@ def story(
     checkpoint_every_s: float = 600.0,
     grace_ms: float = 10.0,
     group_size: int = 8,
+    waits: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager."""
     config = Config(
         run=RunSettings(tuple(f"{keeper}:7400" for keeper in KEEPERS), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
-        training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms),
+        training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms, **waits or {}),
     )
     scenario = Scenario(config, homes=homes, stagers=stagers or max(homes) + 1, **USUAL | sizes)
     world, swap = World(seed=0, trace=True), Store.swap

@@ -3,6 +3,7 @@
 The ledger calls those `rolled_back`, so they must never be replayed. Seed 12 found that they were.
 """
 
+from headrace.core.messages import GroupReport
 from headrace.core.records import Reason
 from tests.protocol.script import story
 
@@ -28,9 +29,10 @@ def test_nor_are_they_replayed_by_a_stager_that_slept_through_one_restore_and_wa
     """Its assignment names only the second, whose checkpoint is later than all that the first undid."""
     with story(homes=(0, 1, 2, 0), lost_after_s=20.0) as run:
         run.train(5)
-        run.pause("stager-2", "trainer-2")
+        run.kill("trainer-2", "trainer-3")  # the vote would wait for a live one, and nothing would be undone
+        run.next(GroupReport, lambda report: any(not status.trainers for status in report.statuses))
+        run.pause("stager-2")
         run.break_links("stager-2")
-        run.kill("trainer-3")
         run.train(2)
         run.spoil_next_update("trainer-0")
         run.until("version 0 is restored", lambda: run.restores == [0])
@@ -44,7 +46,8 @@ def test_nor_are_they_replayed_by_a_stager_that_slept_through_one_restore_and_wa
         run.until("that commit is restored", lambda: len(run.restores) == 2)
 
         run.wait(5.5)  # until every link that was dialled meanwhile has timed out
-        run.resume("stager-2", "trainer-2")
+        run.resume("stager-2")
+        run.start("trainer-2")
         run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
         run.train(5)
         run.close_and_audit()

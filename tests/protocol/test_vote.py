@@ -16,11 +16,14 @@ RIGHT, WRONG = 11, 22
 def test_a_tie_waits_for_the_replicas_that_lag():
     commit_log = SimpleNamespace(pointer=CommitPointer(decision=Decision(3)), version=3, log_state=LogState())
     statuses = [
-        SimpleNamespace(version=3, replicas=1, active=1, blank=0, absent=(), votes=votes)
+        SimpleNamespace(version=3, replicas=1, active=1, blank=0, lacks=0, absent=(), votes=votes)
         for votes in ({WRONG: 1}, {RIGHT: 1}, {})
     ]
     membership = SimpleNamespace(
-        seen={n: SimpleNamespace(status=s) for n, s in enumerate(statuses)}, members=range(3), patience_s=0.1
+        seen={n: SimpleNamespace(status=s) for n, s in enumerate(statuses)},
+        members=range(3),
+        answering=lambda now: statuses,
+        patience_s=0.1,
     )
     rounds = Coordinator(commit_log, membership, Config(), Random(0), 0.0)
     assert [rounds.step(RecordState(), now) for now in (0.0, 1.0)] == [[], []]

@@ -208,8 +208,8 @@ class Checks:
             if truth.states.setdefault(number - 1, step.before) != step.before:
                 yield f"version {number} was built on other weights than version {number - 1}"
         for number, states in truth.computed.items():
-            # If an optimizer goes wrong, nobody can know at once, and two replicas cannot outvote each other.
-            # Even then only one of the results may be built on, loaded or saved.
+            # If an optimizer goes wrong, nobody can know at once. Even then only one of the results may be
+            # built on, loaded or saved, and replicas.py has seen to it that it is not a minority's.
             glitch, named = truth.updates[number].before in truth.glitched, truth.states.get(number)
             if (len(states) > 1 and not glitch) or (named and named not in states):
                 yield f"trainers held different weights at version {number}"

@@ -31,6 +31,7 @@ from headrace.stager import shuffle, view
 
 BLOCK_BYTES = 384  # the largest, about
 LARGEST_EVERY, LARGE_EVERY, CALM_EVERY = 1000, 50, 20  # seeds
+BUSY = range(700_000, 800_000)  # in these seeds, trainers are busy for up to minutes: see busy.py
 HOLDING_OUT_FROM = 1_000_000  # seeds from here on hold samples out, and evaluate
 CUTTING_FROM = 2_000_000  # and from here on, ranks put whole arrays
 WINDOWS_FROM = 2_500_000  # and from here to the next, samples have several targets

@@ -20,6 +20,7 @@ from tests.simulator.memory import Memory
 from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
+from tests.simulator.replicas import check_swap
 from tests.simulator.scenario import Scenario
 from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
@@ -102,7 +103,9 @@ class Site:
         self.resuming, self.stopping = True, False
 
     def _swapped(self, puts: dict[str, bytes]) -> None:
-        version = self.truth.swapped(puts)
+        before, version = self.truth.pointer, self.truth.swapped(puts)
+        alive = {post.name: post.program for post in self.of("trainer") if post.alive}
+        check_swap(self.truth, before, alive, self.world.now)
         if self.network.invariants:
             self.network.invariants.swapped(self.truth.pointer, version, self.world.now)
 

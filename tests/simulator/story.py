@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from headrace.core.records import Phase
 from headrace.core.samples import Holdout
 from headrace.protocol.invariants import InvariantViolation
+from tests.simulator.busy import BusySpell
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End
 from tests.simulator.phases import watch_phases
-from tests.simulator.scenario import Scenario, draw
+from tests.simulator.scenario import BUSY, Scenario, draw
 from tests.simulator.site import Site
 from tests.simulator.world import Broken, World
 
@@ -103,6 +104,9 @@ def _play(site: Site, faults: Faults, result: Result) -> None:
     world.run(scenario.faults_s)
     world.say("HEAL")
     faults.heal()
+    if result.seed in BUSY and not (site.stopping or scenario.calm):
+        _require_progress(site)
+        BusySpell(site, result.seed).play()
     if not site.stopping:
         result.recovery_s = max(result.recovery_s, _require_progress(site))
         world.say("END")

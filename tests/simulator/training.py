@@ -53,6 +53,8 @@ class TrainingLoop(Receiver):
         self.slowness = 1.0
         self.leaving = self.skipping = False
         self.meddling = ""  # "during" the next batch, or "after" it
+        self.busy: tuple[str, float] | None = None  # likewise, and for how long it then makes no call
+        self.is_busy = False
         process.after(0, self._next_batch)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
@@ -120,7 +122,20 @@ class TrainingLoop(Receiver):
             self._wake_at = at
             self._process.after(at - self._process.now(), self._read)
 
+    def _gets_busy(self, when: str, then: Callable[[], None]) -> bool:
+        def come_back() -> None:
+            self.is_busy = False
+            then()
+
+        if self.busy and self.busy[0] == when:
+            self._process.world.say(f"is busy for {self.busy[1]:.1f} s")
+            self._process.after(self.busy[1], come_back)
+            self.busy, self.is_busy = None, True
+        return self.is_busy
+
     def _next_batch(self) -> None:
+        if self._gets_busy("after", self._next_batch):
+            return
         if self.leaving:
             return self._leave()
         self.driver.want(self._scenario.batch)
@@ -174,6 +189,8 @@ class TrainingLoop(Receiver):
                 self._inbox.append(arrived)
 
     def _step(self, parts: list[Part]) -> None:
+        if self._gets_busy("during", lambda: TrainingLoop._step(self, parts)):
+            return
         self._meddle("during")
         if self.skipping:
             self.skipping = False

@@ -68,6 +68,7 @@ class Truth:
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update
         self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
+        self.wrong: Counter[int] = Counter()  # the states that such steps gave, and how often
         self.decided: dict[int, Version] = {}
         self.pointers = [CommitPointer()]
         self.seen_commit = -1
@@ -75,6 +76,7 @@ class Truth:
         self.hindrances: list[tuple[float, float, list[str], list[str]]] = []
         self.closes: list[tuple[float, str]] = []  # when, and on which machine
         self.damaged: list[Platter] = []  # disks that have had their one excused loss
+        self.undo_from = float("inf")  # when a deadline of the user's for busy trainers passes
         self.ruined_until = 0.0  # till when word may be about that no checkpoint can be read
         self._witnesses: defaultdict[int, dict[int, Gradient]] = defaultdict(dict)  # by state
         self._solved: dict[tuple[int, bytes], Step] = {}
@@ -124,6 +126,7 @@ class Truth:
         self.steps[after] = self._solved[key]
         if glitch:
             self.glitched.add(before)
+            self.wrong[after] += 1
 
     def _solve(self, before: int, update: Vector) -> list[Gradient]:
         rivals = self._witnesses[before]

@@ -28,7 +28,7 @@ from headrace.protocol.commit_log_events import RecordDigest
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
-from headrace.protocol.quorums import count_voters
+from headrace.protocol.quorums import CutOff, count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -160,7 +160,7 @@ class Coordinator:
         self._overheads_s: deque[float] = deque(maxlen=9)  # what recent rounds took beyond that
         self._quarantine = Quarantine(random)
         self._history = RoundHistory(commit_log.pointer.term)
-        self._stalls = Stalls()
+        self._stalls, self._cut_off = Stalls(), CutOff()
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._summing_since = 0.0
         self._wake_at = float("inf")
@@ -313,7 +313,7 @@ class Coordinator:
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
-        electorate, absent_voters = self._electorate()
+        electorate, absent_voters = self._electorate(now)
         survey = Surveyed(
             [status for status in self.statuses() if status.stager not in silent],
             self.routes,
@@ -328,8 +328,8 @@ class Coordinator:
         )
         return self._step_round(survey, now)
 
-    def _electorate(self) -> tuple[list[Status], int]:
-        """Each member's last status, however old, and how many more live replicas have a vote."""
+    def _electorate(self, now: float) -> tuple[list[Status], int]:
+        """Each member's last status, however old, and how many more replicas than they show have a vote."""
         if self._commit_log.pointer.state or self.round.vote.state:
             return [], 0
         members, (restored_at, _) = self._membership.members, self._commit_log.log_state.restore
@@ -337,9 +337,10 @@ class Coordinator:
         heard = [status for status in last if status]
         wait_s = self._config.training.wait_for_trainer_s
         absent = sum(a.version >= restored_at and a.for_s < wait_s for s in heard for a in s.absent)
-        # A new leader knows nothing of a stager until that answers, so it supposes it to be like the rest.
-        unheard = (len(last) - len(heard)) * max(map(count_voters, heard), default=0)
-        return heard, absent + unheard
+        # Nothing is known of a stager until it answers this leader, so it is supposed to be like the rest.
+        unheard = (len(members) - len(heard)) * max(map(count_voters, heard), default=0)
+        cut_off = self._cut_off.count(self._membership.answering(now), self._membership.patience_s, now)
+        return heard, absent + unheard - cut_off
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -352,7 +353,7 @@ class Coordinator:
         about_to_decide = self.round.phase in (RoundPhase.SUMMING, RoundPhase.DECIDING)
         if self._commit_log.pointer.state or self._digest_sent or about_to_decide:
             return []
-        statuses, absent = self._electorate()
+        statuses, absent = self._electorate(now)
         if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, absent)):
             return []
         self._digest_sent = True

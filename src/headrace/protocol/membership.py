@@ -15,7 +15,7 @@ Joining and dying are entries in the commit log, and change the layout. The othe
 import heapq
 import logging
 from collections import Counter, deque
-from collections.abc import Container
+from collections.abc import Collection, Container
 from dataclasses import dataclass
 from random import Random
 
@@ -140,7 +140,7 @@ class Membership:
         self._skipping = HeartbeatSkipping(now)
 
     @property
-    def members(self) -> Container[int]:
+    def members(self) -> Collection[int]:
         """By the commit log's entries, which may be ahead of the layout in `seen`."""
         return self._members
 

@@ -8,6 +8,8 @@ from operator import xor
 from headrace.core.layout import Routes
 from headrace.core.messages import Status
 
+CUT_OFF_S = 1.0
+
 
 class Vote:
     """The replicas' vote on a version's digest. Only gradients from the agreed weights count (I3).
@@ -28,7 +30,7 @@ class Vote:
         """`recorded` is the digest that is already on record, or 0. Returns `state`.
 
         With no `patience_s`, nothing is waiting for the result yet, so only a majority settles it.
-        `absent` counts the live replicas that are not among these statuses' active ones.
+        `absent` corrects the number of voters that these statuses show.
         """
         self.state = recorded or self.state  # I3: a digest that is on record is never voted on again
         if self.state:
@@ -56,13 +58,24 @@ class Vote:
 
 
 def count_voters(status: Status) -> int:
-    """The active replicas that have the stager's version, or can reach it without a snapshot.
-
-    A stager fetches nothing more while one of its trainers is stranded, so then no laggard of its can.
-    """
-    if status.blank and status.lacks:
-        return status.replicas
+    """The active replicas that have the stager's version, or can reach it without a snapshot."""
     return max(status.replicas, status.active - status.blank)
+
+
+class CutOff:
+    """Counts the replicas that cannot vote, as their stager has had nothing of the update that they lack.
+
+    They are not slow to answer: they have nothing to answer with until a cut heals, and the rest go on.
+    """
+
+    def __init__(self) -> None:
+        self._since: dict[tuple[int, int], float] = {}  # by stager, and the update that it lacks
+
+    def count(self, statuses: list[Status], patience_s: float, now: float) -> int:
+        lacking = {(s.stager, s.lacks): s for s in statuses if s.lacks and not s.catching_up}
+        self._since = {key: self._since.get(key, now) for key in lacking}
+        stuck = (lacking[key] for key, since in self._since.items() if now - since > CUT_OFF_S + patience_s)
+        return sum(count_voters(status) - status.replicas for status in stuck)
 
 
 class Copies:

@@ -1,0 +1,163 @@
+"""A busy trainer is not a dead one: what it holds is undone only by a deadline, or after a long wait (I20)."""
+
+import pytest
+
+from headrace.core.records import Phase
+from tests.protocol.script import Run, story
+
+SPARSE = {"step_s": 1.0, "lost_after_s": 1.0}  # so that waiting costs few events
+
+
+def goes_on_without_a_restore(run: Run, trainer: str, within_s: float) -> None:
+    version = run.version
+    run.until(
+        f"{trainer} contributes",
+        lambda: run.version > version + 1 and trainer in run.contributors(run.version),
+        within_s,
+    )
+    assert run.restores == []
+
+
+def test_a_newcomer_waits_for_the_only_replica_and_the_status_says_so():
+    with story(homes=(0,), stagers=2, **SPARSE) as run:
+        run.wait(2.5)  # until no stager has the snapshot that the run began with
+        run.keep_busy("trainer-0", 20)
+        newcomer = run.add_trainer(stager=1)
+        run.wait(10)
+        assert "trainer trainer-0 on node-0" in run.waiting_for and "--patience-s 0" in run.waiting_for
+        goes_on_without_a_restore(run, newcomer, 20)
+        run.wait(1)
+        assert run.waiting_for is None
+
+
+@pytest.mark.parametrize("when", ["during", "after"])
+def test_a_restarted_stager_knows_of_a_trainer_that_has_not_attached_to_it(when):
+    with story(homes=(0,), **SPARSE) as run:
+        run.keep_busy("trainer-0", 10, when)
+        newcomer = run.add_trainer(stager=0)
+        run.restart("stager-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
+def test_but_nobody_waits_for_one_that_has_died():
+    with story(homes=(0,), **SPARSE) as run:
+        run.keep_busy("trainer-0", 1000)
+        run.restart("stager-0")
+        run.add_trainer(stager=0)
+        run.wait(5)
+        run.kill("trainer-0")
+        run.until("the run goes back", lambda: run.restores == [0], 2)
+
+
+def test_a_node_without_a_stager_is_waited_for_by_the_next_leader_too():
+    with story(homes=(0,), stagers=2, **SPARSE) as run:
+        run.wait(2.5)
+        run.keep_busy("trainer-0", 3)
+        run.kill("stager-0")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(3)
+        run.restart(run.leader)
+        run.wait(7)
+        assert "node node-0" in run.waiting_for
+        run.start("stager-0")
+        goes_on_without_a_restore(run, newcomer, 10)
+
+
+def test_a_node_that_is_gone_for_good_is_given_up():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 5.0}, **SPARSE) as run:
+        run.wait(2.5)
+        run.kill("stager-0", "trainer-0")
+        run.add_trainer(stager=1)
+        run.wait(4.5)
+        assert run.restores == []
+        run.until("the run goes back", lambda: run.restores == [0], 3)
+
+
+def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():
+    with story(homes=(0,), **SPARSE) as run:
+        run.keep_busy("trainer-0", 40)
+        run.stop()
+        run.wait(40)
+        run.close_and_audit()
+        assert run.restores == [] and run.committed == run.version
+        assert run.site.truth.applied[-1][0] > 40  # the drain went on
+
+
+def test_a_deadline_that_only_ends_training_still_waits_for_the_last_commit():
+    with story(homes=(0,), **SPARSE) as run:
+        run.keep_busy("trainer-0", 10)
+        run.stop(deadline_s=1.0, keeps_training=True)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+        assert run.restores == [] and run.committed == run.version
+
+
+@pytest.mark.parametrize(("waits", "terms"), [({"wait_for_trainer_s": 5.0}, {}), ({}, {"deadline_s": 5.0})])
+def test_the_only_trainer_is_given_up_at_the_users_deadline_or_after_the_long_wait(waits, terms):
+    with story(homes=(0,), waits=waits, **SPARSE) as run:
+        run.keep_busy("trainer-0", 1000)
+        run.stop(**terms)
+        run.site.truth.undo_from = run.now + 5
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+        assert run.restores == [0]
+
+
+def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():
+    """It owes its stager nothing, as it has only been served, and no version comes to change that."""
+    with story(homes=(0, 0), put_samples=2, compute_s=0.01, lost_after_s=1.0) as run:
+        sessions = run.site.posts["stager-0"].program.trainers.sessions.values()
+        run.pause("rank-0")
+        run.wait(20)  # until no batch is left, even of replays
+        run.pause("trainer-0", "trainer-1")
+        run.resume("rank-0")
+        run.until("a batch is served", lambda: any(session.batches for session in sessions))
+        frozen = next(session for session in sessions if session.batches)
+        run.stop()
+        run.site.posts["rank-0"].program.finishing = True
+        assert not frozen.obliged
+        run.resume(next(session.name for session in sessions if session is not frozen))
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+
+
+def test_a_loop_that_is_long_between_all_its_steps_still_ends_the_drain():
+    with story(homes=(0,), put_samples=8, **SPARSE) as run:
+        run.stop()
+        loop, steps = run.loop("trainer-0"), set()
+
+        def has_closed() -> bool:
+            if len(loop.outcomes) not in steps:
+                steps.add(len(loop.outcomes))
+                loop.busy = "after", 4.0
+            return run.pointer.phase is Phase.CLOSED
+
+        run.until("it has closed", has_closed, 60)
+        assert run.restores == [] and run.site.truth.applied[-1][0] > 8
+        run.close_and_audit()
+
+
+def test_a_laggard_does_not_hide_what_its_neighbour_holds():
+    with story(homes=(0, 0), checkpoint_every_s=3.0) as run:
+        run.keep_busy("trainer-1", 6)
+        away_at = run.loop("trainer-1").driver.version
+        run.until("a later version is committed", lambda: run.committed > away_at + 2)
+        run.train(3)
+        run.pause("trainer-1")
+        run.loop("trainer-1")._inbox.clear()  # as if its stager had had no room for those updates
+        swap = run.catch_decision()
+        held = run.loop("trainer-0").driver.version
+        run.restart("stager-0")
+        swap.release()
+        run.resume("trainer-1")
+        run.until("the run goes back", lambda: run.restores, 15)
+        assert run.restores == [held]
+
+
+def test_what_a_busy_laggard_holds_is_saved_by_a_stager_that_never_knew_its_digest():
+    with story(homes=(0, 1), **SPARSE) as run:
+        run.keep_busy("trainer-1", 8)
+        held = run.loop("trainer-1").driver.version
+        run.kill("stager-1")
+        run.train(5)
+        run.restart("stager-0", "trainer-0")
+        run.start("stager-1")
+        run.until("the run goes back", lambda: run.restores, 15)
+        assert run.restores[0] >= held

@@ -1,0 +1,67 @@
+"""One replica of three takes a wrong step while the sound ones are slow to answer (I3)."""
+
+import pytest
+
+from headrace.core.records import Phase
+from tests.protocol.script import Run, story
+
+SOUND = "trainer-1", "trainer-2"
+
+
+def nothing_wrong_was_kept(run: Run) -> None:
+    truth = run.site.truth
+    assert truth.wrong and not truth.wrong.keys() & {v.decision.base_state for v in truth.decided.values()}
+    assert not truth.wrong.keys() & {pointer.state for pointer in truth.pointers}
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "stagers_restart", "leader_restarts"])
+def test_the_vote_waits_for_replicas_that_are_busy(meanwhile):
+    with story(lost_after_s=1.0, checkpoint_every_s=1.0) as run:
+        for trainer in SOUND:
+            run.loop(trainer).busy = "after", 8.0
+        run.until("both are busy", lambda: all(run.loop(trainer).is_busy for trainer in SOUND))
+        run.spoil_next_update("trainer-0")
+        run.restart(
+            *{"stagers_restart": ["stager-1", "stager-2"], "leader_restarts": [run.leader]}.get(meanwhile, [])
+        )
+        run.wait(6)
+        assert "to confirm version" in run.waiting_for
+        run.train(5, within_s=10)
+        assert run.restores == []
+        nothing_wrong_was_kept(run)
+
+
+def test_and_for_those_whose_nodes_are_paused():
+    with story() as run:
+        swap = run.catch_decision()
+        run.pause(*SOUND)
+        swap.release()
+        run.spoil_next_update("trainer-0")
+        run.pause("stager-1", "stager-2")
+        run.wait(2)
+        run.resume(*SOUND, "stager-1", "stager-2")
+        run.train(5)
+        nothing_wrong_was_kept(run)
+
+
+def test_a_deadline_does_not_make_it_the_last_checkpoint():
+    with story(lost_after_s=1.0) as run:
+        run.pause(*SOUND)
+        run.spoil_next_update("trainer-0")
+        run.stop(deadline_s=1.0)
+        run.site.truth.undo_from = run.now + 1
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+        nothing_wrong_was_kept(run)
+
+
+def test_a_majority_that_is_frozen_for_good_costs_one_wait():
+    with story(lost_after_s=1.0, waits={"wait_for_trainer_s": 4.0}) as run:
+        run.pause(*SOUND)
+        run.train(20, within_s=10)
+
+
+@pytest.mark.parametrize(("homes", "paused"), [((0, 1), 1), ((0, 1, 2, 3), 2)])
+def test_half_go_on_without_the_rest(homes, paused):
+    with story(homes=homes) as run:
+        run.pause(*(f"trainer-{n}" for n in range(paused)))
+        run.train(5, within_s=2)
