@@ -8,9 +8,9 @@ ROUND_INVARIANTS = (
     "I1_OneDecision I2_OnlyDecidedApplied I3_AgreedBase I4_OnlyMembers I5_TrueVerdicts "
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
-RECOVERY_INVARIANTS = "I3_OneStateAVersion P3_Gapless P4_CommitsLast"
+RECOVERY_INVARIANTS = "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
-RECOVERY_FAULTS = "misstep corrupt restore takeover"
+RECOVERY_FAULTS = "misstep corrupt restore takeover cut"
 
 
 def a_round(
@@ -95,6 +95,7 @@ BUGS = {
     "applies_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
     "donates_unchecked": (a_recovery(1, 1, "corrupt"), "I3_OneStateAVersion"),
     "donates_off_the_record": (a_recovery(2, 1, "misstep"), "I3_OneStateAVersion"),
+    "takes_a_minority": (a_recovery(3, 1, "misstep", commits=1), "I3_NoMinorityResult"),
     "votes_twice": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),
     "votes_over_the_record": (a_recovery(2, 2, "misstep takeover", 2), "I3_OneStateAVersion"),
     "commits_one_copy": (a_recovery(1, 1), "P4_CommitsLast"),

@@ -2,6 +2,7 @@
 
 import pytest
 
+from headrace.core.messages import Block, Update
 from headrace.core.records import Phase
 from tests.protocol.script import Run, story
 
@@ -119,7 +120,8 @@ def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():
 
 
 def test_a_loop_that_is_long_between_all_its_steps_still_ends_the_drain():
-    with story(homes=(0,), put_samples=8, **SPARSE) as run:
+    with story(homes=(0,), **SPARSE) as run:
+        run.next(Block)
         run.stop()
         loop, steps = run.loop("trainer-0"), set()
 
@@ -136,17 +138,16 @@ def test_a_loop_that_is_long_between_all_its_steps_still_ends_the_drain():
 
 def test_a_laggard_does_not_hide_what_its_neighbour_holds():
     with story(homes=(0, 0), checkpoint_every_s=3.0) as run:
-        run.keep_busy("trainer-1", 6)
+        updates = run.hold(Update, to="trainer-1")  # as if its stager had no room for them
         away_at = run.loop("trainer-1").driver.version
         run.until("a later version is committed", lambda: run.committed > away_at + 2)
-        run.train(3)
-        run.pause("trainer-1")
-        run.loop("trainer-1")._inbox.clear()  # as if its stager had had no room for those updates
+        run.train(10)
         swap = run.catch_decision()
         held = run.loop("trainer-0").driver.version
         run.restart("stager-0")
         swap.release()
-        run.resume("trainer-1")
+        run.seen(Update, to="trainer-1")[-1].end.go_down()
+        updates.release()
         run.until("the run goes back", lambda: run.restores, 15)
         assert run.restores == [held]
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Save
+from headrace.core.messages import Message, Save
 from tests.protocol.script import story
 from tests.simulator.training import TrainingLoop
 
@@ -14,10 +14,10 @@ def test_commits_keep_coming(homes, monkeypatch):
     handle = TrainingLoop._handle
 
     def save_slowly(loop, message, payload):
-        handle(loop, message, payload)
         if isinstance(message, Save):
-            loop._process.pause()
-            loop._process.world.after(SAVE_S, loop._process.resume)
+            silence = run.hold(Message, sender=loop._process.name)
+            run.site.world.after(SAVE_S, silence.release)
+        handle(loop, message, payload)
 
     with story(homes=homes, checkpoint_every_s=3.0, lost_after_s=1.0) as run:
         monkeypatch.setattr(TrainingLoop, "_handle", save_slowly)

@@ -1,0 +1,18 @@
+# Bug 301: one faulty replica outvoted two that were slow
+
+**How it showed.** One trainer of three took a wrong step while the others spent a second in their own loops. Its result became the version, the sound ones were reloaded from it, and it was exported.
+
+**Who found it.** The project's own developers, who had excused it in the simulator's check (W2).
+
+**Cause.** After 80 ms the vote was settled by whoever had answered. Busy trainers and those of suspected stagers did not count as voters at all.
+
+**Fix.** Every live replica is a voter: absent ones, those of suspected stagers, and a guess for stagers that the leader has not heard yet. Fewer than half never settle the vote, unless all have voted.
+At a stop's deadline, a version that only a minority holds is undone and not saved.
+
+**Cost.** Availability. While more than half of the trainers are busy or paused, the rest wait: for up to `wait_for_trainer_s`, once, and `status` says so. When most nodes die together, the rest wait for `lost_after_s`.
+A pause of up to half of the trainers costs what it did.
+
+**What is left.** Half are enough, or a pause of one trainer in two would stall the other for all of its length. So a wrong step in one of two still wins if the other is slow just then.
+A replica whose stager is lost, or is cut off from the update, has no vote: training must go on during a long cut (`tests/simulator/test_cuts.py`, `test_bad_networks.py`).
+
+**Test.** `tests/protocol/test_minority.py`, and `takes_a_minority` in the model. In every seed of the simulator, `replicas.py` fails if a wrong state goes on record while more sound replicas live than computed it. It excuses no cut.
