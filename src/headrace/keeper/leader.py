@@ -414,6 +414,7 @@ class Leader:
         error = self._checkpoints.error or self._checkpoints.ruin
         status["members"] = describe_members(self._config, self.commit_log.log_state.attendance.ranks)
         status |= {"etcd_leader": self._store.leader, "error": error or None}
+        status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on

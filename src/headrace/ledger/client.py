@@ -93,7 +93,7 @@ def stop(
                 return
             if answer.status.get("error"):
                 raise HeadraceError(answer.status["error"])
-            if not wait and heard.phase is not Phase.RUNNING:
+            if not wait and heard.phase is not Phase.RUNNING and not answer.status.get("stop_pending"):
                 return
         elif error:
             raise HeadraceError(error)

@@ -117,6 +117,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
+        # The segments that take the latest layout and terms of a stop. These are filed even with no entries.
+        self._layout_in = self._stop_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -153,6 +155,12 @@ class CommitLog:
         """Segments are not getting written, so nothing more should pile up in etcd."""
         return self._unarchived >= MAX_UNARCHIVED_VERSIONS
 
+    @property
+    def is_stop_pending(self) -> bool:
+        """The latest terms of a stop would not yet outlive this leader."""
+        segment = self.published.pointer.segment if self.published else None
+        return self._stop_in > (segment.number if segment else 0)
+
     def take_news(self) -> list[Entry]:
         """The entries since the last call, for the metrics. Nothing is decided by them."""
         news, self._news = self._news, []
@@ -167,13 +175,14 @@ class CommitLog:
             case Append(entry):
                 self._append(entry)
             case SetLayout(layout):
-                log_state.layout = layout
+                log_state.layout, self._layout_in = layout, log_state.segments + 1
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case SetKeepRate(rate):
                 log_state.keep_rate = rate
             case SetStop(patience_s, deadline, train_on, undo_at):
+                self._stop_in = log_state.segments + 1
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
             case BeginTrainingOn():
@@ -233,7 +242,12 @@ class CommitLog:
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
-        if self._unpublished or not self._entries or self.stopped:
+        # A run that is being reopened must not be published as closed once more.
+        is_changed = (
+            max(self._layout_in, self._stop_in) > self.log_state.segments and not self.log_state.closed
+        )
+        has_news = self._entries or is_changed
+        if self._unpublished or not has_news or self.stopped:
             return []
         log_state = self.log_state
         entries, self._entries, self._unfiled_bytes = self._entries, [], 0

@@ -13,7 +13,7 @@ start of training on are in the log state, so the next leader carries on from th
 
 import logging
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import Enum, auto
 
 from headrace.core.config import Config
@@ -163,8 +163,11 @@ class Shutdown:
             log_state.stop_train_on,
             log_state.stop_undo_at,
         )
+        before = replace(terms)
         undo_in_s = request.deadline_s if request.patience_s else 0.0
-        if undo_in_s is not None and not (request.keeps_training or request.train_on):
+        if request.train_on:
+            terms.undo_at = None  # every deadline is now only for the drain
+        elif undo_in_s is not None and not request.keeps_training:
             terms.undo_at = min(now.wall + undo_in_s, terms.undo_at or math.inf)
         if request.deadline_s is not None:
             terms.deadline = min(now.wall + request.deadline_s, terms.deadline or math.inf)
@@ -173,7 +176,9 @@ class Shutdown:
         if terms.patience_s is None or request.patience_s < terms.patience_s:
             terms.patience_s, self._asked_at = request.patience_s, now.awake
         self._drain &= request.drain
-        return [terms, *(self._enter(Phase.DRAINING, now) if self.phase is ShutdownPhase.RUNNING else ())]
+        if self.phase is ShutdownPhase.RUNNING:
+            return [terms, *self._enter(Phase.DRAINING, now)]
+        return [terms, FileSegment()] if terms != before and log_state.phase is Phase.DRAINING else []
 
     def _on_progress(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
         log_state, published = self._log_state, self._commit_log.published
