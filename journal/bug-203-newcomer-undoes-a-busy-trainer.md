@@ -13,7 +13,7 @@ A node with no stager is another matter: nobody can tell a dead one from one tha
 so that has its own, shorter setting. Such nodes are in the log state, so a new leader waits for them too.
 
 **Cost.** Availability. A trainer that is frozen with the only copy holds the run for `wait_for_trainer_s` (1,800 s) or until it is ended, where it was 8 s. A node that is gone for good with the only copy
-holds it for `wait_for_node_s` (60 s), where it was 3 s; that includes resuming a crashed run on nodes with other names. Protocol 3: `Status`, `Stop` and `WantSnapshot` have new fields, and there are two new messages.
+holds it for `wait_for_node_s` (60 s), where it was 3 s. A crashed run that is resumed on nodes with other names waits half of that, since its old nodes have most likely gone. Protocol 3: `Status`, `Stop` and `WantSnapshot` have new fields, and there are two new messages.
 The log state has two more fields, and an older one is read as it is.
 
 **What is left.** Of K26: a version that was decided and that no trainer has applied is still undone, if a cut or the loss of a rack leaves nobody able to fetch its mean.

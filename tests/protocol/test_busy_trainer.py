@@ -4,7 +4,7 @@ import pytest
 
 from headrace.core.messages import Block, Update
 from headrace.core.records import Phase
-from tests.protocol.script import Run, story
+from tests.protocol.script import KEEPERS, Run, story
 
 SPARSE = {"step_s": 1.0, "lost_after_s": 1.0}  # so that waiting costs few events
 
@@ -72,6 +72,16 @@ def test_a_node_that_is_gone_for_good_is_given_up():
         run.wait(4.5)
         assert run.restores == []
         run.until("the run goes back", lambda: run.restores == [0], 3)
+
+
+def test_after_a_crash_of_everything_the_old_nodes_get_half_the_time():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
+        run.kill("stager-0", "trainer-0")
+        run.restart(*KEEPERS, "stager-1")
+        run.add_trainer(stager=1)
+        run.wait(5)
+        assert run.restores == []
+        run.until("the run goes back", lambda: run.restores == [0], 4)
 
 
 def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():

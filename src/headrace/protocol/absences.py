@@ -6,7 +6,8 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
     a trainer is absent   its stager sees that the process lives (`Status.absent`), but it does not answer. It
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
-                          wait is shorter: `training.wait_for_node_s`, from when it fell silent.
+                          wait is shorter: `training.wait_for_node_s`, from when it fell silent. If no stager of
+                          the run has outlived the leader before, as after a crash of everything, it is half.
 
 A stop's deadline ends both waits. The checkpoint schedule restores nothing while a later version may be
 held, and the shutdown's patience does not run while every trainer is absent.
@@ -37,6 +38,8 @@ class Absences:
         self.is_patient = True  # neither a deadline nor the wait for trainers has run out
         self.has_given_up = False  # on the only trainers that there are
         self._needed_at = now
+        self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
+        self._crashed = set(self._inherited.values())  # until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
 
     def survey(
@@ -49,7 +52,10 @@ class Absences:
         self.is_patient = left_s > 0 and not past_deadline
         all_absent = any(s.absent for s in statuses) and not any(s.active for s in statuses)
         self.has_given_up = left_s <= 0 and all_absent
+        if self._crashed and any(status.stager in self._inherited for status in statuses):
+            self._crashed = set()
         nodes = self._unreached(statuses)
+        self._crashed &= nodes.keys()
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
         self.awaited = []
         if has_replica or past_deadline:
@@ -58,7 +64,8 @@ class Absences:
             for absent in status.absent:
                 self.awaited.append(Awaited(self._name(status, absent.name), absent.version, left_s, False))
         for node, version in nodes.items():
-            if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
+            wait_s = self._settings.wait_for_node_s / (2 if node in self._crashed else 1)
+            if (node_s := self._silent_from[node] + wait_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))
 
     def holding_more_than(self, version: int) -> list[Awaited]:
