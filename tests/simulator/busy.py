@@ -26,8 +26,9 @@ class BusySpell:
         kinds = (self.join, self.restart_stagers, self.lose_the_rest, self.leave_together)
         for kind in random.sample((*kinds, self.wrong_step, self.restart_leader, self.stop), 3):
             world.after(random.uniform(0, 0.6) * min(spell_s, 20), partial(self._fire, kind.__name__))
-        world.run(spell_s)
-        world.run(LONGEST_S, lambda: not any(post.alive and post.program.is_busy for post in self._busy))
+        until = world.now + spell_s
+        while world.now < until or any(post.alive and post.program.is_busy for post in self._busy):
+            world.run(1.0)  # the world takes too many events in one call for a process that spins
         for post in self._busy:
             post.program.busy = None
 
