@@ -1,4 +1,4 @@
-"""A busy trainer is not a dead one: what it holds is undone only by a deadline, or after a long wait (I20)."""
+"""A busy trainer is not a dead one: only a deadline or a long wait undoes what it holds (I20)."""
 
 import pytest
 

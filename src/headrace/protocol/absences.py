@@ -6,8 +6,8 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
     a trainer is absent   its stager sees that the process lives (`Status.absent`), but it does not answer. It
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
-                          wait is shorter: `training.wait_for_node_s`, from when it fell silent. If no stager of
-                          the run has outlived the leader before, as after a crash of everything, it is half.
+                          wait is shorter: `training.wait_for_node_s`, from when it fell silent. After a crash of
+                          the leader and of every stager, it is half of that.
 
 A stop's deadline ends both waits. The checkpoint schedule restores nothing while a later version may be
 held, and the shutdown's patience does not run while every trainer is absent.
