@@ -75,6 +75,7 @@ class Outlook:
     frozen: bool  # no further update will be made
     final: bool  # the run closes once the current version is saved or, failing that, undone
     past_deadline: bool  # the user has said not to wait any longer for a trainer that is busy
+    missing: FileRef | None = None  # a checkpoint of which no keeper in reach has a good copy
 
 
 @dataclass(slots=True)
@@ -180,6 +181,9 @@ class CheckpointSchedule:
         self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
         self._suspects: list[int] = []  # the donors that the last failure was put down to
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
+        self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
+        self._can_save_again = False  # a trainer may still have its state
+        self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
@@ -196,6 +200,9 @@ class CheckpointSchedule:
             return False
         if pointer.decision is None or pointer.commit is None:
             return True
+        # I16: a run does not close on a checkpoint that is gone while a trainer can save it again.
+        if pointer.commit.file == self._missing and self._can_save_again:
+            return False
         return pointer.commit.file.number in (pointer.decision.version, pointer.decision.restores)
 
     @property
@@ -215,7 +222,10 @@ class CheckpointSchedule:
     def _newest_saved(self) -> int:
         """The latest version that a checkpoint has the state of."""
         restored_at, _ = self._commit_log.log_state.restore
-        return max(self._entered.file.number, restored_at) if self._entered else -1
+        if self._entered is None:
+            return -1
+        newest = max(self._entered.file.number, restored_at)
+        return newest - 1 if self._entered.file == self._missing else newest
 
     def step(self, event: ScheduleEvent, now: Instant) -> list[ScheduleEffect]:
         match event:
@@ -253,6 +263,9 @@ class CheckpointSchedule:
         self.absences.survey(statuses, bool(donors), is_needed or is_ending, outlook.past_deadline, now.awake)
         if donors or not is_needed:
             self._replica_seen_at, self._salvaged = now.awake, set()
+        self._missing = outlook.missing if now.awake >= self._missing_from else None
+        holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
+        self._can_save_again = bool(donors or holders)
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
         committed = pointer.commit.file.number if pointer.commit else -1
         due = final or self._is_ruined(outlook) or now.monotonic >= self._due_at
@@ -309,6 +322,8 @@ class CheckpointSchedule:
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
         """Whether another version is likely to be decided soon."""
+        if donors and all(donor.leaving >= 0 for donor in donors):  # I18: those who leave make no version
+            return False
         round_s = 4 * max((donor.compute_s for donor in donors), default=0.0) + self._membership.patience_s
         return not outlook.frozen and now.awake - self._rounds.decided_at < round_s
 
@@ -361,6 +376,9 @@ class CheckpointSchedule:
         effects: list[ScheduleEffect] = [ReleaseDonors()]
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects
+        if snapshot.file == self._missing:  # the very file is back, so its commit stands
+            self._missing, self._missing_from = None, now.awake + transfer_time_s(snapshot.file.nbytes)
+            return [*effects, Notice(logging.WARNING, f"Checkpoint {snapshot.file.name} was saved again")]
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         self._entered = Commit(snapshot.file, snapshot.state, now.wall)
