@@ -59,9 +59,11 @@ class Keeper(Receiver):
         held_open: Callable[[], bool] = lambda: False,
         compactor: Compactor | None = None,
         mend_store: Callable[[], None] = lambda: None,
+        store_waiting: Callable[[], str] = lambda: "",
+        high_water: int = 0,
     ) -> None:
         """Without a `compactor`, segments are not compacted while this keeper is in charge."""
-        self._compactor = compactor
+        self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
         self._peers = PeerLinks(host, disk, config.run.keepers, index)
@@ -69,7 +71,7 @@ class Keeper(Receiver):
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
-        self._election = Election(self._peers.machine, resume, self._peers.clock())
+        self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
@@ -95,7 +97,8 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
-                    turn_away(link, message, self._store_error() or self._store.error or self._election.error)
+                    error = self._store_error() or self._store.error or self._election.error
+                    turn_away(link, message, error, self._store_waiting())
             case _:
                 link.close()
 

@@ -31,6 +31,7 @@ from headrace.core.records import (
 from headrace.core.run import Run, check_settled
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
+from headrace.storage.identity import check_directories
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
@@ -95,6 +96,7 @@ class Source:
     def with_records(run: Run, at_hand: bool = False) -> "Source":
         """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
         check_settled(run)
+        check_directories(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:
             raise HeadraceError(
