@@ -67,19 +67,10 @@ class Book:
         """The last segment's number, as `read` files them."""
         return len(self.entries)
 
-    def write(self, writer, *rows, complete_to=0):
+    def write(self, writer, *rows):
         self.event_batches[writer] += 1
         return self.add(
-            EventBatch(
-                writer,
-                self.event_batches[writer],
-                pack_rows(list(rows)),
-                {},
-                [],
-                [],
-                False,
-                complete_to=complete_to,
-            )
+            EventBatch(writer, self.event_batches[writer], pack_rows(list(rows)), {}, [], [], False)
         )
 
     def update(self, *spans, partial=(), **decision):
@@ -112,10 +103,10 @@ class Book:
         self.files[file] = data
         return file
 
-    def read(self, down=False, ranks=0, traces=()):
+    def read(self, down=False, ranks=0, traces=(), notes=()):
         config = Config(RunSettings(seed=SEED), SimulationSettings(ranks=ranks))
         segments = [Segment(number, None, 0.0, [entry]) for number, entry in enumerate(self.entries, 1)]
-        return Ledger(segments, config, lambda c: self.files[c.file], down=down, traces=traces)
+        return Ledger(segments, config, lambda c: self.files[c.file], down=down, traces=traces, notes=notes)
 
     def pointer(self, time=0.0):
         """Files the entries in segments, four to each."""

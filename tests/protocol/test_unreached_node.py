@@ -33,6 +33,7 @@ def test_its_rank_is_in_an_open_range_whether_or_not_the_ranks_were_declared(dec
         site.stopping = True
         world.run(10)
         assert site.truth.pointer.phase is Phase.CLOSED
+        site.truth.notes.pop("sim-1", None)
         checks = Checks(site)
         assert {put.rank for put in site.truth.puts} == {0, 1}
         assert {put.rank for put in checks.ledger.lots()} == {0}

@@ -30,7 +30,12 @@ class Checks:
         archive, later = records_of(self.pointer, site.platters)
         segments = [segment for _, segment in later]
         self.ledger = Ledger(
-            segments, self._config, lambda commit: self._read(commit.file), down=True, archive=archive
+            segments,
+            self._config,
+            lambda commit: self._read(commit.file),
+            down=True,
+            notes=[note for notes in site.truth.notes.values() for note in notes],
+            archive=archive,
         )
         compacted = range(1, archive.manifest.through.number + 1) if archive else ()
         self.segments = [*(site.compacted[number] for number in compacted), *segments]
@@ -65,6 +70,9 @@ class Checks:
         )
         doubted = {rank for rank, incarnation in open_from if not incarnation}
         named = {rank for rank, incarnation in heard if incarnation}
+        # Short of a lost feeder, a rank is in doubt only if it ran past its records or had a start with none.
+        lives = {*((put.rank, put.incarnation) for put in truth.puts), *self._noted_starts()}
+        doubted -= {rank for rank, incarnation in {*open_from, *lives - heard} if incarnation}
         if doubted and (calm or (doubted & named and not self._a_feeder_was_lost())):
             yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
         for put_id, put in truth.puts.items():
@@ -74,11 +82,8 @@ class Checks:
                         put_id.rank,
                         put_id.incarnation if (put_id.rank, put_id.incarnation) in heard else 0,
                     )
-                    if put_id.rank not in named:
-                        covered = any_rank or open_from.get(life, np.inf) <= put_id.step
-                    else:
-                        excused = not life[1] and self._unknowable(put_id)
-                        covered = excused or open_from.get(life, np.inf) <= put_id.step
+                    covered = open_from.get(life, np.inf) <= put_id.step
+                    covered |= any_rank and put_id.rank not in named
                     if not covered:
                         yield f"{put_id} is open, but in no open range"
                     if not self._may_be_open(put):
@@ -121,11 +126,8 @@ class Checks:
                     return True
         return False
 
-    def _unknowable(self, put_id: PutId) -> bool:
-        """Put before its node's first feeder started, or at the run's end: see journal/open-ranges.md."""
-        put, site = self._truth.puts[put_id], self._site
-        fed_from = site.fed_from.get(site.posts[f"rank-{put_id.rank}"].machine, np.inf)
-        return put.at < fed_from or put.phase in (Phase.CLOSING, Phase.CLOSED)
+    def _noted_starts(self) -> set[tuple[int | None, int]]:
+        return {(note.rank, note.incarnation) for notes in self._truth.notes.values() for note in notes}
 
     def _may_be_open(self, put: Put) -> bool:
         too_late = put.phase in (Phase.CLOSING, Phase.CLOSED)

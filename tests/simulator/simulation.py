@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from headrace.core.columns import Ragged
+from headrace.core.records import Started
 from headrace.core.samples import Permutation, PutId
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
@@ -27,6 +28,7 @@ class Doorstep:
 
     def __init__(self) -> None:
         self._waiting: list[Callable[[], None]] = []
+        self.is_shut = False
 
     def offer(self, attach: Callable[[], None]) -> None:
         self._waiting.append(attach)
@@ -37,6 +39,7 @@ class Doorstep:
             attach()
 
     def __call__(self) -> None:
+        self.is_shut = True
         for attach in list(self._waiting):
             self.take(attach)
 
@@ -68,6 +71,8 @@ class RankLoop:
         self.staged_at = -1.0  # when the latest put that is known to be staged was put
         process.on_exit.append(self._hang_up)
         self._ring_bell()
+        if not self._feeder:
+            truth.notes[process.machine].append(Started(rank, self._incarnation))
         process.after(process.random.uniform(0, scenario.step_s), self._advance)
 
     def _read_clock(self) -> float:
@@ -131,9 +136,12 @@ class RankLoop:
         if self._feeder and self._feeder[0].alive:
             self._tell(self._feeder[0], self._feeder[1].wake)
         elif found := self._find_feeder():
-            self._feeder = process, feeder = found
-            doorstep, attach = feeder.take_waiting_rings, partial(self._attach, feeder)
+            process, feeder = found
+            doorstep, attach = feeder.take_last_rings, partial(self._attach, feeder)
             assert isinstance(doorstep, Doorstep)
+            if doorstep.is_shut:
+                return
+            self._feeder = found
             doorstep.offer(attach)
             self._tell(process, partial(doorstep.take, attach))
 

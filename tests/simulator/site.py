@@ -70,7 +70,6 @@ class Site:
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
         self.feeders: list[Process] = []  # all that ever ran
-        self.fed_from: dict[str, float] = {}  # when its first one started
         for n in range(keepers):
             self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
         for n in range(scenario.stagers):
@@ -153,14 +152,16 @@ class Site:
         return stager
 
     def _feeder(self, process: Process) -> Feeder:
-        feeder = Feeder(process, self._config, process.machine, partial(self._end, process))
-        feeder.take_waiting_rings = Doorstep()
+        feeder: Feeder = Feeder(
+            process, self._config, process.machine, lambda: self._end(process, feeder.is_outdated)
+        )
+        feeder.take_last_rings = Doorstep()
+        feeder.report_starts(self.truth.notes[process.machine])
         self.world.say(f"is {feeder.id}")
         if predecessor := self._traces.get(process.machine):
             feeder.follow(predecessor)
         self._traces[process.machine] = feeder.id
         self.feeders.append(process)
-        self.fed_from.setdefault(process.machine, process.now())
         anywhere = f"{process.machine}:0"
         feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)
         return feeder

@@ -66,12 +66,16 @@ def evictions_are_blamed_on_the_keep_rate(patch):
 
 @plant("P1", "in no open range", first_seed=9)
 def no_rank_is_ever_in_doubt(patch):
-    patch.setattr(fates, "ranks_in_doubt", lambda *_: ())
+    patch.setattr(fates.Fates, "_ranks_in_doubt", lambda *_: set())
 
 
 @plant("P1", "no feeder was lost")
 def any_loss_puts_every_rank_in_doubt(patch):
-    patch.setattr(fates, "ranks_in_doubt", lambda fold, *_: [r for r, _ in fold.incarnations if fold.lost])
+    def in_doubt(original, self, declared):
+        summary = self._summary
+        return original(self, declared) | {rank for rank, _ in summary.incarnations if summary.lost}
+
+    wrap(patch, fates.Fates, "_ranks_in_doubt", in_doubt)
 
 
 @plant("P1", "light load")

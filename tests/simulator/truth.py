@@ -14,7 +14,7 @@ import numpy as np
 from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
-from headrace.core.records import CommitPointer, Phase, Version
+from headrace.core.records import CommitPointer, Phase, Started, Version
 from headrace.core.samples import PutId
 from headrace.producer.rank import Receipt
 from headrace.protocol.commit_log import VERSION_PREFIX
@@ -55,6 +55,7 @@ class Truth:
         self._world, self.spec, self.platters = world, spec, platters
         self.puts: dict[PutId, Put] = {}
         self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
+        self.notes: defaultdict[str, list[Started]] = defaultdict(list)  # that ranks left, by machine
         self.longest_block_s = 0.0
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number

@@ -2,6 +2,7 @@
 
 #include <errno.h>
 #include <fcntl.h>
+#include <limits.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <string.h>
@@ -13,6 +14,8 @@
 #include <unistd.h>
 
 #include "status.h"
+
+enum { MOST_NOTES_BYTES = 1 << 20 };
 
 static void close_descriptor(int *descriptor) {
     if (*descriptor >= 0) close(*descriptor);
@@ -108,6 +111,22 @@ bool hr_ring_doorbell(Handover *handover) {
         close_descriptor(&handover->socket);
     }
     return handover->file >= 0 && offer(handover);
+}
+
+void hr_leave_note(const Settings *settings, int64_t incarnation) {
+    char path[PATH_MAX], line[48];
+    int length = snprintf(path, sizeof path - 64, "%s/logs", settings->directory);
+    if (length < 0 || length >= (int)sizeof path - 64) return;
+    mkdir(path, 0700);
+    strcpy(write_half_in_hex(stpcpy(path + length, "/headrace-"), &settings->address_key), ".starts");
+    int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+    struct stat facts;
+    if (file >= 0 && !fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
+        length = snprintf(line, sizeof line, "\n%ld %ld\n", settings->rank, incarnation);
+        ssize_t written = write(file, line, (size_t)length);
+        (void)written; /* no failure here may stop a simulation */
+    }
+    close_descriptor(&file);
 }
 
 void hr_hang_up(Handover *handover) {

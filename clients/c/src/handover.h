@@ -18,3 +18,6 @@ bool hr_ring_doorbell(Handover *handover);
 
 /* Closes the descriptors, and leaves the memory mapped. */
 void hr_hang_up(Handover *handover);
+
+/* Says in the run directory that this rank has started, as ring/notes.py does. */
+void hr_leave_note(const Settings *settings, int64_t incarnation);

@@ -133,7 +133,9 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     out->next = producers;
     *opened = producers = out;
     unlock();
-    hr_ring_doorbell(&out->handover);
+    const Settings *settings = &out->rank.settings;
+    if (!hr_ring_doorbell(&out->handover) || (settings->ranks && settings->rank >= settings->ranks))
+        hr_leave_note(settings, out->rank.writer.incarnation);
     spend(&out->rank);
     return HEADRACE_OK;
 }

@@ -8,8 +8,8 @@
 #error "Headrace needs 64-bit little-endian Linux."
 #endif
 
-#define RING_MAGIC "HEADRNG4" /* a new one for every change of layout */
-enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096 };
+#define RING_MAGIC "HEADRNG5" /* a new one for every change of layout */
+enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 120 };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;
 
@@ -26,7 +26,9 @@ typedef struct {
     Word rank, slots, names_bytes, incarnation, published, slots_used, closed, blocked_us;
     Word tally_first, tally_last, tally_samples, reserved, blocked_step, unexcused_us, unexcused_step;
     _Alignas(128) _Atomic double keep_rate; /* from here on, the feeder writes */
-    Word stopped, feeder, releases, refused;
+    Word stopped, feeder, releases, refused, counted_serial, counted_samples, opening;
+    Word unopened_first, unopened_end; /* from here on, the rank writes again */
+    _Alignas(256) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 
 typedef struct {
@@ -43,6 +45,7 @@ typedef struct {
 } Ring;
 
 _Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
+_Static_assert(offsetof(Header, unopened) == 32 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
 _Static_assert(offsetof(Ring, data) % (64 << 10) == 0, "madvise needs whole pages, which may have 64 KiB");
 _Static_assert(ATOMIC_LONG_LOCK_FREE == 2, "a lock would not be shared with the feeder");
 

@@ -240,11 +240,13 @@ headrace_status hr_read_settings(Settings *settings, const char *run, int64_t me
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a rank from 0 to %d, not %ld.", MAX_COUNT, rank);
     settings->rank = rank;
     if (member == HEADRACE_ANY_MEMBER) TRY(member_from_environment(&member));
+    if (!(settings->directory = strdup(run))) return hr_no_memory();
     TRY(read_toml(settings, run, member));
     return read_secret(settings, run, node);
 }
 
 void hr_free_settings(Settings *settings) {
+    free(settings->directory);
     for (KindWeight *next; settings->kind_weights; settings->kind_weights = next) {
         next = settings->kind_weights->next;
         free(settings->kind_weights);

@@ -28,6 +28,7 @@ typedef struct {
     KindWeight *kind_weights;
     double rank_weight, least_rank_weight, least_kind_weight; /* the first is 0 if no range has this rank */
     Key address_key, ring_key;
+    char *directory; /* the run's */
 } Settings;
 
 /* The arguments are headrace_open_member's. Free the settings even if this fails. */

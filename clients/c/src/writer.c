@@ -62,6 +62,15 @@ static void publish_tally(Writer *writer) {
     store(&writer->ring->header.tally_samples, 0);
 }
 
+/* Copies the latest to the header, where it outlives the rank. One that does not fit is only counted. */
+static void show_unopened(Writer *writer, int64_t place) {
+    Header *header = &writer->ring->header;
+    int64_t words[4];
+    memcpy(words, &writer->last_unopened->tally, sizeof words);
+    for (int i = 0; i < 4 && place < SHOWN_UNOPENED; i++) store(&header->unopened[place][i], words[i]);
+    store(&header->unopened_end, place + 1);
+}
+
 static TallyEntry pop_unopened(Writer *writer) {
     Unopened first = *writer->unopened;
     free(writer->unopened);
@@ -96,6 +105,7 @@ headrace_status hr_new_incarnation(Writer *writer) {
     writer->incarnation = added->tally.incarnation = (int64_t)(random >> 2) + 1;
     *(writer->unopened ? &writer->last_unopened->next : &writer->unopened) = added;
     writer->last_unopened = added;
+    show_unopened(writer, load(&writer->ring->header.unopened_end));
     return HEADRACE_OK;
 }
 
@@ -166,6 +176,9 @@ bool hr_catch_up(Writer *writer, bool wants_slot) {
         publish(writer, OPEN_ENTRY, &open, sizeof open, NO_SLOT);
         store(&writer->ring->header.incarnation, writer->recorded_incarnation = tally.incarnation);
         store_tally(writer, tally);
+        Header *header = &writer->ring->header;
+        if (!writer->unopened) store(&header->unopened_end, 0);
+        store(&header->unopened_first, writer->unopened ? load(&header->unopened_first) + 1 : 0);
     }
     if (writer->unopened || !wants_slot || hr_slots_for_puts(writer) < 2) return false;
     publish_tally(writer);
@@ -177,8 +190,12 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples) {
     tally.first_step = tally.samples ? MIN(tally.first_step, step) : step;
     tally.last_step = tally.samples ? MAX(tally.last_step, step) : step;
     tally.samples += samples;
-    if (writer->unopened) writer->last_unopened->tally = tally; /* the header's is an earlier incarnation's */
-    else store_tally(writer, tally);
+    if (writer->unopened) { /* the header's tally is an earlier incarnation's */
+        writer->last_unopened->tally = tally;
+        show_unopened(writer, load(&writer->ring->header.unopened_end) - 1);
+    } else {
+        store_tally(writer, tally);
+    }
 }
 
 bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes) {

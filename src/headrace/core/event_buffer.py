@@ -34,7 +34,6 @@ class EventBuffer:
         self.counts: Counter[str] = Counter()  # for the open event batch; see EventBatch.counts
         self.open_batch = 1  # the number that rows written now will have
         self.durable = 0  # every event batch up to this one is in the ledger
-        self.complete_to = 0  # for the open event batch; see EventBatch.complete_to
         self.signed_off = False
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
@@ -129,7 +128,6 @@ class EventBuffer:
             scores=tuple(scores),
             relayed=tuple(relayed),
             puts=tuple(self._puts.values()),
-            complete_to=self.complete_to,
             failed_ranks=tuple(sorted(failed)),
             trainers=tuple(trainers.items()),
         )

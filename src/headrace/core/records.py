@@ -119,8 +119,18 @@ class RankClosed(Record):
     how: Literal["finished", "aborted", "died", "rewound"]
 
 
+class Started(Record):
+    """This incarnation began, but the writer has none of its records. Another row may yet name it.
+
+    The incarnation is 0 if it is not known, and the rank is then None if that is not known either.
+    """
+
+    rank: int | None
+    incarnation: int
+
+
 class Outlived(Record):
-    """The rank's process was seen running after this segment had been filed."""
+    """Only older runs have this row, and nothing rests on it."""
 
     rank: int
     incarnation: int
@@ -187,7 +197,7 @@ class SignedOff(Record):
 
 Row = (
     Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | Followed | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    | Followed | Started | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
@@ -208,9 +218,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     scores: tuple[Evaluated, ...] = ()
     relayed: tuple[tuple[Int31, Tally, Tally, bool], ...] = ()  # rank, stream, number, whether it is a step
     puts: tuple[Put, ...] = ()  # for the metrics history
-    # A feeder's event batches, up to this one, name every rank that had come to it when this segment was
-    # filed.
-    complete_to: Natural = 0
+    unused: Natural = 0  # keeps the places of the rest as older runs have them
     failed_ranks: tuple[Int31, ...] = ()  # died or aborted, and did not open again in this event batch
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
 

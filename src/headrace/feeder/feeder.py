@@ -4,20 +4,19 @@ This file only joins the parts. Rings (source.py) fill the backlog, the sender e
 the event buffer, and the uplink carries that to the keeper and brings back what the run wants.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import lru_cache
 from statistics import median
 
 import msgspec
 
 from headrace.core.config import Config
-from headrace.core.errors import HeadraceError
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Followed, Phase, Reason
+from headrace.core.records import Followed, Phase, Reason, Started
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource
@@ -31,7 +30,10 @@ OVERDUE_S = 0.5  # or a step, if that is longer: samples unsent for so long are 
 
 class Feeder:
     def __init__(self, host: Host, config: Config, name: str, on_closed: Callable[[], None]) -> None:
-        """Next, listen with `uplink` as the receiver and set its `address`. `on_closed` ends the feeder."""
+        """Next, listen with `uplink` as the receiver and set its `address`.
+
+        `on_closed` ends the feeder. If it `is_outdated` by then, start another in its place.
+        """
         self._host, self._config, self._name, self._on_closed = host, config, name, on_closed
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
@@ -43,26 +45,28 @@ class Feeder:
         self._steered = False  # the sender has seen the latest assignment
         self._reading = False
         self._blocked_ms = 0.0
-        self._segment_at_report = 0
+        self._resumes: int | None = None  # as first heard
+        self.is_outdated = False  # the run closed and was resumed without it
         self._left_at: dict[RingSource, float] = {}  # when each ring that still has data was left by its rank
         self._most_ring_bytes = 0  # that running ranks have had room for at one time
-        # Attaches the rings that have been offered. After a pause, the news of the close can overtake them.
-        self.take_waiting_rings: Callable[[], None] = lambda: None
+        # Refuses further rings, so that their ranks leave notes, and attaches those that have been offered.
+        self.take_last_rings: Callable[[], None] = lambda: None
 
     def follow(self, predecessor: int) -> None:
         self._event_buffer.write(Followed(predecessor))
 
+    def report_starts(self, starts: Iterable[Started]) -> None:
+        """Those of this node's ranks whose rings it does not have."""
+        for start in starts:
+            self._event_buffer.write(start)
+
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
-        # After signing off we can record nothing, so the ring's rows go to an event buffer that is never
-        # sent.
-        event_buffer = EventBuffer(self.id) if self._event_buffer.signed_off else self._event_buffer
-        source = RingSource(reader, event_buffer, self._backlog, self._config)
+        source = RingSource(reader, self._event_buffer, self._backlog, self._config)
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)
-        if self._news is not None:
-            source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING)
+        self._steer(source)
         self.wake()
         return source
 
@@ -84,7 +88,7 @@ class Feeder:
         self._read()
 
     def _read(self) -> None:
-        if self._event_buffer.signed_off:
+        if self._event_buffer.signed_off or self.is_outdated:
             return
         if not self._event_buffer.full and any([source.read() for source in self._sources]):
             self.wake()
@@ -98,18 +102,27 @@ class Feeder:
                 )
             self._sender.wake()
 
+    def _steer(self, source: RingSource) -> None:
+        if self._news is not None and self._resumes is not None:
+            source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING, self._resumes)
+
     def _hear(self, news: FeederAssignment) -> None:
-        if self._event_buffer.signed_off and news.phase == Phase.RUNNING:
-            raise HeadraceError(
-                "The run was resumed after this feeder had signed off: start the feeder again."
-            )
+        if self._resumes is None:
+            self._resumes = news.resumes
+        reopened = news.resumes != self._resumes or (
+            self._event_buffer.signed_off and news.phase == Phase.RUNNING
+        )
+        # I19: what it holds is lost by the closed ledger, so it sends none of it.
+        if reopened and news.phase != Phase.CLOSED:
+            self.is_outdated = True
+            self.uplink.stop()
+            return self._on_closed()
         self._news, self._steered = news, False
         self._backlog.affordable_bytes = news.block_bytes
         self._event_buffer.confirm(news.durable.get(self.id, 0), self._host.now())
         for source in self._sources:
-            source.steer(news.keep_rate, news.phase != Phase.RUNNING)
+            self._steer(source)
             source.confirm()
-            source.look(news.segment)
         if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._event_buffer.signed_off:
             self._sign_off()
         if news.phase == Phase.CLOSED:
@@ -118,7 +131,7 @@ class Feeder:
         self._read()
 
     def _sign_off(self) -> None:
-        self.take_waiting_rings()  # I19: after a pause, the close may be heard before a waiting ring
+        self.take_last_rings()  # I19: after a pause, the close may be heard before a waiting ring
         for source in self._sources:
             source.sign_off()
         self._backlog.drop(Reason.RUN_ENDED)
@@ -158,10 +171,6 @@ class Feeder:
         periods = [source.demand.step_s for source in running if source.demand.step_s]
         stopped = news is not None and news.phase != Phase.RUNNING
         unread = not self._event_buffer.signed_off and any(source.reader.unread for source in running)
-        # One report behind, so that a ring offered before that assignment has had time to be accepted.
-        if not unread and not self._event_buffer.signed_off:
-            self._event_buffer.complete_to = self._segment_at_report
-        self._segment_at_report = news.segment if news else 0
         keep_rate, step_s = news.keep_rate if news else 1.0, median(periods) if periods else 0.0
         flows = [flow for source in running for flow in source.demand.flows(now, keep_rate)]
         demand = float(sum(rate for _, rate in flows))
@@ -185,6 +194,7 @@ class Feeder:
                     rate for source in running for _, rate in source.demand.flows(now, keep_rate, latest=True)
                 )
             ),
+            resumes=self._resumes,
         )
 
 

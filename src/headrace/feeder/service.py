@@ -1,14 +1,18 @@
 """`headrace feeder` as a process: the socket on which ranks offer their rings, around feeder.py."""
 
+import errno
+import gc
 import logging
 import mmap
 import select
 import socket
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 
 from headrace.core.atomics import require_ordering
 from headrace.core.errors import HeadraceError
+from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
 from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
@@ -16,7 +20,8 @@ from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.handover import find_rings, receive_ring, same_user, socket_address
-from headrace.ring.reader import RingReader
+from headrace.ring.notes import notes_of_node
+from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
 
@@ -33,15 +38,24 @@ def run_feeder(run: Run, node: str | None, host: str | None) -> None:
     start_logging("feeder", node_name(node))
     require_ordering()
     check_settled(run)
+    detector = CloseDetector(run)
+    while _serve(run, node, host, detector):
+        log.warning("The run closed and was resumed without this feeder; starting again as a new one")
+        gc.collect()  # unmaps the rings of ranks that have gone
+
+
+def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector) -> bool:
+    """One feeder's life. Returns whether another must follow."""
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
     service.collect_rings()
-    CloseDetector(run).watch(real, lambda: not service.feeder.uplink.searching, real.stop)
+    detector.watch(real, lambda: not service.feeder.uplink.searching, real.stop)
     try:
         real.run()
     finally:
         service.close()
         real.close()
+    return service.feeder.is_outdated
 
 
 class FeederService:
@@ -68,7 +82,10 @@ class FeederService:
         ] = {}  # by inode, until the rank offers it
         self._complain = ThrottledLog()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
-        self.feeder.take_waiting_rings = self._take_waiting_rings
+        self.feeder.take_last_rings = self._take_last_rings
+        # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
+        self.feeder.report_starts(notes_of_node(run, node))
+        self._is_shut = self._has_missed = False
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:
             self.feeder.follow(self._predecessor)
@@ -89,21 +106,24 @@ class FeederService:
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
-        if self._idle and not self._unproved and not _has_callers(self._listener):
+        if self._idle and not self._unproved and (self._is_shut or not _has_callers(self._listener)):
             note_idle(self._run.directory, node_name(self._node), self._predecessor)
         for peer in [*self._unproved, *self._ranks, self._listener]:
             self._hang_up(peer)
 
     def _listen(self) -> None:
-        if self._listener.fileno() >= 0:
+        if self._listener.fileno() >= 0 and not self._is_shut:
             self._host.watch(self._listener.fileno(), self._accept)
 
-    def _take_waiting_rings(self) -> None:
-        for _ in range(socket.SOMAXCONN):
-            if not self._accept():
-                break
+    def _take_last_rings(self) -> None:
+        """A socket is shut before it is emptied, so every offer is either taken or fails at its rank."""
+        self._is_shut = True
+        self._host.unwatch(self._listener.fileno())
+        self._listener.shutdown(socket.SHUT_RD)
+        while self._accept():
+            pass
         for peer in list(self._unproved):
-            self._take_offer(peer)
+            self._last_chance(peer)
 
     def _accept(self) -> bool:
         """Returns whether anybody was there."""
@@ -112,6 +132,8 @@ class FeederService:
         except BlockingIOError:
             return False
         except OSError as error:  # out of descriptors, most likely
+            if self._is_shut:
+                self._report_a_miss()
             log.warning("Cannot accept a rank: %s.", error.strerror)
             self._host.unwatch(self._listener.fileno())
             self._host.after(ACCEPT_PAUSE_S, self._listen)
@@ -133,7 +155,17 @@ class FeederService:
             self._take_offer(peer)
         if peer in self._unproved:
             self._complain("a rank", "it offered no ring")
+            with suppress(OSError):
+                peer.shutdown(socket.SHUT_RD)  # a later offer fails at its rank
+                if peer.recv(1):
+                    self._report_a_miss()
             self._hang_up(peer)
+
+    def _report_a_miss(self) -> None:
+        """Some rank believes that its ring was taken, and may end before it offers it again."""
+        if not self._has_missed:
+            self._has_missed = True
+            self.feeder.report_starts([Started(None, 0)])
 
     def _on_readable(self, peer: socket.socket) -> None:
         if peer in self._unproved:
@@ -159,6 +191,8 @@ class FeederService:
             return
         except (ValueError, OSError) as error:
             self._complain("a ring", str(error))
+            if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENOMEM):
+                self._report_a_miss()
             self._hang_up(peer)
             return
         del self._unproved[peer]
@@ -171,7 +205,11 @@ class FeederService:
 
     def _attach(self, memory: mmap.mmap) -> RingSource:
         self._idle = False
-        reader = RingReader(memory)
+        try:
+            reader = RingReader(memory)
+        except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
+            self.feeder.report_starts([Started(ring.rank, 0)])
+            raise
         return self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
 
     def _empty(self, memory: mmap.mmap, start: int) -> None:

@@ -14,15 +14,16 @@ from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.records import (
+    Doubted,
     Dropped,
     Held,
     Offered,
-    Outlived,
     RankClosed,
     RankOpened,
     Reason,
     Relayed,
     Stalled,
+    Started,
     Superseded,
     Unrecorded,
 )
@@ -36,6 +37,7 @@ from headrace.ring.layout import (
     CUT_REASONS,
     NO_SLOT,
     STREAM_ENDED,
+    WRITTEN_OFF,
     ChunkEntry,
     Ending,
     OpenEntry,
@@ -69,7 +71,7 @@ class RingSource:
         self._incarnation = reader.incarnation
         self._opened = False
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
-        self._outlived = 0  # the last segment after which the rank was seen running
+        self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
         if self._predecessor not in (0, event_buffer.writer):
             event_buffer.write(Superseded(self._predecessor))
 
@@ -87,18 +89,14 @@ class RingSource:
         """What the rank offers in a step or, before its first, has reserved for one."""
         return self.demand.step_bytes or self.reader.reserved_bytes
 
-    def steer(self, keep_rate: float, stopped: bool) -> None:
-        self._stopped = stopped
+    def steer(self, keep_rate: float, stopped: bool, resumes: int = 0) -> None:
+        self._stopped, self._awaits_news = stopped, False
+        self.reader.note_resumes(resumes)
         self.reader.steer(keep_rate, stopped)
-
-    def look(self, segment: int) -> None:
-        """Asks the socket itself, since after a pause an assignment may be heard before an earlier death."""
-        if segment > self._outlived and not (self.reader.ending or self.hung_up or self.has_gone()):
-            self._outlived = segment
 
     def read(self) -> bool:
         """Returns whether there is more to read at once."""
-        if self.ended:
+        if self.ended or self._awaits_news:
             return False
         reader = self.reader
         # After a pause the stop may be heard before an earlier death, which is why the last windows are lost.
@@ -120,6 +118,7 @@ class RingSource:
             if tally := reader.last_tally(self._incarnation):
                 self._write_tally(tally, reader.serial_of(tally))
             self._windows.give_up()
+            self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
                 self._close(self._incarnation, ending or "died")
             else:
@@ -133,8 +132,6 @@ class RingSource:
         while self.read():
             pass
         self.note_tally(last_chance=True)  # I19: what a running rank has only counted is written down too
-        if not self.ended and self._opened:
-            self._write_outlived(self._incarnation)
         self.note_longest_block(last_chance=True)
 
     def note_tally(self, last_chance: bool) -> None:
@@ -166,17 +163,12 @@ class RingSource:
         self.blocked_ms = max(self.blocked_ms, blocked_ms)
         self._unexcused_ms = max(self._unexcused_ms, unexcused_ms)
 
-    def _write_outlived(self, incarnation: int) -> None:
-        if self._outlived:
-            self._event_buffer.write(Outlived(self.reader.rank, incarnation, self._outlived))
-
     def _open(self, incarnation: int) -> None:
         self._incarnation, self._opened = incarnation, True
         self._windows.reach(incarnation, 0)
         self._event_buffer.write(RankOpened(self.reader.rank, incarnation))
 
     def _close(self, incarnation: int, how: Ending | Literal["rewound", "died"]) -> None:
-        self._write_outlived(incarnation)
         self._event_buffer.write(RankClosed(self.reader.rank, incarnation, how))
 
     def _write_tally(self, tally: TallyEntry, serial: int) -> None:
@@ -189,6 +181,22 @@ class RingSource:
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
         self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0)
         self._once_durable.append((self._tally_batch, partial(self.reader.mark_counted, *self._tallied)))
+
+    def _write_unopened(self, counted: bool) -> None:
+        """A rank may die as it opens one, before or after it has `counted` its drops in the header's tally."""
+        tallies, are_all = self.reader.unopened()
+        for serial, tally in enumerate(tallies, self.reader.last_serial + 2):
+            if tally.incarnation != self._incarnation:
+                if self.reader.complete:
+                    self._close(self._incarnation, "rewound")
+                self._open(tally.incarnation)
+            elif counted:
+                continue
+            if tally.samples:
+                self._write_tally(tally, serial)
+        if not are_all:
+            # I19: those that the header had no room for get an open range.
+            self._event_buffer.write(Started(self.reader.rank, 0))
 
     def _take_next(self) -> None:
         place, entry = self.reader.next()
@@ -296,19 +304,23 @@ class RingSource:
     def _claim(self, put: PutId, chunks: list[tuple[int, ChunkEntry]], whole: bool) -> list[HeldChunk]:
         """Write who holds each priority. What a dead feeder may have sent stays in that one's name."""
         unsent: list[HeldChunk] = []
-        held: list[Held] = []
+        held: list[Held | Doubted] = []
+        me = self._event_buffer.writer
         for slot, entry in chunks:
-            sent, sender = self.reader.sent(slot) if self._predecessor else (0, 0)
-            sent = min(max(sent, entry.lo), entry.hi)
-            for lo, hi, holder in ((entry.lo, sent, sender), (sent, entry.hi, self._event_buffer.writer)):
-                if lo < hi:
-                    joined = held.pop().span.lo if held and held[-1].process == holder else lo
-                    held.append(Held(Span(put, joined, hi), 0, holder))
+            sent = entry.lo
+            for reached, holder in self.reader.claim(slot, me):
+                if reached == WRITTEN_OFF:  # as the weakest claim, so that all that the ledger has stands
+                    held.append(Doubted(Span(put, entry.lo, entry.hi), 0, holder))
+                    sent = entry.hi
+                elif sent < (reached := min(reached, entry.hi)):
+                    _add_holder(held, Span(put, sent, reached), holder)
+                    sent = reached
             if sent < entry.hi:
+                _add_holder(held, Span(put, sent, entry.hi), me)
                 unsent.append(HeldChunk(slot, entry, sent, whole))
             elif not whole:
                 self.reader.mark_freed(slot)
-        for sender in sorted({row.process for row in held} - {self._event_buffer.writer, self._predecessor}):
+        for sender in sorted({row.process for row in held} - {me, self._predecessor}):
             self._event_buffer.write(Superseded(sender))
         for row in held:
             self._event_buffer.write(row)
@@ -319,3 +331,10 @@ class RingSource:
         self._once_durable.append(
             (self._event_buffer.open_batch, partial(self.reader.mark_settled, place, staged))
         )
+
+
+def _add_holder(held: list[Held | Doubted], span: Span, holder: int) -> None:
+    """The span follows the last row's, which it joins if the holder is the same."""
+    if held and isinstance(held[-1], Held) and held[-1].process == holder:
+        span = Span(span.put, held.pop().span.lo, span.hi)
+    held.append(Held(span, 0, holder))

@@ -139,7 +139,7 @@ class Admission:
                 trainers=trainers,
                 feeders=len(self._heard_at),
                 block_bytes=self._block_bytes(max(1, trainers)),
-                segment=published.pointer.segment.number if published.pointer.segment else 0,
+                resumes=self._commit_log.log_state.resumes,
                 suspected=sorted(rounds.suspected),
                 durable={
                     f: event_batches[f]
@@ -164,6 +164,9 @@ class Admission:
         if commit_log.log_state.closed:
             return
         for report in reports:
+            # I19: a feeder that was written off before a close is never taken back.
+            if report.resumes != commit_log.log_state.resumes:
+                continue
             account = commit_log.log_state.accounts.get(report.feeder)
             if account is None or account.lost:
                 self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))

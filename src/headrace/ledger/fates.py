@@ -5,8 +5,8 @@ strongest first, and each sample takes the fate of the first claim that covers i
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Literal, NamedTuple
@@ -18,48 +18,8 @@ from headrace.core.samples import PutId
 from headrace.ledger import claims as says
 from headrace.ledger.claims import Claims, Column
 from headrace.ledger.facts import Facts
-from headrace.ledger.fold import Incarnation, Summary
+from headrace.ledger.fold import Incarnation
 from headrace.ledger.history import Survivors
-
-
-def ranks_in_doubt(
-    summary: Summary, vanished: list[int], life_is_over: Callable[[Incarnation], bool]
-) -> Iterator[int]:
-    """Which ranks may have had an incarnation of which no record left its node.
-
-    A rank can start, put and die between two event batches of its feeder, and nothing then names that
-    incarnation. What the ledger does know is when it was blind to a node: from a feeder's last event batch
-    until that feeder was found gone. A rank is cleared of such a spell by one known incarnation that ran both
-    before it and after.
-
-    Times are segments' numbers. An event batch may be filed long after it was written, so its place in the
-    ledger shows only that something had happened by then. That something happened after a segment is a
-    feeder's own word.
-
-    journal/open-ranges.md has the reasons and the limits.
-
-    `vanished` are the feeders that ended without signing off.
-    """
-    if not vanished:
-        return
-    lives: defaultdict[int, list[Incarnation]] = defaultdict(list)
-    for (rank, _), life in summary.incarnations.items():
-        lives[rank].append(life)
-
-    began = np.array([summary.complete_to[feeder] for feeder in vanished])
-    ended = np.array([summary.gone_at.get(feeder, math.inf) for feeder in vanished])
-    spell_of = {feeder: spell for spell, feeder in enumerate(vanished)}
-
-    for rank, own in lives.items():
-        doubts = np.ones(len(vanished), bool)  # a rank may start on any node, also after it has finished
-        for life in own:
-            until = life.ran_past if life_is_over(life) else math.inf
-            too_late = began < life.began_by
-            if life.first_feeder in spell_of:  # it takes ranks in order, so it has named any earlier start
-                too_late[spell_of[life.first_feeder]] = False
-            doubts &= too_late | (until < ended)
-        if doubts.any():
-            yield rank
 
 
 class Pieces:
@@ -272,21 +232,28 @@ class Fates:
         return OPEN if self._open_from.get((rank, incarnation), math.inf) <= step else UNACCOUNTED
 
     def open_ranges(self, declared_ranks: int) -> list[OpenRange]:
-        summary = self._summary
-        vanished = [
-            feeder
-            for feeder in summary.complete_to.keys() - summary.signed_off
-            if self._crashed or feeder in summary.gone_at
-        ]
-        unheard = set(ranks_in_doubt(summary, vanished, self._life_is_over))
-        if summary.phase is Phase.CLOSED or self._crashed or vanished:
-            # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
-            possible = {*range(declared_ranks), *(rank for rank, _ in self._open_from)}
-            if not declared_ranks:  # I19: ranks that were neither declared nor heard of have an open range
-                possible.add(ANY_RANK)
-            unheard |= possible - {rank for rank, _ in summary.incarnations}
-        starts = self._open_from | {(rank, 0): 0 for rank in unheard}
+        starts = self._open_from | {(rank, 0): 0 for rank in self._ranks_in_doubt(declared_ranks)}
         return sorted(OpenRange(rank, incarnation, step) for (rank, incarnation), step in starts.items())
+
+    def _ranks_in_doubt(self, declared_ranks: int) -> set[int]:
+        """Which ranks may have had an incarnation that no record names. journal/open-ranges.md says why."""
+        summary = self._summary
+        named = {rank for rank, _ in summary.incarnations}
+        unnamed = (start for start in summary.started if start not in summary.incarnations)
+        doubted = {rank for rank, _ in unnamed if rank is not None}
+        # A rank whose last records are missing may have gone back to an earlier step since.
+        doubted |= {rank for rank, _ in self._open_from}
+        possible = {*range(declared_ranks), *named}
+        if not declared_ranks:  # I19: ranks that were neither declared nor heard of have an open range
+            possible.add(ANY_RANK)
+        # A feeder that did not sign off may have had any rank, even one that ran elsewhere all the while.
+        gone = summary.feeders.keys() if self._crashed else summary.feeders.keys() & summary.gone_at.keys()
+        if gone - summary.signed_off or (None, 0) in summary.started:
+            return doubted | possible
+        if summary.phase is Phase.CLOSED or self._crashed:
+            # A node that never reached a keeper left no sign, so any rank that no feeder named may have run.
+            doubted |= possible - named
+        return doubted
 
     @cached_property
     def _open_from(self) -> dict[tuple[int, int], int]:
@@ -303,9 +270,6 @@ class Fates:
             last_heard = (life and life.last_step) or 0
             starts[key] = min(starts.get(key, last_heard), put.step)
         return starts
-
-    def _life_is_over(self, life: Incarnation) -> bool:
-        return bool(life.closed) or self._is_cut_off(life)
 
     def _is_cut_off(self, life: Incarnation) -> bool:
         return not life.closed and all(map(self._is_lost_or_done, life.feeders))

@@ -42,8 +42,8 @@ class CountedPuts(NamedTuple):
 
 class Incarnation(Struct, array_like=True, gc=False):
     began_by: int = 0  # the segment that first named it
-    first_feeder: int = 0  # and the feeder
-    ran_past: int = 0  # the last segment after which it was seen running
+    unused: int = 0  # these two keep the places of the rest as older archives have them
+    also_unused: int = 0
     feeders: set[int] = field(default_factory=set)
     last_step: int | None = None
     closed: str | None = None  # how
@@ -92,10 +92,12 @@ class Summary(Struct):
     superseded: set[int] = field(default_factory=set)
     signed_off: set[int] = field(default_factory=set)
     left_at_close: set[int] = field(default_factory=set)  # had joined when the run closed, and not since
-    complete_to: dict[int, int] = field(default_factory=dict)  # for each feeder: see EventBatch.complete_to
-    # The segment that ends the ledger's blindness to a feeder's node: the feeder was lost or followed, or
-    # the run closed. It says nothing of samples: only `lost` writes those off.
+    # Every feeder that is known to have run, with the segment that first named it.
+    feeders: dict[int, int] = field(default_factory=dict, name="complete_to")
+    # The segment by which a feeder was lost or followed, or the run closed. It says nothing of samples: only
+    # `lost` writes those off.
     gone_at: dict[int, int] = field(default_factory=dict)
+    started: set[tuple[int | None, int]] = field(default_factory=set)  # see records.Started
     receipts: dict[int, bytes] = field(default_factory=dict)  # filed ahead of the next version
     # facts.py keeps these two, and they are as of its last part.
     unoffered: list[PutId] = field(default_factory=list)  # puts with no Offered row
@@ -114,8 +116,8 @@ class Summary(Struct):
 
     def add_traces(self, feeders: Iterable[int]) -> None:
         """Give them after the last segment. Until the run has ended, one that is not on record may yet be."""
-        for feeder in set(feeders) - self.complete_to.keys():
-            self.complete_to[feeder] = 0
+        for feeder in set(feeders) - self.feeders.keys():
+            self.feeders[feeder] = self.segment
             if self.phase is Phase.CLOSED:
                 self.gone_at[feeder] = self.segment
 
@@ -248,7 +250,7 @@ class Fold:
             if entry.role == "feeder" and entry.process not in known.superseded:
                 known.lost.discard(entry.process)
                 known.gone_at.pop(entry.process, None)
-                known.complete_to.setdefault(entry.process, 0)
+                known.feeders.setdefault(entry.process, known.segment)
             return
         if isinstance(entry, Version):
             self._add_version(entry, decoded)
@@ -265,7 +267,7 @@ class Fold:
             known.phase = entry.phase
             if entry.phase is Phase.CLOSED:
                 known.left_at_close.update(known.names)
-                known.gone_at = dict.fromkeys(known.complete_to, known.segment) | known.gone_at
+                known.gone_at = dict.fromkeys(known.feeders, known.segment) | known.gone_at
 
     def _add_version(self, entry: Version, decoded: Iterator[Decoded]) -> None:
         known, decision = self._summary, entry.decision
@@ -291,8 +293,6 @@ class Fold:
 
     def _add_batch(self, batch: records.EventBatch, rows: Decoded) -> None:
         known, writer = self._summary, batch.writer
-        if writer in known.complete_to:
-            known.complete_to[writer] = batch.complete_to
         if isinstance(rows, list):
             for row in rows:
                 self._add_rare_row(writer, row)
@@ -315,9 +315,8 @@ class Fold:
                 self._incarnation(rank, incarnation, writer).closed = how
             case records.Stalled():
                 self.events.stalls.append(row)
-            case records.Outlived(rank, incarnation, segment):
-                life = self._incarnation(rank, incarnation, writer)
-                life.ran_past = max(life.ran_past, segment)
+            case records.Started(rank, incarnation):
+                known.started.add((rank, incarnation))
             case records.Relayed():
                 self.events.relayed.append(row)
             case records.Unrecorded(rank, incarnation, first, last, samples, serial):
@@ -338,18 +337,15 @@ class Fold:
                 known.signed_off.add(writer)
 
     def _follow(self, feeder: int) -> None:
-        """Its node may have had no feeder until now."""
         known = self._summary
-        known.complete_to.setdefault(feeder, 0)
+        known.feeders.setdefault(feeder, known.segment)
         known.gone_at[feeder] = known.segment
 
     def _incarnation(self, rank: int, incarnation: int, feeder: int) -> Incarnation:
         known = self._summary
         if (life := known.incarnations.get((rank, incarnation))) is None:
-            life = known.incarnations[rank, incarnation] = Incarnation()
+            life = known.incarnations[rank, incarnation] = Incarnation(began_by=known.segment)
         life.feeders.add(feeder)
-        if not life.first_feeder:
-            life.began_by, life.first_feeder = known.segment, feeder
         return life
 
 

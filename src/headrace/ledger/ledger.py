@@ -71,6 +71,7 @@ class Ledger:
         *,
         down: bool = False,
         traces: Iterable[int] = (),
+        notes: Iterable[records.Started] = (),
         archive: Archive | None = None,
         only_rank: int | None = None,
     ) -> None:
@@ -94,6 +95,8 @@ class Ledger:
         self.summary.add_traces(traces)
         self.closed = self.summary.phase is Phase.CLOSED
         self.crashed = down and not self.closed
+        if self.closed or self.crashed:  # until then, a feeder may yet take those ranks
+            self.summary.started.update((note.rank, note.incarnation) for note in notes)
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
@@ -123,6 +126,7 @@ class Ledger:
             read_checkpoint,
             down=source.crashed,
             traces=traces,
+            notes=source.notes(),
             archive=archive,
             only_rank=only_rank,
         )
@@ -132,8 +136,8 @@ class Ledger:
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
         """Each known `(rank, incarnation, step, kind, count)`, with all of a step's puts of that kind as one.
 
-        With `at=(rank, step)` or a `member`, only those. A crash can leave out any of a step's puts. `count`
-        is then that of the others, which keep their indices, so an index can exceed it.
+        With `at=(rank, step)` or a `member`, only those. `count` reaches to the last index on record. A crash
+        or a full ring can leave out earlier puts: `fates` then skips their indices, and `fate` tells of them.
         """
         known = self._facts.puts() if at is None else self._look_up(*at).places.get(at, ())
         put_ids = (put for put in known if member in (None, self.member_of(put.rank)))
@@ -148,8 +152,9 @@ class Ledger:
         places = judged.places.get((whole.rank, whole.step), {})
         puts = [put for put in places if _lot_of(put) == _lot_of(whole)]
         # A count that is not the ledger's own may take in puts that are not on record.
-        unknown = np.full(whole.count, sum(put.count for put in puts) != whole.count)
-        if unknown.any():
+        is_own = isinstance(lot, KnownLot) and lot.count == _lot_sizes(puts).get(_lot_of(whole))
+        unknown = np.full(whole.count, not is_own)
+        if not is_own:
             puts = [put for put in puts if 0 <= put.first - whole.first <= whole.count - put.count]
         by_fate: dict[Fate, list[NDArray[np.int64]]] = {}
         for put in puts:
@@ -371,7 +376,7 @@ def _lot_of(put: PutId) -> _Lot:
 def _lot_sizes(puts: Iterable[PutId]) -> dict[_Lot, int]:
     sizes = Counter[_Lot]()
     for put in puts:
-        sizes[_lot_of(put)] += put.count
+        sizes[_lot_of(put)] = max(sizes[_lot_of(put)], put.first + put.count)
     return sizes
 
 

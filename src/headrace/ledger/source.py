@@ -25,12 +25,14 @@ from headrace.core.records import (
     FileRef,
     Phase,
     Segment,
+    Started,
     previous_in_start,
     previous_segment,
 )
 from headrace.core.run import Run, check_settled
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
+from headrace.ring.notes import all_notes
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
@@ -195,6 +197,9 @@ class Source:
 
     def traces(self) -> set[int]:
         return traced_feeders(self._run.directory)
+
+    def notes(self) -> list[Started]:
+        return all_notes(self._run.directory)
 
     def checkpoint(self, commit: Commit) -> tuple[Commit, bytes]:
         """Reads this checkpoint or, if the run has moved on and deleted it, a later one, and says which."""

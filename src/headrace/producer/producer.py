@@ -26,6 +26,7 @@ from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
+from headrace.ring.notes import leave_note
 from headrace.transport.machine import RAM_BYTES, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
@@ -118,7 +119,9 @@ class Producer:
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
-        doorbell.ring()
+        # Nothing else would show that a rank ran if it is not declared, and its node is never heard of.
+        if not doorbell.ring() or 0 < opened.config.simulation.ranks <= rank:
+            leave_note(opened, node, rank, self._rank.incarnation)
         self._rank.spend()
 
     @property

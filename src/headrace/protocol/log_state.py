@@ -142,6 +142,7 @@ class LogState(Struct):
     furthest_step: int = 0  # that any rank has put
     metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
     forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
+    resumes: int = 0  # how often the run has closed and been opened again
 
     @property
     def closed(self) -> bool:
@@ -241,6 +242,7 @@ class LogState(Struct):
             case Commit(file):
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
             case PhaseChange(phase):
+                self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()

@@ -11,6 +11,7 @@ through /proc. The rank never accepts: the feeder's call waits in the queue, and
 
 import array
 import contextlib
+import errno
 import fcntl
 import hmac
 import mmap
@@ -105,7 +106,7 @@ def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
     token, fds, flags, _ = socket.recv_fds(peer, TOKEN_BYTES, 1)
     try:
         if not fds and flags & socket.MSG_CTRUNC:
-            raise ValueError("no descriptor is free (see ulimit -n)")
+            raise OSError(errno.EMFILE, "no descriptor is free (see ulimit -n)")
         if len(fds) != 1 or not hmac.compare_digest(token, _token(run, fds[0])):
             raise ValueError("it did not prove that it knows the secret and the seed")
         return _map(fds[0])

@@ -15,14 +15,17 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG4", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG5", "little")  # a new one for every change of layout
 PAGE_BYTES = 4096
 
 # The header's words, written by the rank,
 VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, BLOCKED_US = range(9)
 TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP, UNEXCUSED_US, UNEXCUSED_STEP = range(9, 16)
 # and by the feeder.
-KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES = range(16, 23)
+KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, OPENING = range(16, 24)
+# The rank's again: a tally for each incarnation that waits for a slot, with the range of those that are there.
+UNOPENED_FIRST, UNOPENED_END = 24, 25
+UNOPENED = range(32, PAGE_BYTES // 8, 4)
 
 # A slot's words: the entry,
 SERIAL, CHECK, TYPE, BODY = range(4)
@@ -30,6 +33,9 @@ SERIAL, CHECK, TYPE, BODY = range(4)
 RECORDED, STAGED, SETTLED = range(18, 21)
 # and its marks on a chunk, which start at 0.
 SENT, SENDER, FREED = range(21, 24)
+WRITTEN_OFF = -1  # as SENT: the run has closed since a feeder read the chunk
+# Beyond a chunk's body, feeders that inherit it keep the earlier pairs of SENT and SENDER, up to a SENT of 0.
+EARLIER_SENDS = range(8, 18, 2)
 SLOT_WORDS = 24
 
 NO_SLOT = NO_STEP = STREAM_ENDED = -1

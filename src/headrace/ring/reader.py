@@ -2,6 +2,8 @@
 
 import math
 from collections import deque
+from functools import partial
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 from headrace.core import atomics
@@ -18,6 +20,12 @@ class Place(NamedTuple):
     serial: int
 
 
+class OtherVersion(ValueError):
+    def __init__(self, rank: int) -> None:
+        super().__init__("it is not a ring of this version")
+        self.rank = rank
+
+
 class RingReader:
     """Raises ValueError if the buffer is not a ring."""
 
@@ -29,6 +37,8 @@ class RingReader:
         self.rank = header[ring.RANK]
         if header[ring.VERSION] != ring.MAGIC:
             header[ring.REFUSED] = ring.MAGIC  # so that the rank's next call can say what is wrong
+            if bytes(buffer[:7]) == ring.MAGIC.to_bytes(8, "little")[:7] and 0 <= self.rank <= MAX_COUNT:
+                raise OtherVersion(self.rank)
             raise ValueError("it is not a ring of this version")
         if not 0 < geometry.slots <= MAX_SLOTS or geometry.names_bytes < 0 or geometry.data_at > len(buffer):
             raise ValueError("its parts do not fit in it")
@@ -60,6 +70,25 @@ class RingReader:
         return before
 
     @property
+    def may_have_missed_a_close(self) -> bool:
+        """Whether an earlier feeder was in touch with a leader. Ask before `note_resumes`."""
+        return self._header[ring.OPENING] != 0
+
+    def note_resumes(self, resumes: int) -> None:
+        """If the run has closed since earlier feeders read the inherited chunks, those are written off."""
+        # I19: the closed ledger may call them lost, so they are never sent.
+        if self._header[ring.OPENING] not in (0, 1 + resumes):
+            self._write_off_inherited()
+        self._header[ring.OPENING] = 1 + resumes
+
+    def _write_off_inherited(self) -> None:
+        for place in self._inherited:
+            if isinstance(put := self._ring.load(*place), PutEntry):
+                for slot, _ in self.chunks(put, place.serial):
+                    if self._ring.get(slot, ring.SENDER):
+                        self._ring.set(slot, ring.SENT, ring.WRITTEN_OFF)
+
+    @property
     def unread(self) -> bool:
         return bool(self._inherited) or 0 < self._header[ring.PUBLISHED] - self._read <= self._ring.slots
 
@@ -75,6 +104,11 @@ class RingReader:
             self.damaged = True
             return place, None
         return place, entry
+
+    @property
+    def last_serial(self) -> int:
+        """That has been read."""
+        return self._read
 
     @property
     def complete(self) -> bool:
@@ -124,6 +158,17 @@ class RingReader:
     @property
     def incarnation(self) -> int:
         return self._header[ring.INCARNATION]
+
+    def unopened(self) -> tuple[list[TallyEntry], bool]:
+        """The incarnations that found no slot, with what they dropped, and whether those are all of them.
+
+        Ask only once the rank has ended.
+        """
+        header = self._header
+        first, end = max(0, header[ring.UNOPENED_FIRST]), max(0, header[ring.UNOPENED_END])
+        tallies = [TallyEntry(*(header[at + word] for word in range(4))) for at in ring.UNOPENED[first:end]]
+        sound = [t for t in tallies if t.incarnation > 0 and (not t.samples or _sensible(t))]
+        return sound, len(sound) >= end - first
 
     @property
     def ending(self) -> Ending | None:
@@ -179,9 +224,28 @@ class RingReader:
         self._ring.set(place.slot, ring.SETTLED, place.serial)
         self._count_release()
 
-    def sent(self, chunk_slot: int) -> tuple[int, int]:
-        """The priority below which the chunk may have left the ring, and the feeder that last said so."""
-        return self._ring.get(chunk_slot, ring.SENT), self._ring.get(chunk_slot, ring.SENDER)
+    def claim(self, chunk_slot: int, feeder: int) -> list[tuple[int, int]]:
+        """Mark the chunk as read, and return what earlier feeders may have sent of it, in order.
+
+        Each pair is a priority, or WRITTEN_OFF, and the feeder that had sent everything below it.
+        """
+        get, put = partial(self._ring.get, chunk_slot), partial(self._ring.set, chunk_slot)
+        sent, sender, words = get(ring.SENT), get(ring.SENDER), ring.EARLIER_SENDS
+        if not sender:
+            put(words[0], 0)
+            put(ring.SENDER, feeder)
+            return []
+        if sent == ring.WRITTEN_OFF:
+            return [(sent, sender)]
+        sends = [(get(word), get(word + 1)) for word in takewhile(get, words)]
+        if sent > (sends[-1][0] if sends else 0):
+            if free := words[len(sends) :]:  # the pair counts once its first word is set
+                for word in free[1:]:
+                    put(word, 0)
+                put(free[0] + 1, sender)
+                put(free[0], sent)
+            sends.append((sent, sender))
+        return sends
 
     def mark_sent(self, chunk_slot: int, priority: int, feeder: int) -> None:
         self._ring.set(chunk_slot, ring.SENDER, feeder)

@@ -127,12 +127,16 @@ class RingWriter:
         waiting = self._unopened
         if incarnation != (waiting[-1].incarnation if waiting else self._recorded_incarnation):
             waiting.append(TallyEntry(incarnation, 0, 0, 0))
+            self._show_unopened()
         while waiting and self._slots_left >= 2:
             self._publish_tally()
             tally = waiting.popleft()
             self._publish(OpenEntry(tally.incarnation, self._recorded_incarnation))
             self._header[ring.INCARNATION] = self._recorded_incarnation = tally.incarnation
             self._store_tally(tally)
+            self._header[ring.UNOPENED_FIRST] += 1
+            if not waiting:
+                self._header[ring.UNOPENED_END] = self._header[ring.UNOPENED_FIRST] = 0
         if waiting or not wants_slot or self.slots_for_puts < 2:
             return False
         self._publish_tally()
@@ -145,6 +149,7 @@ class RingWriter:
         tally = TallyEntry(incarnation, first, last, before + samples)
         if self._unopened:  # I19: the header's tally is an earlier incarnation's
             self._unopened[-1] = tally
+            self._show_unopened()  # I19: the rank may end before there is a slot for it
         else:
             self._store_tally(tally)
 
@@ -205,6 +210,14 @@ class RingWriter:
     def _store_tally(self, tally: TallyEntry) -> None:
         header = self._header
         header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
+
+    def _show_unopened(self) -> None:
+        """Copy the latest to the header, where it outlives the rank. One that does not fit is only counted."""
+        place = self._header[ring.UNOPENED_FIRST] + len(self._unopened) - 1
+        if place < len(ring.UNOPENED):
+            for word, value in enumerate(self._unopened[-1], ring.UNOPENED[place]):
+                self._header[word] = value
+        self._header[ring.UNOPENED_END] = place + 1
 
     def _publish_tally(self) -> None:
         if (tally := self._load_tally()).samples:

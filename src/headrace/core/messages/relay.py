@@ -33,8 +33,7 @@ class FeederAssignment(Message):
     durable: dict[int, int]  # the last durable event batch of feeders under the receiver, itself included
     feeders: Int31 = 0
     block_bytes: Amount = 0.0  # blocks as small as this are affordable at the present flow; 0 if unknown
-    # The ledger's last. Whatever a feeder sees after this assignment is later than that.
-    segment: Natural = 0
+    resumes: Natural = 0  # how often the run has closed and been opened again
 
 
 class FeederReport(Struct, array_like=True):
@@ -53,6 +52,7 @@ class FeederReport(Struct, array_like=True):
     cycle_s: Amount = 0.0  # see the function of that name
     overdue_bytes: Amount = 0.0  # kept, and still in the rings a step later
     latest_demand: Amount = 0.0  # as `demand`, if each rank's latest step were the rule
+    resumes: Natural | None = 0  # as in the first assignment that it heard, if it has heard one
 
 
 class FeederReports(Message):

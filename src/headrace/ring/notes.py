@@ -1,0 +1,54 @@
+"""The note that a rank leaves in the run directory if no feeder is there to take its ring.
+
+Such a rank may end before any feeder comes, and the keepers would then hear exactly what they hear if it had
+never started. So the node's next feeder files the notes, and a reader of a run that has ended looks for them
+too. A start that is noted, and that the ledger names nowhere else, gives its rank an open range.
+
+A node's notes are one file, with a line for each start. It is never synced, so that no rank waits for a disk.
+"""
+
+import os
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from headrace.core.records import Started
+from headrace.core.run import Run
+
+MOST_BYTES = 1 << 20  # of a file. One that is full stands for a start of any rank.
+_LINE = re.compile(rb"(\d{1,10}) (\d{1,19})\n")
+
+
+def leave_note(run: Run, node: str | None, rank: int, incarnation: int) -> None:
+    """No failure here may stop a simulation."""
+    path, flags = _path(run, node), os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
+    with suppress(OSError):
+        path.parent.mkdir(0o700, exist_ok=True)
+        with open(os.open(path, flags, 0o600), "ab", buffering=0) as file:
+            if os.fstat(file.fileno()).st_size < MOST_BYTES:
+                file.write(b"\n%d %d\n" % (rank, incarnation))  # a full disk may have cut the last line short
+
+
+def notes_of_node(run: Run, node: str | None) -> list[Started]:
+    return list(_read(_path(run, node)))
+
+
+def all_notes(directory: Path) -> list[Started]:
+    """Those of every node that shares the directory."""
+    return [note for path in directory.glob("logs/*.starts") for note in _read(path)]
+
+
+def _path(run: Run, node: str | None) -> Path:
+    return run.directory / "logs" / f"{run.local_address('feeder', node).removeprefix('@')}.starts"
+
+
+def _read(path: Path) -> Iterator[Started]:
+    try:
+        with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
+            notes = file.read(MOST_BYTES) or b""
+    except OSError:
+        return
+    if len(notes) == MOST_BYTES:
+        yield Started(None, 0)
+    yield from (Started(int(rank), int(incarnation)) for rank, incarnation in _LINE.findall(notes))
