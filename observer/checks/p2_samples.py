@@ -82,8 +82,10 @@ def _boxes(history: History, claims: Claims, truth: Truth, lot: Lot) -> Iterator
     due = [box.first + index for box in known for index in range(box.count)]
     if any(p.truncated and int(p.started.name) == lot[0] for p in history.in_role("rank")):
         due += sorted({index for index in listed if index > max([end - 1, *due])})
-    if listed != due or claims.counts[lot] != len(due):
+    if listed != due:
         yield f"the ledger does not give each sample of whole boxes of {lot} exactly one fate"
+    elif claims.counts[lot] != (listed[-1] + 1 if listed else 0):
+        yield f"the ledger says that {lot} has {claims.counts[lot]} samples, against its indices"
     for box, receipt in history.boxes[lot]:
         if box in known:
             continue
@@ -96,10 +98,10 @@ def _boxes(history: History, claims: Claims, truth: Truth, lot: Lot) -> Iterator
 
 
 def _totals(claims: Claims) -> Iterator[str]:
-    states, reasons = Counter(offered=sum(claims.counts.values())), Counter()
+    states, reasons = Counter(), Counter()
     for fates in claims.fates.values():
         for fate, indices in fates:
-            states[fate.state] += len(indices)
+            states.update({"offered": len(indices), fate.state: len(indices)})
             if fate.state == "dropped":
                 reasons[fate.reason] += len(indices)
     for key in ("offered", "used", "held_out", "in_flight", "open", "unaccounted"):
@@ -114,6 +116,8 @@ def _open_ranges(history: History, claims: Claims) -> Iterator[str]:
         yield f"no node died or was cut off, yet {claims.open_ranges} are open"
     if claims.closed and any(history.of(records.FeedersSurvived)):
         named = {rank for rank, incarnation in claims.incarnations if incarnation}
+        # One that ran on past the close may have gone back to an earlier step since.
+        named -= {rank for rank, incarnation, _ in claims.open_ranges if incarnation}
         if doubted := sorted(rank for rank in named if (rank, 0) in claims.incarnations):
             yield f"no feeder died, yet ranks {doubted} are said to have had starts that left no record"
     for _, staged in history.of(records.Staged):  # durable from then on, whether or not the ledger has closed

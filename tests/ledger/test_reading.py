@@ -300,6 +300,9 @@ def test_nonsense_behind_a_good_digest_is_refused_or_audited_but_never_crashes()
             refused += 1
             continue
         flagged += bool(ledger.audit())
-        assert ledger.totals()["offered"] == sum(put.count for put in ledger.lots())
+        puts = [put for put, _ in ledger.each_puts_use()]
+        assert ledger.totals()["offered"] == sum(put.count for put in puts)
+        counts = {lot[:4]: lot.count for lot in ledger.lots()}
+        assert all(p.first + p.count <= counts[p.rank, p.incarnation, p.step, p.kind] for p in puts)
         ledger.versions(), ledger.open_ranges(), ledger.bias()
     assert refused > 1000 and flagged > 10

@@ -8,11 +8,11 @@ from headrace.core.records import (
     Followed,
     Joined,
     Lost,
-    Outlived,
     Phase,
     RankClosed,
     RankOpened,
     SignedOff,
+    Started,
     Superseded,
 )
 from headrace.ledger.traces import note_idle, swap_trace, traced_feeders
@@ -22,14 +22,15 @@ OTHER, SUCCESSOR, STRANGER = 12, 13, 14
 
 
 def two_nodes():
-    book = Book().add(Joined(OTHER, "feeder", "feeder-1")).write(OTHER, RankOpened(1, 9))
-    return book.write(FEEDER, complete_to=book.now)
+    return Book().add(Joined(OTHER, "feeder", "feeder-1")).write(OTHER, RankOpened(1, 9))
 
 
 def end(book, feeder, rank, incarnation, how):
-    """Its feeder has seen it running until just now."""
-    rows = Outlived(rank, incarnation, book.now), RankClosed(rank, incarnation, how)
-    return book.write(feeder, *rows, complete_to=book.now)
+    return book.write(feeder, RankClosed(rank, incarnation, how))
+
+
+def finished():
+    return end(end(two_nodes(), FEEDER, 0, 7, "finished"), OTHER, 1, 9, "finished").write(FEEDER, SignedOff())
 
 
 def doubted(book):
@@ -43,16 +44,37 @@ def succeed(book, *rows):
 
 
 @pytest.mark.parametrize("ending", [[], [RankClosed(0, 7, "finished")]])
-def test_a_node_that_dies_leaves_its_own_ranks_in_doubt_and_none_that_ran_on(ending):
-    book = two_nodes()
-    book.write(FEEDER, *ending, complete_to=book.now).add(Lost(FEEDER))
+def test_a_node_that_dies_may_have_had_a_second_process_of_a_rank_that_ran_on_elsewhere(ending):
+    book = two_nodes().write(FEEDER, *ending).add(Lost(FEEDER))
     succeed(book, Followed(FEEDER), RankOpened(0, 8), RankClosed(0, 8, "finished"))
-    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0]
+    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0, 1]
 
 
-def test_a_rank_that_outlives_its_feeder_cannot_have_started_meanwhile():
+def test_so_may_a_feeder_that_dies_alone():
     book = succeed(two_nodes().add(Lost(FEEDER)), Followed(FEEDER), Superseded(FEEDER), RankOpened(0, 7))
-    assert doubted(end(end(book, SUCCESSOR, 0, 7, "finished"), OTHER, 1, 9, "died")) == []
+    assert doubted(end(end(book, SUCCESSOR, 0, 7, "finished"), OTHER, 1, 9, "died")) == [0, 1]
+
+
+def test_a_feeder_that_was_only_silent_casts_no_doubt():
+    book = two_nodes().add(Lost(FEEDER), Joined(FEEDER, "feeder", "feeder-0"))
+    end(end(book, FEEDER, 0, 7, "finished"), OTHER, 1, 9, "finished")
+    assert doubted(book.write(FEEDER, SignedOff())) == []
+
+
+def test_a_rank_that_runs_past_the_close_may_go_back_to_an_earlier_step():
+    assert doubted(end(two_nodes(), OTHER, 1, 9, "finished").write(FEEDER, SignedOff())) == [0]
+
+
+@pytest.mark.parametrize(
+    ("start", "ranks"),
+    [(Started(1, 9), []), (Started(1, 4), [1]), (Started(5, 4), [5]), (Started(None, 0), [0, 1])],
+)
+def test_a_start_that_no_other_record_names_gives_its_rank_a_range(start, ranks):
+    assert doubted(finished().write(OTHER, start)) == ranks
+    book = finished()
+    assert book.read(ranks=2, notes=[start]).open_ranges() == []  # a feeder may yet come
+    ledger = book.write(OTHER, SignedOff()).turn(Phase.CLOSED).read(ranks=2, notes=[start])
+    assert ledger.open_ranges() == [(rank, 0, 0) for rank in ranks]
 
 
 @pytest.mark.parametrize("how", ["died", "finished"])
@@ -60,23 +82,10 @@ def test_a_rank_that_ended_elsewhere_may_have_started_on_the_lost_node(how):
     assert doubted(end(two_nodes(), OTHER, 1, 9, how).add(Lost(FEEDER))) == [0, 1]
 
 
-def test_a_late_report_of_a_ranks_end_does_not_say_that_it_ran_until_then():
-    book = two_nodes()
-    late = Outlived(1, 9, book.now), RankClosed(1, 9, "died")
-    assert doubted(book.add(Lost(FEEDER)).write(OTHER, *late)) == [0, 1]
-
-
-def test_a_late_last_batch_does_not_say_that_its_feeder_had_seen_nothing_else_until_then():
-    book = Book().add(Joined(OTHER, "feeder", "feeder-1"))
-    written_at = book.now
-    book.write(OTHER, RankOpened(1, 9)).write(FEEDER, complete_to=written_at).add(Lost(FEEDER))
-    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0, 1]
-
-
-def test_any_rank_that_had_ended_may_have_started_on_a_node_that_was_lost_before_it_named_one():
+def test_any_rank_may_have_started_on_a_node_that_was_lost_before_it_named_one():
     book = end(two_nodes(), OTHER, 1, 9, "finished").add(Joined(STRANGER, "feeder", "spare"))
-    book.write(STRANGER, complete_to=book.now).add(Lost(STRANGER))
-    assert doubted(end(book, FEEDER, 0, 7, "finished").write(FEEDER, SignedOff())) == [1]
+    book.write(STRANGER).add(Lost(STRANGER))
+    assert doubted(end(book, FEEDER, 0, 7, "finished").write(FEEDER, SignedOff())) == [0, 1]
 
 
 @pytest.mark.parametrize(("predecessor", "ranks"), [(FEEDER, []), (STRANGER, [0, 1])])
@@ -126,11 +135,3 @@ def test_an_idle_feeder_leaves_readers_its_predecessor_and_its_successor_itself(
     assert swap_trace(tmp_path, "a", 6) == 5 and traced_feeders(tmp_path) == {6}
     note_idle(tmp_path, "a", swap_trace(tmp_path, "a", 7))
     assert traced_feeders(tmp_path) == {6}
-
-
-def test_a_dead_feeders_last_batch_clears_nobody_by_arriving_after_its_successors_first():
-    book = two_nodes()
-    written_at = book.now
-    last_rows = Outlived(0, 7, written_at), RankClosed(0, 7, "died")
-    succeed(book, Followed(FEEDER)).write(FEEDER, *last_rows, complete_to=written_at).add(Lost(FEEDER))
-    assert doubted(end(book, OTHER, 1, 9, "finished")) == [0]

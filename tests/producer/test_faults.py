@@ -12,7 +12,6 @@ from headrace import HeadraceError
 from headrace.core.records import (
     Dropped,
     Offered,
-    Outlived,
     Phase,
     RankClosed,
     RankOpened,
@@ -89,27 +88,6 @@ def test_a_late_feeder_sees_the_death_of_a_rank_that_never_called_it(world):
     world.until(lambda: world.keeper.of(RankOpened))
     rank.kill()
     world.until(lambda: [row.how for row in world.keeper.of(RankClosed)] == ["died"])
-
-
-def test_a_feeder_that_wakes_does_not_vouch_for_a_rank_that_died_during_its_pause(world):
-    world.keeper.confirming = False
-    feeder = world.spawn()
-    rank = world.spawn_rank("import sys, time; out = Producer(sys.argv[1], node='node'); time.sleep(300)")
-    world.until(lambda: world.keeper.of(RankOpened))
-    world.keeper.assignment.segment = 5
-    # In the same assignment: a durable event batch then shows that it was heard.
-    world.keeper.confirming = True
-    world.until(lambda: any(report.durable for report in world.keeper.reports.values()))
-    feeder.send_signal(signal.SIGSTOP)
-    os.waitpid(feeder.pid, os.WUNTRACED)
-    world.run_for(0.2)  # so that the keeper's link is ready before the rank's
-    rank.kill()
-    rank.wait()
-    world.keeper.assignment.segment = 9
-    world.run_for(0.2)
-    feeder.send_signal(signal.SIGCONT)
-    world.until(lambda: world.keeper.of(RankClosed))
-    assert [row.segment for row in world.keeper.of(Outlived)] == [5]
 
 
 @pytest.mark.parametrize("step", [None, 900])

@@ -225,3 +225,17 @@ def test_kinds_that_come_at_random_are_held_no_more_time_than_any_step_has_neede
     for step, kind in enumerate(Random(0).choices("abcdef", k=80)):
         assert not rank.put(step, kind, {"x": x}).dropped
         drain()
+
+
+def test_each_of_several_feeders_that_die_within_a_chunk_is_named_for_what_it_sent(monkeypatch):
+    monkeypatch.setattr("headrace.feeder.backlog.block_samples", lambda *_: 2)
+    rank, buffer = make_rank(MB)
+    rank.put(0, "a", {"x": np.ones(10)})
+    for feeder in (1, 2, 3, 4, 5):
+        event_buffer, backlog = EventBuffer(feeder), Backlog()
+        RingSource(RingReader(buffer), event_buffer, backlog, Config()).read()
+        if feeder in (1, 2, 4):
+            assert len(backlog.cut(0.5, 2).span) == 2
+    rows = unpack_rows(event_buffer.batches_to_send(0)[0].rows)
+    held = [(row.span.lo, row.span.hi, row.process) for row in rows if isinstance(row, Held)]
+    assert held == [(0, 2, 1), (2, 4, 2), (4, 6, 4), (6, 10, 5)]

@@ -1,8 +1,9 @@
 """A rank has no record left in its ring's table, so it can only count what it drops (I19)."""
 
 import numpy as np
+import pytest
 
-from headrace.core.records import Unrecorded
+from headrace.core.records import RankClosed, Started, Unrecorded
 from tests.producer.test_ring import MB, Drain, make_rank
 
 TEN = {"x": np.ones(10)}
@@ -29,6 +30,19 @@ def test_it_rewinds_more_often_than_there_are_spare_records():
         rank.put(step, "a", TEN)
         rows += drain()
     assert {life: counted(rows).get(life) for life in lives[:-1]} == dict.fromkeys(lives[:-1], 10)
+
+
+@pytest.mark.parametrize(("rewinds", "unnamed"), [(10, []), (200, [Started(0, 0)])])
+def test_it_ends_while_incarnations_still_wait_for_a_record(rewinds, unnamed):
+    """Seed 900095. They were counted only in the rank's private memory, and were in no open range."""
+    rank, drain = rank_with_a_full_table()
+    rank.put(rewinds + 40, "a", TEN)
+    lives = [rank.put(step, "a", TEN).incarnation for step in range(rewinds, 0, -1)][:120]
+    rank.close("finished")
+    rows = drain()
+    assert {life: counted(rows).get(life) for life in lives} == dict.fromkeys(lives, 10)
+    assert [row.how for row in rows if isinstance(row, RankClosed)][-2:] == ["rewound", "finished"]
+    assert [row for row in rows if isinstance(row, Started)] == unnamed
 
 
 def test_the_run_is_stopped():

@@ -33,6 +33,10 @@ REGRESSIONS = {
     200832: "feeders that were given up before the close, and heard of it afterwards",
     201664: "undeclared ranks whose feeders never reached a keeper",
     413857: "a burst of wrong steps that was taken for a step that is not reproducible",
+    900095: "a rank that ended while its last incarnations waited for a slot",
+    2050021: "a start that came and went before a resumed run's feeder",
+    2050264: "a second start before a resumed run's feeder",
+    2050429: "a third start before a resumed run's feeder",
     2500177: "a dead stager that the monitor counted as answering",
     3014622: "a loop that fetches ahead and has missed, holding the last fresh samples of a drain",
 }

@@ -183,7 +183,7 @@ class RingSource:
         self._once_durable.append((self._tally_batch, partial(self.reader.mark_counted, *self._tallied)))
 
     def _write_unopened(self, counted: bool) -> None:
-        """A rank may die as it opens one, before or after it has `counted` its drops in the header's tally."""
+        """A rank may die as it opens one, before or after its drops are `counted` in the header's tally."""
         tallies, are_all = self.reader.unopened()
         for serial, tally in enumerate(tallies, self.reader.last_serial + 2):
             if tally.incarnation != self._incarnation:

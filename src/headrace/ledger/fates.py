@@ -236,7 +236,7 @@ class Fates:
         return sorted(OpenRange(rank, incarnation, step) for (rank, incarnation), step in starts.items())
 
     def _ranks_in_doubt(self, declared_ranks: int) -> set[int]:
-        """Which ranks may have had an incarnation that no record names. journal/open-ranges.md says why."""
+        """Which ranks may have had an incarnation that no record names. docs/ledger.md gives the reasons."""
         summary = self._summary
         named = {rank for rank, _ in summary.incarnations}
         unnamed = (start for start in summary.started if start not in summary.incarnations)

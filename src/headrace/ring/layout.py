@@ -23,7 +23,7 @@ VERSION, RANK, SLOTS, NAMES_BYTES, INCARNATION, PUBLISHED, SLOTS_USED, CLOSED, B
 TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP, UNEXCUSED_US, UNEXCUSED_STEP = range(9, 16)
 # and by the feeder.
 KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, OPENING = range(16, 24)
-# The rank's again: a tally for each incarnation that waits for a slot, with the range of those that are there.
+# The rank's again: a tally for each incarnation that waits for a slot, and which of them are in use.
 UNOPENED_FIRST, UNOPENED_END = 24, 25
 UNOPENED = range(32, PAGE_BYTES // 8, 4)
 

@@ -212,7 +212,7 @@ class RingWriter:
         header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
 
     def _show_unopened(self) -> None:
-        """Copy the latest to the header, where it outlives the rank. One that does not fit is only counted."""
+        """Copy the latest to the header, where it outlives the rank. If it does not fit, say just that."""
         place = self._header[ring.UNOPENED_FIRST] + len(self._unopened) - 1
         if place < len(ring.UNOPENED):
             for word, value in enumerate(self._unopened[-1], ring.UNOPENED[place]):

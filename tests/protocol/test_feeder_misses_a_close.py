@@ -1,0 +1,46 @@
+"""A feeder holds samples, and is away while the run closes and is resumed. Their fates stand (I19)."""
+
+import pytest
+
+from headrace.core.records import Phase
+from tests.protocol.script import KEEPERS, story
+
+STAGERS, TRAINERS = ([f"{role}-{n}" for n in range(3)] for role in ("stager", "trainer"))
+
+
+def fates(ledger):
+    return {
+        (*lot[:4], index): fate
+        for lot in ledger.lots()
+        for fate, indices in ledger.fates(lot)
+        for index in indices.tolist()
+    }
+
+
+@pytest.mark.parametrize("away", ["paused", "dead"])
+def test_what_the_closed_ledger_called_lost_is_never_trained_on(away):
+    with story() as run:
+        run.cut("sim-0", [f"node-{n}" for n in range(3)])
+        run.wait(3.0)
+        run.pause("feeder-0") if away == "paused" else run.kill("feeder-0")
+        at_close = fates(run.close_and_audit().ledger)
+        assert sum(fate.reason == "lost" and "sim-0" in fate.process for fate in at_close.values()) > 100
+
+        run.kill(*KEEPERS, *STAGERS, *TRAINERS)
+        run.site.network.cuts.clear()
+        run.site.resuming, run.site.stopping = True, False
+        for post in run.site.posts.values():
+            post.retired = False
+        run.start(*KEEPERS, *STAGERS, *TRAINERS)
+        if away == "dead":
+            run.start("feeder-0")  # before any leader can tell it of the close
+        run.until("the run is open again", lambda: run.pointer.phase is Phase.RUNNING, 20)
+        run.site.resuming, resumed_at = False, run.now
+        run.wait(2.0)
+        run.resume("feeder-0")
+        run.until("new puts are staged", lambda: run.site.posts["rank-0"].program.staged_at > resumed_at, 20)
+        run.train(5, within_s=20)
+        now = fates(run.close_and_audit().ledger)
+        assert {
+            s: (fate, now[s]) for s, fate in at_close.items() if fate.state != "open" and now[s] != fate
+        } == {}
