@@ -73,6 +73,3 @@ the simulation. The names' region is now 60 KiB larger, which aligns the data. T
 ## Known limits
 
 - `close` does not unmap, because that could take longer than the deadline. The feeder empties a finished ring instead.
-- If two feeders in a row die within one chunk, all that may have been sent of it is put in the second one's name.
-- A rank that rewinds more than a hundred times while its table is full has the later steps tallied under the last
-  incarnation that found a slot.
