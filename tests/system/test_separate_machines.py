@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import subprocess
 import time
 
@@ -73,9 +74,10 @@ def test_any_start_order_works_with_no_shared_file(rig, tmp_path, order):
         files = {path.name for path in (tmp_path / machine).iterdir()} - {"run.toml"}
         keepers_own = {machine, f"reached-{machine[-1]}.json"}
         assert files == {"keeper": keepers_own, "feeder": {"logs"}, "stager": set()}[machine.split("-")[0]]
-    assert [(p.name, p.stat().st_size) for p in (tmp_path / "feeder-0/logs").iterdir()] == [
-        ("feeder-0.feeder", 20)
-    ]
+    logs = tmp_path / "feeder-0/logs"
+    notes = list(logs.glob("*.starts"))  # if the rank was up before its feeder
+    assert [(p.name, p.stat().st_size) for p in logs.iterdir() if p not in notes] == [("feeder-0.feeder", 20)]
+    assert re.fullmatch(r"(\n0 \d+\n)?", "".join(path.read_text() for path in notes))
     for index in range(3):
         ledger = rig.check(headrace.Ledger.open(_with_secret(tmp_path / f"keeper-{index}", secret)))
         assert ledger.totals()["dropped"] == {}
