@@ -20,6 +20,7 @@ from tests.simulator.memory import Memory
 from tests.simulator.meshes import MeshLoop
 from tests.simulator.model import model_spec
 from tests.simulator.network import Network
+from tests.simulator.replicas import check_swap
 from tests.simulator.scenario import Scenario
 from tests.simulator.simulation import Doorstep, RankLoop
 from tests.simulator.storage import Consensus, Disk, Platter, Store
@@ -70,7 +71,6 @@ class Site:
         self._doors: dict[str, tuple[str, Bytes]] = {}  # where each stager's trainers find it
         self._traces: dict[str, int] = {}  # each simulation node's last feeder, as its disk has it
         self.feeders: list[Process] = []  # all that ever ran
-        self.fed_from: dict[str, float] = {}  # when its first one started
         for n in range(keepers):
             self._add("keeper", f"keeper-{n}", partial(self._keeper, n))
         for n in range(scenario.stagers):
@@ -102,7 +102,9 @@ class Site:
         self.resuming, self.stopping = True, False
 
     def _swapped(self, puts: dict[str, bytes]) -> None:
-        version = self.truth.swapped(puts)
+        before, version = self.truth.pointer, self.truth.swapped(puts)
+        alive = {post.name: post.program for post in self.of("trainer") if post.alive}
+        check_swap(self.truth, before, alive, self.world.now)
         if self.network.invariants:
             self.network.invariants.swapped(self.truth.pointer, version, self.world.now)
 
@@ -143,7 +145,8 @@ class Site:
     def _stager(self, process: Process) -> Stager:
         memory, anywhere = Memory(), f"{process.machine}:0"
         process.on_exit.append(memory.abandon)
-        stager = Stager(process, memory, self._config, partial(self._end, process))
+        count = partial(self._count_trainers, process.machine)
+        stager = Stager(process, memory, self._config, partial(self._end, process), count_trainers=count)
         self.world.say(f"is {stager.view.me}")
         listen = partial(self.network.listen, process, anywhere)
         self._doors[process.machine] = listen(stager.trainers, 256), memory.data
@@ -152,15 +155,21 @@ class Site:
         stager.start(process.machine, listen(stager, 512), listen(stager, 24), rack)
         return stager
 
+    def _count_trainers(self, machine: str) -> int:
+        here = [post.program for post in self.of("trainer") if post.machine == machine and post.alive]
+        return sum(loop.has_attached and not loop.driver.dismissed for loop in here)
+
     def _feeder(self, process: Process) -> Feeder:
-        feeder = Feeder(process, self._config, process.machine, partial(self._end, process))
-        feeder.take_waiting_rings = Doorstep()
+        feeder: Feeder = Feeder(
+            process, self._config, process.machine, lambda: self._end(process, feeder.is_outdated)
+        )
+        feeder.take_last_rings = Doorstep()
+        feeder.report_starts(self.truth.notes[process.machine])
         self.world.say(f"is {feeder.id}")
         if predecessor := self._traces.get(process.machine):
             feeder.follow(predecessor)
         self._traces[process.machine] = feeder.id
         self.feeders.append(process)
-        self.fed_from.setdefault(process.machine, process.now())
         anywhere = f"{process.machine}:0"
         feeder.uplink.address = self.network.listen(process, anywhere, feeder.uplink, uplink.FANOUT + 8)
         return feeder

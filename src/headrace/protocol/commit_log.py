@@ -13,6 +13,7 @@ This machine alone changes the log state (log_state.py). The leader's other mach
 changes through effects that are events here.
 """
 
+from collections import OrderedDict
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -49,6 +50,7 @@ from headrace.protocol.commit_log_events import (
     LogEffect,
     LogEvent,
     NameArchive,
+    NoteLostNode,
     Published,
     RecordDigest,
     Resign,
@@ -78,6 +80,7 @@ from headrace.protocol.swap import (
 VERSION_PREFIX = "version/"
 MAX_INLINE_RECEIPT_BYTES = 32 << 10  # etcd keeps its recent swaps in memory
 MAX_UNARCHIVED_VERSIONS = 256
+MAX_STATES = 1 << 16
 MAX_UNFILED_BYTES = 128 << 20
 
 
@@ -117,10 +120,13 @@ class CommitLog:
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
         self.filed_bytes = 0  # of this term's segments
+        self.states: OrderedDict[int, int] = OrderedDict()  # the digests of the versions before, if seen here
         self._news: list[Entry] = []
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
+        # The segments that take the latest layout and terms of a stop. These are filed even with no entries.
+        self._layout_in = self._stop_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -158,6 +164,12 @@ class CommitLog:
         """Segments are not getting written, so nothing more should pile up in etcd."""
         return self._unarchived >= MAX_UNARCHIVED_VERSIONS
 
+    @property
+    def is_stop_pending(self) -> bool:
+        """The latest terms of a stop would not yet outlive this leader."""
+        segment = self.published.pointer.segment if self.published else None
+        return self._stop_in > (segment.number if segment else 0)
+
     def take_news(self) -> list[Entry]:
         """The entries since the last call, for the metrics. Nothing is decided by them."""
         news, self._news = self._news, []
@@ -172,12 +184,16 @@ class CommitLog:
             case Append(entry):
                 self._append(entry)
             case SetLayout(layout):
-                log_state.layout = layout
+                log_state.layout, self._layout_in = layout, log_state.segments + 1
+            case NoteLostNode(name):
+                # One more, as a version that is being decided may yet reach it.
+                log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case SetKeepRate(rate):
                 log_state.keep_rate = rate
-            case SetStop(patience_s, deadline, train_on):
+            case SetStop(patience_s, deadline, train_on, undo_at):
+                self._stop_in = log_state.segments + 1
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
-                log_state.stop_train_on = train_on
+                log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
             case Decide():
@@ -216,6 +232,10 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
+        if isinstance(entry, Version) and entry.decision.base_state:
+            self.states[entry.decision.version - 1] = entry.decision.base_state
+            if len(self.states) > MAX_STATES:
+                self.states.popitem(last=False)
 
     def _take_batches(self, writer: int, durable: int, batches: list[EventBatch]) -> None:
         """Takes each event batch once and in order. The writer repeats what is not confirmed."""
@@ -231,7 +251,12 @@ class CommitLog:
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
-        if self._unpublished or not self._entries or self.stopped:
+        # A run that is being reopened must not be published as closed once more.
+        is_changed = (
+            max(self._layout_in, self._stop_in) > self.log_state.segments and not self.log_state.closed
+        )
+        has_news = self._entries or is_changed
+        if self._unpublished or not has_news or self.stopped:
             return []
         log_state = self.log_state
         entries, self._entries, self._unfiled_bytes = self._entries, [], 0
