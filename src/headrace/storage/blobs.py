@@ -28,6 +28,7 @@ from headrace.core.records import FileRef
 from headrace.storage.interfaces import Disk, PeerView
 
 RETRY_S = 0.1
+MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
 
 # The bytes; whether every keeper has said that it has none; and whether they are on our disk.
 ReadDone = Callable[[Bytes | None, bool, bool], None]
@@ -37,6 +38,7 @@ class BlobStore:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
         self._host, self._disk, self._peers = host, disk, peers
         self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
+        self._writing: set[FileServer] = set()
 
     def put(
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
@@ -79,7 +81,7 @@ class BlobStore:
             done(None, denials > len(self._peers.others), False)
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
-        link.receiver = FileServer(self._host, self._disk)
+        link.receiver = FileServer(self._host, self._disk, self._writing)
         link.receiver.on_message(link, message, payload)
 
 
@@ -129,8 +131,9 @@ class Replication:
 class FileServer(Receiver):
     """Serves one link on which files are asked for or handed in."""
 
-    def __init__(self, host: Host, disk: Disk) -> None:
-        self._host, self._disk = host, disk
+    def __init__(self, host: Host, disk: Disk, writing: "set[FileServer]") -> None:
+        """`writing` is shared by all the servers of one disk."""
+        self._host, self._disk, self._writing = host, disk, writing
         self._assembly: Assembly | None = None
         self._reading = False
 
@@ -149,7 +152,15 @@ class FileServer(Receiver):
             return link.close()
         if whole:
             self._assembly, file = None, message.file
-            self._disk.write(file, assembly.data, lambda ok: link.send(Stored(file) if ok else Unavailable()))
+            if file.kind == "segment":  # they keep coming, however slow our disk is
+                if len(self._writing) >= MOST_WAITING:
+                    return link.send(Unavailable())
+                self._writing.add(self)
+            self._disk.write(file, assembly.data, partial(self._on_written, link, file))
+
+    def _on_written(self, link: Link, file: FileRef, ok: bool) -> None:
+        self._writing.discard(self)
+        link.send(Stored(file) if ok else Unavailable())
 
     def _hand_out(self, link: Link, file: FileRef, data: Bytes | None) -> None:
         self._reading = False
