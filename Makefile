@@ -16,7 +16,7 @@ test: setup docs
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/pytest -n $(WORKERS) --ignore tests/known
-	$(BIN)/pytest -n $(WORKERS) tests/known
+	$(BIN)/pytest -n $$(( $(WORKERS) * 3 / 2 )) tests/known  # they mostly wait
 
 demo: .venv/.installed-demo
 	@$(ETCD)

@@ -21,7 +21,7 @@ from _tools import CONTROL, edit, use_rig
 
 use_rig("durability")
 
-from _rig import last_line, main, status, until, within
+from _rig import command, last_line, main, status, until, within
 
 
 def check(rig):
@@ -34,6 +34,7 @@ def check(rig):
             edit(directory, "held_out_share", "0.1")
         for index in (0, 1):
             rig.start_keeper(index, machines[index])
+        until(lambda: command("go-on", rig.run, "--without", 2)[0] == 0, "two keepers to found the run")
         rig.start_workers()
         until(lambda: status(rig.run).get("committed", -1) > 0, "a commit")
         rig.start_keeper(2, gamma)
