@@ -51,10 +51,8 @@ class Blocks {
 
     void add(const std::string &variable, Block block, bool is_deferred);
     void copy_borrowed();
+    void copy(Block &block); // into a buffer, to which it then points
     void clear();
-
-  private:
-    void copy(Block &block);
 };
 
 } // namespace headrace_adios2

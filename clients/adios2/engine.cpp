@@ -34,6 +34,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 throw Mistake("Give the plugin only to an IO that writes: it has nothing to read.");
             process.open(Settings()); // so that the ledger also hears of a mistake in the settings
             process.open(settings = Settings(m_IO.Parameters()));
+            for (const Kind &kind : settings.kinds)
+                for (const auto &[name, value] : process.scalars[kind.name]) single_values[name] = value;
         });
     }
 
@@ -55,20 +57,21 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     size_t Steps() const override { return adios2_step; }
 
     void PerformPuts() override {
-        attempt([&] { blocks.copy_borrowed(); });
+        attempt([&] {
+            blocks.copy_borrowed();
+            was_performed = true;
+        });
     }
 
     void EndStep() override {
         attempt([&] { put_frames(); });
         std::lock_guard lock(process.mutex);
         was_begun = false;
-        blocks.clear();
-        iterations.clear();
+        forget_frames();
+        ended_early.clear();
         single_values.erase(settings.step);
-        process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
         adios2_step++;
         process.steps++;
-        step_id = ++step_ids;
     }
 
     // A program need not use steps, or end its last one.
@@ -107,13 +110,54 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         spent_s += now_s() - began;
     }
 
+    void forget_frames() {
+        blocks.clear();
+        iterations.clear();
+        process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
+        step_id = ++step_ids;
+    }
+
+    // openPMD-api's default is one ADIOS2 step for the whole series, with PerformPuts after each iteration.
+    // So iterations that have been performed end when the next call begins a later one.
+    void end_iterations_before(const std::string &variable) {
+        bool have_ended = false;
+        attempt([&] {
+            if (!std::exchange(was_performed, false)) return;
+            if (iterations.empty() || !openpmd::is_series(m_IO)) return;
+            std::string next = openpmd::iteration_of(variable);
+            for (const std::string &iteration : iterations)
+                if (!openpmd::comes_before(iteration, next)) return;
+            put_frames();
+            ended_early.insert(iterations.begin(), iterations.end());
+            have_ended = true;
+        });
+        std::lock_guard lock(process.mutex);
+        if (have_ended) forget_frames();
+    }
+
     // Notes which iteration the variable is in, and says whether any kind needs it.
     bool is_needed(const std::string &variable) {
         std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(variable) : "";
-        iterations.insert(iteration);
-        return std::any_of(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
+        bool is_taken = std::any_of(settings.kinds.begin(), settings.kinds.end(), [&](const Kind &kind) {
             return !name_in_kind(m_IO, iteration, kind, variable).empty();
         });
+        if (!ended_early.count(iteration)) iterations.insert(iteration);
+        else if (is_taken)
+            throw Mistake("Write all of an iteration before the next is flushed: " + quoted(variable) +
+                          " comes after its iteration has gone in.");
+        return is_taken;
+    }
+
+    // ADIOS2's default engine takes such a block at once though its Put is deferred. Programs rely on that.
+    template <class T> static bool is_taken_at_once(const adios2::Variable<T> &variable) {
+        return !internals::memory_selection(&variable).second.empty() || !variable.Operations().empty();
+    }
+
+    void keep_scalar(const std::string &name, const Scalar &value) {
+        single_values[name] = value;
+        for (const Kind &kind : settings.kinds)
+            if (name != settings.step && std::count(kind.scalars.begin(), kind.scalars.end(), name))
+                process.scalars[kind.name][name] = value;
     }
 
     template <class T> Block describe(const adios2::Variable<T> &variable, const void *data, bool is_span) {
@@ -134,6 +178,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     template <class T> void put(const adios2::Variable<T> &variable, const T *data, bool is_deferred) {
+        end_iterations_before(variable.Name());
         attempt([&] {
             std::string name = variable.Name();
             adios2::ShapeID shape = variable.ShapeID();
@@ -142,9 +187,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
                     throw Mistake("Name as `step` or among `scalars` only a single number, not " +
                                   quoted(name) + ".");
-                single_values[name] = Scalar::of(type_of<T>(), data);
+                keep_scalar(name, Scalar::of(type_of<T>(), data));
             } else if (!is_value && is_needed(name)) {
-                blocks.add(name, describe(variable, data, false), is_deferred);
+                blocks.add(name, describe(variable, data, false), is_deferred && !is_taken_at_once(variable));
             }
         });
     }
@@ -160,6 +205,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             if (!process.has_given_up() && is_needed(variable.Name()))
                 blocks.add(variable.Name(), describe(variable, memory, true), true);
         };
+        end_iterations_before(variable.Name());
         attempt(work, true);
     }
 
@@ -188,6 +234,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     Blocks blocks;
     std::set<std::string>
         iterations; // that this step has arrays of; "" stands for a step that is not openPMD's
+    std::set<std::string> ended_early; // iterations of this step that have gone in before its end
+    bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::map<std::string, Scalar> single_values;
     bool was_begun = false; // whether this step has had its BeginStep
     size_t adios2_step = 0;

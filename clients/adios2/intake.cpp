@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <string_view>
 
 #include "openpmd.h"
+#include "overlaps.h"
 
 namespace headrace_adios2 {
 namespace {
@@ -92,11 +94,22 @@ Block positions(int64_t first, int64_t rows, Blocks &blocks) {
     return block;
 }
 
+bool is_matched_by_id(const Kind &kind) { return !kind.match.empty() && kind.match != HEADRACE_BY_ROW; }
+
 // A local block is known only by its place among the Puts. If their number changes, any may have moved up, so
 // none is its former self. Rows that are matched by id cannot be mistaken for each other even then.
-int64_t identity_of(const Kind &kind, const Block &block) {
-    bool by_id = !kind.match.empty() && kind.match != HEADRACE_BY_ROW;
-    return ((by_id ? 1 : block.among) << 32) + block.number;
+int64_t local_identity(const Kind &kind, const Block &block) {
+    return ((is_matched_by_id(kind) ? 1 : block.among) << 32) + block.number;
+}
+
+// A block of a global array is known by where it starts, in an array of which size: the same cells of another
+// grid are another part of the domain.
+int64_t global_identity(const Box &box) {
+    Numbers words = box.origin;
+    for (const auto &[name, block] : box.fields)
+        words.insert(words.end(), block.shape.begin(), block.shape.end());
+    std::string_view bytes(reinterpret_cast<const char *>(words.data()), words.size() * sizeof words[0]);
+    return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
 }
 
 // Matches the arrays' blocks: by where they start if all the arrays are global, and else in the order of
@@ -113,9 +126,6 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
                        " in the same blocks, or take them in different kinds.");
         if (blocks.size() != boxes.size()) throw unlike;
         Numbers axes = cut_axes(kind, tile_axes, name, blocks[0]);
-        for (const Block &block : blocks)
-            if (block.count.size() != blocks[0].count.size())
-                throw Mistake("Keep the number of axes of " + quoted(name) + ".");
         if (all_global)
             std::stable_sort(blocks.begin(), blocks.end(), [&](const Block &one, const Block &other) {
                 return along(axes, one.start) < along(axes, other.start);
@@ -138,6 +148,7 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
             }
         }
     }
+    std::set<int64_t> identities;
     int64_t rows = 0; // a rank's local blocks lie end to end
     for (size_t at = 0; at < boxes.size(); at++) {
         Box &box = boxes[at];
@@ -148,8 +159,14 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         }
         for (size_t axis = 0; axis < box.origin.size() && axis < kind.ghosts.size(); axis++)
             box.origin[axis] += kind.ghosts[axis];
-        if (!box.origin.empty()) continue;
-        if (kind.target_after) box.identity = identity_of(kind, first_blocks[at]);
+        if (!box.origin.empty()) {
+            if (kind.target_after && !is_matched_by_id(kind)) box.identity = global_identity(box);
+            if (box.identity && !identities.insert(box.identity).second)
+                throw Mistake("Start each block of " + quoted(first_name) +
+                              " at a place of its own: that is how it finds its target.");
+            continue;
+        }
+        if (kind.target_after) box.identity = local_identity(kind, first_blocks[at]);
         box.origin.resize(sizes[at].size());
         box.origin[0] = rows;
         rows += sizes[at][0] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[0]);
@@ -188,6 +205,8 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
             for (Block &block : arrays[name] = blocks) block.among = frame.blocks.puts.at(variable);
     if (!has_names && (!kind.optional || !arrays.empty())) check_names(kind, frame, root);
     if (arrays.empty()) return {};
+    bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
+    for (auto &[name, blocks] : arrays) settle_overlaps(name, blocks, has_ghosts, frame.blocks);
 
     // With no `tile`, an openPMD mesh is one sample.
     bool is_whole = is_openpmd && kind.tile.empty() && kind.species.empty() && !kind.bunch;

@@ -40,6 +40,12 @@ int64_t iteration_number(adios2::IO io, const std::string &iteration) {
     return number->type.as_integer(number->bytes);
 }
 
+bool comes_before(const std::string &iteration, const std::string &other) {
+    size_t first = DATA.size() + 1;
+    return iteration.size() > first && other.size() > first &&
+           std::stoll(iteration.substr(first)) < std::stoll(other.substr(first));
+}
+
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind) {
     std::string folder = kind.species.empty() ? "meshes" : "particles";
     std::string given = Attribute(io, "/" + folder + "Path").text;

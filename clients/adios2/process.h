@@ -21,6 +21,9 @@ class Process {
     double spent_s = 0;
     double since = 0; // during a call: when that time would have begun, had it been spent in one stretch
 
+    // By kind, the latest of its scalars. They hold in the kind's next file too.
+    std::map<std::string, std::map<std::string, Scalar>> scalars;
+
     void open(const Settings &settings);
 
     // Says why on standard error, and closes the producer as aborted. Nothing is put after this.

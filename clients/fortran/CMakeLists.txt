@@ -11,6 +11,10 @@ find_file(FORTRAN_BINDING_HEADER ISO_Fortran_binding.h REQUIRED
 add_library(headrace_fortran SHARED descriptor.c binding.f90 fields.f90 headrace.f90)
 set(modules ${CMAKE_CURRENT_BINARY_DIR}/modules)
 set_target_properties(headrace_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${modules})
+set_source_files_properties(fields.f90 PROPERTIES Fortran_PREPROCESS ON)
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  target_compile_definitions(headrace_fortran PRIVATE PASSES_TEMPORARIES)  # fields.f90 says why
+endif()
 target_compile_definitions(headrace_fortran PRIVATE $<$<COMPILE_LANGUAGE:C>:BINDING_HEADER="${FORTRAN_BINDING_HEADER}">)
 target_include_directories(headrace_fortran PUBLIC $<BUILD_INTERFACE:${modules}>)
 target_link_libraries(headrace_fortran PUBLIC headrace)

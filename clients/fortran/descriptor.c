@@ -2,23 +2,89 @@
  * itself has no words for. So a section, such as a mesh without its ghost cells, is copied once, by the
  * library and within the deadline.
  *
- * The descriptor must come straight from the caller. A procedure of gfortran 12 that receives one rebuilds
- * it, with wrong strides if they are no multiple of the element, as those of a complex `cells%psi` may be.
+ * A temporary is gone once the constructor returns, so it is copied here, and kept for one step.
  */
+#include <stdbool.h>
 #include <stdint.h>
+#include <stdlib.h>
 #include <string.h>
 #include BINDING_HEADER
 
 /* These are as in fields.f90. */
 enum { MAX_NAME = 255, MAX_RANK = 15 };
-enum { NONE, NO_ARRAY, BAD_COMPONENTS, BAD_OFFSETS };
+enum { NONE, NO_ARRAY, BAD_COMPONENTS, BAD_OFFSETS, BAD_SCALAR, NO_MEMORY };
 typedef struct {
     char name[MAX_NAME + 2], dtype[5];
     int mistake;
     const void *data, *offsets;
-    int64_t ndim, shape[MAX_RANK], strides[MAX_RANK], samples;
+    int64_t ndim, shape[MAX_RANK], strides[MAX_RANK], samples, copy;
     int8_t scalar[16];
 } Field;
+
+typedef struct Copy {
+    struct Copy *next;
+    int64_t number, step;
+    bool has_step; /* it belongs to the step of the first put that follows it */
+    _Alignas(16) char values[];
+} Copy;
+
+static _Thread_local Copy *copies;
+static _Atomic int64_t last_copy;
+
+/* gfortran counts a temporary's elements from 0, and those of any variable that it passes from 1. */
+static size_t temporary_bytes(const CFI_cdesc_t *array) {
+#ifdef PASSES_TEMPORARIES
+    size_t bytes = array->elem_len;
+    for (int axis = 0; axis < array->rank; axis++) {
+        const CFI_dim_t *own = &array->dim[axis];
+        if (own->lower_bound || own->extent <= 0) return 0;
+        bytes += (size_t)(own->extent - 1) * (size_t)own->sm;
+        if (own->sm < 0) return 0;
+    }
+    return bytes;
+#else
+    (void)array;
+    return 0;
+#endif
+}
+
+static bool keep_copy(Field *field, size_t bytes) {
+    Copy *copy = malloc(sizeof *copy + bytes);
+    if (!copy) return false;
+    *copy = (Copy){.next = copies, .number = ++last_copy};
+    copies = copy;
+    field->data = memcpy(copy->values, field->data, bytes);
+    field->copy = copy->number;
+    return true;
+}
+
+/* Those that have had their step, unless it is `*step`. */
+static void free_copies_but(const int64_t *step) {
+    for (Copy **link = &copies, *copy; (copy = *link);) {
+        if (copy->has_step && (!step || copy->step != *step)) {
+            *link = copy->next;
+            free(copy);
+        } else {
+            link = &copy->next;
+        }
+    }
+}
+
+void headrace_free_copies(void) { free_copies_but(NULL); }
+
+bool headrace_copies_are_fresh(const Field *fields, int count, int64_t step) {
+    free_copies_but(&step);
+    for (Copy *copy = copies; copy && !copy->has_step; copy = copy->next) {
+        copy->has_step = true;
+        copy->step = step;
+    }
+    for (const Field *field = fields; field < fields + count; field++) {
+        const Copy *copy = copies;
+        while (field->copy && copy && copy->number != field->copy) copy = copy->next;
+        if (field->copy && !copy) return false;
+    }
+    return true;
+}
 
 static int describe(Field *field, const CFI_cdesc_t *array, const CFI_cdesc_t *offsets, int components) {
     int axes = array->rank;
@@ -31,6 +97,8 @@ static int describe(Field *field, const CFI_cdesc_t *array, const CFI_cdesc_t *o
         field->shape[axis] = own->extent < 0 ? 0 : own->extent; /* as that of `x(5:2)` is */
         field->strides[axis] = own->sm;
     }
+    size_t bytes = axes ? temporary_bytes(array) : 0;
+    if (bytes && !keep_copy(field, bytes)) return NO_MEMORY;
     if (!offsets) return NONE;
     if (!offsets->base_addr) return BAD_OFFSETS;
     field->offsets = offsets->base_addr;

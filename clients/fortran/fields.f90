@@ -1,23 +1,32 @@
-!> Describes a Fortran array to the C library, without copying it.
+!> Describes a Fortran array to the C library.
 !>
 !> The axes are reversed, as HDF5 and netCDF do: `tiles(32, 16, n)` is `[n, 16, 32]` in C and in the trainer, and no
-!> value moves. A field outlives the call that makes it, so its array is taken as a pointer. The compiler then accepts
-!> only an array with the TARGET or POINTER attribute, and never passes a temporary copy that would be gone by the put.
-!> The constructors are in descriptor.c. Without BIND(C), gfortran 12 gives `particles%x` the address of `particles`.
+!> value moves. A field outlives the call that makes it, so its array is best taken as a pointer. The compiler then
+!> accepts only an array with the TARGET or POINTER attribute, and never passes a temporary copy.
+!>
+!> gfortran 12 cannot pass `particles%x` so. To a Fortran procedure it gives the address of `particles`, and for a
+!> BIND(C) one it moves the simulation's own `particles` on to `x`, for good. It is right only where it passes a
+!> temporary, which descriptor.c then keeps until the put. journal/bug-410-fortran-components.md has what was tried.
+#ifdef PASSES_TEMPORARIES
+#define ARRAY_ATTRIBUTE target
+#else
+#define ARRAY_ATTRIBUTE pointer
+#endif
 module headrace_fields
     use, intrinsic :: iso_c_binding
     use headrace_binding, only: c_field, max_axes
     implicit none
     private
-    public :: headrace_field, headrace_scalar, to_c, mistake_in
+    public :: headrace_field, headrace_scalar, to_c, mistake_in, copies_are_fresh, free_copies
 
     integer, parameter :: max_name = 255, max_rank = 15
-    integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4
-    character(*), parameter :: fixes(none:bad_scalar) = [character(80) :: "", &
+    integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4, no_memory = 5
+    character(*), parameter :: fixes(none:no_memory) = [character(80) :: "", &
         "Give each field an array that exists: allocate it, or associate its pointer.", &
         "Give `component_axes` as 0 or more, and fewer than the array has.", &
         "Give `offsets` as a contiguous array, with one more entry than samples.", &
-        "Give a scalar as a real, complex, logical or integer value of 4 or 8 bytes."]
+        "Give a scalar as a real, complex, logical or integer value of 4 or 8 bytes.", &
+        "Put smaller parts of a component: there is no memory for its copy."]
 
     type, bind(c) :: headrace_field
         private
@@ -25,13 +34,28 @@ module headrace_fields
         character(kind=c_char) :: dtype(5) = c_null_char
         integer(c_int) :: mistake = no_array
         type(c_ptr) :: data = c_null_ptr, offsets = c_null_ptr
-        integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0
+        integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0, copy = 0
         integer(c_int8_t) :: scalar(16) = 0  ! its bytes, if `data` is null
     end type
 
     !> With `offsets`, sample i is `array(..., offsets(i) + 1 : offsets(i + 1))`.
     !> With `component_axes`, that many of the last axes are components, as in `u(nx, ny, 3)` or `xv(np, 6)`.
     interface headrace_field
+        module procedure of_real32, of_real64, of_complex32, of_complex64, of_int8, of_int16, of_int32, of_int64
+    end interface
+
+    interface
+        !> Frees the copies that an earlier step had. False if one of these fields needed such a copy.
+        logical(c_bool) function copies_are_fresh(fields, count, step) bind(c, name="headrace_copies_are_fresh")
+            import
+            type(headrace_field), intent(in) :: fields(*)
+            integer(c_int), value :: count
+            integer(c_int64_t), value :: step
+        end function
+
+        subroutine free_copies() bind(c, name="headrace_free_copies")
+        end subroutine
+
         type(headrace_field) function headrace_field_of_real32(name, array, offsets, component_axes) bind(c)
             import
             character(*, c_char), intent(in) :: name
@@ -98,6 +122,70 @@ module headrace_fields
     end interface
 
 contains
+
+    type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        real(c_float), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_real32(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        real(c_double), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_real64(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        complex(c_float_complex), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_complex32(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        complex(c_double_complex), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_complex64(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        integer(c_int8_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_int8(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        integer(c_int16_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_int16(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        integer(c_int32_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_int32(name, array, offsets, component_axes)
+    end function
+
+    type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field)
+        character(*), intent(in) :: name
+        integer(c_int64_t), ARRAY_ATTRIBUTE, intent(in) :: array(..)
+        integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
+        integer, intent(in), optional :: component_axes
+        field = headrace_field_of_int64(name, array, offsets, component_axes)
+    end function
 
     !> One number, such as the time, to arrive with each sample of a put. It is copied, so it may be an expression.
     type(headrace_field) function headrace_scalar(name, value) result(field)

@@ -18,7 +18,11 @@ module headrace
         type(c_ptr) :: handle = c_null_ptr
     contains
         procedure :: open => open_producer, close => close_producer, member => member_of
-        procedure :: reserve, declare, put, staged, free
+        procedure :: reserve, staged, free
+        ! One for each kind of `origin`: to CLASS(*), gfortran 12 passes `axis%first` with the address of `axis`.
+        procedure, private :: declare_at_int32, declare_at_int64, put_at_int32, put_at_int64
+        generic :: declare => declare_at_int32, declare_at_int64
+        generic :: put => put_at_int32, put_at_int64
     end type
 
 contains
@@ -52,6 +56,36 @@ contains
         call report(c_reserve(self%handle, wide(bytes)), stat, errmsg)
     end subroutine
 
+    subroutine declare_at_int32(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
+                                attributes, stat, errmsg, axes, targets)
+        class(headrace_producer), intent(inout) :: self
+        character(*), intent(in) :: kind
+        integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
+        integer(c_int32_t), intent(in), optional :: origin(:)
+        logical, intent(in), optional :: periodic(:)
+        character(*), intent(in), optional :: match, attributes
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
+        if (present(origin)) widened = origin
+        call declare(self, kind, tile, halo, ghosts, periodic, widened, bunch, target_after, match, attributes, &
+                     stat, errmsg, axes, targets)
+    end subroutine
+
+    subroutine declare_at_int64(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, &
+                                attributes, stat, errmsg, axes, targets)
+        class(headrace_producer), intent(inout) :: self
+        character(*), intent(in) :: kind
+        integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
+        integer(c_int64_t), intent(in) :: origin(:)
+        logical, intent(in), optional :: periodic(:)
+        character(*), intent(in), optional :: match, attributes
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        call declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
+                     stat, errmsg, axes, targets)
+    end subroutine
+
     !> Lists are in the order of the array's own axes. `halo`, `ghosts` and `periodic` may have one entry for all.
     !> `axes` are those that the tile's sizes are for, counted from 1, or from -1 for the last.
     subroutine declare(self, kind, tile, halo, ghosts, periodic, origin, bunch, target_after, match, attributes, &
@@ -59,7 +93,7 @@ contains
         class(headrace_producer), intent(inout) :: self
         character(*), intent(in) :: kind
         integer, intent(in), optional :: tile(:), halo(:), ghosts(:), axes(:), bunch, target_after, targets
-        class(*), intent(in), optional :: origin(:)
+        integer(c_int64_t), intent(in), optional :: origin(:)
         logical, intent(in), optional :: periodic(:)
         character(*), intent(in), optional :: match, attributes
         integer, intent(out), optional :: stat
@@ -67,7 +101,7 @@ contains
         type(c_declaration) :: declared
         character(:, c_char), allocatable, target :: json, ids
         integer(c_int64_t), target :: along(max_axes)
-        integer :: cut, i
+        integer :: cut
         logical :: fits
         cut = 1
         if (present(tile)) cut = size(tile)
@@ -79,7 +113,7 @@ contains
         if (present(periodic)) call reverse(merge(1_c_int64_t, 0_c_int64_t, periodic), declared%periodic)
         if (present(origin)) then
             fits = fits .and. size(origin) == cut
-            call reverse([(wide(origin(i)), i=1, size(origin))], declared%origin)
+            call reverse(origin, declared%origin)
         end if
         if (present(axes)) then
             fits = fits .and. size(axes) == cut .and. all(axes /= 0)
@@ -112,6 +146,32 @@ contains
         end subroutine
     end subroutine
 
+    subroutine put_at_int32(self, step, fields, kind, receipt, stat, errmsg, origin)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: step
+        type(headrace_field), intent(in), target :: fields(:)
+        character(*), intent(in), optional :: kind
+        type(headrace_receipt), intent(out), optional :: receipt
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        integer(c_int32_t), intent(in), optional :: origin(:)
+        integer(c_int64_t), allocatable :: widened(:)  ! absent, unless it is allocated
+        if (present(origin)) widened = origin
+        call put(self, step, fields, kind, receipt, stat, errmsg, widened)
+    end subroutine
+
+    subroutine put_at_int64(self, step, fields, kind, receipt, stat, errmsg, origin)
+        class(headrace_producer), intent(inout) :: self
+        class(*), intent(in) :: step
+        type(headrace_field), intent(in), target :: fields(:)
+        character(*), intent(in), optional :: kind
+        type(headrace_receipt), intent(out), optional :: receipt
+        integer, intent(out), optional :: stat
+        character(*), intent(inout), optional :: errmsg
+        integer(c_int64_t), intent(in) :: origin(:)
+        call put(self, step, fields, kind, receipt, stat, errmsg, origin)
+    end subroutine
+
     !> The arrays may be reused once this returns. `origin` places this put alone, as one of several boxes.
     subroutine put(self, step, fields, kind, receipt, stat, errmsg, origin)
         class(headrace_producer), intent(inout) :: self
@@ -121,7 +181,7 @@ contains
         type(headrace_receipt), intent(out), optional :: receipt
         integer, intent(out), optional :: stat
         character(*), intent(inout), optional :: errmsg
-        class(*), intent(in), optional :: origin(:)
+        integer(c_int64_t), intent(in), optional :: origin(:)
         type(headrace_receipt) :: got
         character(:, c_char), allocatable, target :: name
         integer(c_int64_t), target :: reversed(max_axes)
@@ -137,12 +197,15 @@ contains
         end if
         if (present(origin)) then
             do i = 1, min(size(origin), size(reversed))
-                reversed(i) = wide(origin(size(origin) + 1 - i))
+                reversed(i) = origin(size(origin) + 1 - i)
             end do
             placed = c_loc(reversed)
             origin_axes = size(origin)
         end if
-        if (mistake_in(fields) /= "") then
+        if (.not. copies_are_fresh(fields, int(size(fields), c_int), wide(step))) then
+            call fail(HEADRACE_BAD_ARGUMENT, "Make the field of a component, such as `particles%x`, anew for each " &
+                      //"step, in the thread that puts it: it holds a copy.", stat, errmsg)
+        else if (mistake_in(fields) /= "") then
             call fail(HEADRACE_BAD_ARGUMENT, trim(mistake_in(fields)), stat, errmsg)
         else
             call report(c_put(self%handle, wide(step), named, placed, origin_axes, &
@@ -175,6 +238,7 @@ contains
         how = finished
         if (present(abort)) how = merge(aborted, finished, abort)
         call report(c_close(self%handle, how), stat, errmsg)
+        call free_copies()
     end subroutine
 
     !> Optional, and without a deadline: gives the ring's address space back.

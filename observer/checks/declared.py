@@ -5,7 +5,7 @@ The trainers verify the bytes and positions of what is cut; see `implied.intact`
 
 from collections.abc import Iterator
 
-from observer import meshes
+from observer import meshes, records
 from observer.checks.p1_blocking import ONLY_IN_A_RANK
 from observer.claims import Claims
 from observer.history import History
@@ -26,6 +26,15 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     for lot in given:
         if _moves(lot) or not (_target(history, lot) or _perhaps_put(history, lot)):
             yield f"a trainer was given pairs of {lot}, which had no target"
+    scored = {
+        s[:4] for _, scoring in history.of(records.Evaluated) for s in scoring.samples if s[3] == "pairs"
+    }
+    for rank, step in sorted(_steps_of(scored) & _steps_of(given)):
+        yield f"step {step} of rank {rank} is in a held-out pair, and in one that was trained on"
+
+
+def _steps_of(pairs: set[Lot]) -> set[tuple[int, int]]:
+    return {(rank, step + later) for rank, _, step, _ in pairs for later in (0, meshes.TARGET_AFTER)}
 
 
 def _false(history: History, lot: Lot, reason: str) -> str:

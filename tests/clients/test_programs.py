@@ -94,7 +94,11 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     run("gfortran", *checks, HERE / "shapes.f90", "-o", program, *clients.flags("headrace-fortran"))
     printed = finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
     assert "Keep the fields, dtypes and shapes of the kind 'default'" in printed
-    assert "headrace: Give `tile` 1 to 8 axes" in printed and "temporary" not in printed
+    assert "headrace: Give `tile` 1 to 8 axes" in printed
+    lines = (HERE / "shapes.f90").read_text().splitlines()
+    copied = [lines[int(number) - 1] for number in re.findall(r"At line (\d+) .*\n.*temporary", printed)]
+    assert len(copied) == printed.count("temporary")
+    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)  # only components are copied
 
     tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
     plain = {
@@ -204,3 +208,21 @@ def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
         cwd=ROOT,
     )
     assert int(re.search(r"(\d+) passed", printed)[1]) > 40
+
+
+@pytest.mark.parametrize("options", ["-O0", "-O3"])
+def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients, options):
+    need("gfortran", "pkg-config")
+    program = world.directory / "components"
+    run("gfortran", options, HERE / "components.f90", "-o", program, *clients.flags("headrace-fortran"))
+    finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
+    world.until(lambda: world.keeper.counts["staged"] == 8)
+    names = ("owned", "pointed", "re", "im", "section")
+    rows = {i: dict.fromkeys(names, np.float32(i).tobytes()) for i in range(3)}
+    cell = {"u": np.zeros((1, 1), "f4")}
+    assert {(row.put.kind, row.put.step): world.delivered(row.put) for row in world.keeper.of(Offered)} == {
+        ("rows", 0): rows,
+        ("rows", 1): rows,
+        ("declared", 2): as_delivered([((200, 100), cell)]),
+        ("placed", 2): as_delivered([((400, 300), cell)]),
+    }

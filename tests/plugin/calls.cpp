@@ -2,6 +2,8 @@
 //
 //   begin, end, write (PerformDataWrite), end? (if a step is open), free (unmap the array), ack (answer)
 //   put NAME ROWS VALUE (a deferred local block, of 1,024 columns)
+//   at NAME SIZE START ROWS VALUE (the same, of a global array of SIZE rows), select (give blocks a memory
+//   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD)
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
@@ -14,20 +16,41 @@ int main(int, char **argv) {
     adios2::Engine engine = io.Open("output.bp", adios2::Mode::Write);
     auto *scratch =
         static_cast<float *>(mmap(0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    bool selects = false;
     for (std::string call; std::cin >> call;) {
         if (call == "begin") engine.BeginStep();
         if (call == "end" || (call == "end?" && engine.BetweenStepPairs())) engine.EndStep();
         if (call == "write") engine.PerformDataWrite();
         if (call == "free") munmap(scratch, bytes);
         if (call == "ack") std::cout << 0 << std::endl;
-        if (call != "put") continue;
+        if (call == "select") selects = true;
+        if (call == "perform") engine.PerformPuts();
+        if (call == "series") io.DefineAttribute<std::string>("/openPMD", "1.1.0");
+        if (call == "reopen") {
+            engine.Close();
+            engine = io.Open("next.bp", adios2::Mode::Write);
+        }
         std::string name;
-        size_t rows;
+        size_t size, first, rows;
         float value;
-        std::cin >> name >> rows >> value;
+        if (call == "scalar") {
+            std::cin >> name >> value;
+            engine.Put(io.DefineVariable<float>(name), value);
+        }
+        if (call != "put" && call != "at") continue;
+        std::cin >> name;
+        adios2::Dims shape, start;
+        if (call == "at") {
+            std::cin >> size >> first;
+            shape = {size, columns};
+            start = {first, 0};
+        }
+        std::cin >> rows >> value;
         auto variable = io.InquireVariable<float>(name);
-        if (!variable) variable = io.DefineVariable<float>(name, {}, {}, {rows, columns});
-        variable.SetSelection({{}, {rows, columns}});
+        if (!variable) variable = io.DefineVariable<float>(name, shape, start, {rows, columns});
+        if (call == "at") variable.SetShape(shape);
+        variable.SetSelection({start, {rows, columns}});
+        if (selects) variable.SetMemorySelection({{0, 0}, {1024, columns}});
         std::fill_n(scratch, rows * columns, value);
         engine.Put(variable, scratch);
     }

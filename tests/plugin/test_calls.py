@@ -56,3 +56,42 @@ def test_a_local_block_is_paired_only_with_its_own_later_self(rig):
     calls = " ".join(f"begin {' '.join(step)} end" for step in puts)
     pairs = [(0, 0, 0), (0, 1, 1), (0, 2, 2), (2, 1, 1), (2, 2, 2), (3, 2, 2)]
     assert run_calls(rig, ROW | {"kinds.k.target_after": "1"}, calls) == pairs
+
+
+def test_an_array_with_a_memory_selection_may_be_reused_at_once(rig):
+    calls = "select begin at a 1024 0 1024 1 at b 1024 0 1024 2 end"
+    assert run_calls(rig, {"kinds.k.tile": "1024, 1024", "reserve_mb": "32"}, calls) == [(0, 1, 2)]
+
+
+def test_a_block_has_no_target_on_another_grid(rig):
+    calls = " ".join(f"begin at a {size} 0 1 {size} end" for size in (2, 2, 4, 4))
+    assert run_calls(rig, ROW | {"kinds.k.target_after": "1"}, calls) == [(0, 2, 2), (2, 4, 4)]
+
+
+def test_the_value_that_was_put_last_arrives(rig):
+    """A block is put again, corrected in part, covered, and overlapped. A shared row is in both blocks."""
+    steps = [("0 2 1", "0 2 2"), ("0 3 1", "1 1 2"), ("1 1 1", "0 2 2"), ("0 2 1", "1 2 2")]
+    calls = " ".join(f"begin at a 3 {first} at a 3 {second} end" for first, second in steps)
+    rows = [(2, 2), (1, 1, 2), (2, 2), (1, 2, 2, 2)]
+    assert run_calls(rig, ROW, calls) == [(step, value) for step, own in enumerate(rows) for value in own]
+
+
+def test_a_scalar_holds_in_the_next_file(rig):
+    calls = "begin scalar nu 7 put a 1 0 end reopen begin put a 1 1 end"
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "nu"}, calls) == [(0, 0, 7), (1, 1, 7)]
+
+
+def test_openpmd_iterations_stream_though_their_step_never_ends(rig):
+    """`run_calls` waits for a sample before it lets the writer close."""
+    calls = " ".join(f"at /data/{step}/meshes/a 1 0 1 {step} perform" for step in (9, 10, 20))
+    assert run_calls(rig, ROW, f"series begin {calls}") == [(9, 9), (10, 10), (20, 20)]
+
+
+def test_an_iteration_that_has_gone_in_cannot_be_added_to(rig):
+    rig.serve(1)
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=ROW))
+    calls = " ".join(
+        f"at /data/{path} 1 0 1 0 perform" for path in ("1/meshes/a", "2/meshes/a", "1/meshes/b")
+    )
+    writer.write(line=f"series begin {calls} ack")
+    assert "Write all of an iteration before the next is flushed" in writer.close()

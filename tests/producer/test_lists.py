@@ -10,8 +10,10 @@ from headrace import Ragged
 from headrace.core.config import Config
 from headrace.core.records import Offered
 from headrace.producer.budget import Stopwatch
-from headrace.producer.gather import array_in_time
+from headrace.producer.declaration import declare
+from headrace.producer.gather import Fields, array_in_time
 from headrace.producer.rank import Rank
+from headrace.producer.whole import Whole
 from headrace.ring import layout as ring
 from tests.producer.test_ring import MB
 
@@ -28,6 +30,11 @@ LONG = 10_000
         [*range(LONG), *[2**63 + 1] * LONG],
         [*[np.float32(0.1)] * LONG, np.int8(3)],
         [*["a"] * LONG, "longer"],
+        [1, *[0.5] * LONG, "a"],
+        [2**53 + 1, *[0.5] * LONG, np.longdouble(1)],
+        [np.int8(1), *[np.uint8(1)] * LONG, np.float16(1)],
+        [*[np.float16(1)] * LONG, *[np.int8(1), np.uint8(1)] * LONG],
+        [[1, *[0.5] * LONG], ["a"] * (LONG + 1)],
         [(row, -row, 0.25) for row in range(LONG)],
         [list(range(LONG)), [0.5] * LONG],
         [np.full((2, LONG), row, np.int16).T for row in range(3)],
@@ -102,3 +109,21 @@ def test_a_feeder_records_the_drop_of_an_unread_list_and_sends_a_read_one(world)
     world.until(lambda: receipt.staged)
     assert world.delivered(receipt) == {0: {"x": np.arange(LONG).tobytes(), "x.rows": LONG}}
     world.until(lambda: [row.put.count for row in world.keeper.of(Offered)] == [2**30, 1])
+
+
+def test_masked_cells_are_refused_wherever_they_lie():
+    masked, whole = np.ma.masked_equal([[1.0, 9.0]], 9), np.ma.masked_equal([[1.0, 2.0]], 9)
+    cut = declare(tile=(1, 1)).cut
+    for value in (
+        masked,
+        [masked],
+        [[masked[0]]],
+        [[masked[0]] * LONG],
+        Ragged(masked, [0, 1]),
+        np.ma.masked,
+    ):
+        with pytest.raises(ValueError, match="Fill the masked cells of `x`"):
+            Fields({"x": value, "y": np.ones(1)}, lambda: False)
+    with pytest.raises(ValueError, match="Fill the masked cells of `x`"):
+        Whole(cut, (0, 0), {"x": masked})
+    assert Whole(cut, (0, 0), {"x": whole}).count == 2

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -143,6 +144,10 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
+            if put.paired and not self._site.scenario.targets:  # a pair gives way to a held-out neighbour
+                holdout, after = Holdout(self._config), self._site.scenario.target_after
+                around = [replace(put_id, step=put_id.step + by) for by in (-after, after)]
+                return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
             return self._truth.ended_in.get(put_id.incarnation) is not Phase.RUNNING  # or it is no_target
@@ -163,6 +168,15 @@ class Checks:
         scenario, holdout = self._site.scenario, Holdout(self._config)
         steps = [put_id.step + later * (scenario.target_after or 0) for later in range(scenario.targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
+
+    def _states(self, puts: set[PutId]) -> set[tuple[int, int]]:
+        """The (rank, step)s that these puts' samples have, as inputs or as targets."""
+        after, targets = self._site.scenario.target_after or 0, self._site.scenario.targets or 1
+        return {
+            (put_id.rank, put_id.step + later * after)
+            for put_id in puts
+            for later in range(self._truth.puts[put_id].paired * targets + 1)
+        }
 
     def _target_settled_before_the_stop(self, put_id: PutId) -> bool:
         """Whether its rank had by then put the last target, or gone past it."""
@@ -275,6 +289,9 @@ class Checks:
         for put_id in trained | evaluated:
             if truth.puts[put_id].paired and len(self._sides(put_id)) == 2:
                 yield f"the window of {put_id} is partly held out, yet reached a trainer"
+        in_training = self._states(trained)
+        for rank, step in sorted(self._states(evaluated | reported) & in_training):
+            yield f"step {step} of rank {rank} is in a held-out sample, and in one that was trained on"
         for put_id in evaluated | reported:
             if put_id not in holdout:
                 yield f"{put_id} was held out, against the settings"

@@ -221,3 +221,17 @@ def test_no_step_is_both_in_a_held_out_window_and_in_one_that_is_trained_on():
             steps[is_held_out[receipt.step]].update(its_steps)
     assert not steps[False] & steps[True]
     assert len(steps[True]) == pytest.approx(0.2 * 600, abs=30)
+
+
+@pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (3, 4), (2, 10)])
+def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stretch):
+    config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
+    bench, holdout = bench_of(after, None, config=config), Holdout(config)
+    steps = {False: set(), True: set()}
+    for receipt in run(bench, range(300))[:-after]:
+        if bench.delivered(receipt):
+            steps[PutId(0, 1, receipt.step, "k", 8) in holdout] |= {receipt.step, receipt.step + after}
+        else:
+            assert bench.dropped(receipt) == {"held_out_overlap": 8}
+    assert not steps[False] & steps[True]
+    assert len(steps[True]) >= 20 and len(steps[False]) >= 200

@@ -7,7 +7,7 @@ typedef struct {
     double spent_s;
     bool is_late; /* the arrays were not gathered in time: none is read, and the samples are dropped as
                      `deadline` */
-    int64_t box;  /* unless 0, what the put shares with its target: a local block's origin is made up */
+    int64_t box;  /* unless 0, what the put shares with its target, where its origin cannot tell */
 } Gathering;
 
 /* It holds for the next put. */

@@ -28,6 +28,11 @@ class Array:
     attributes: Attributes = field(default_factory=dict)
     blocks: tuple[int, ...] | None = None  # for a local array, which is its blocks joined: the rows of each
 
+    @property
+    def layout(self) -> tuple[int, ...]:
+        """If this changes, the same rows are another part of the domain, and no target for the old ones."""
+        return (*self.shape, *(self.blocks or ()))
+
     def read(self, rows: NDArray[np.int64]) -> Values:
         """One request for each run of consecutive rows."""
         out = np.empty((len(rows), *self.shape[1:]), self.dtype)

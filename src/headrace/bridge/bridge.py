@@ -122,7 +122,7 @@ class Bridge:
             axes = range(len(tile)) if (tile := load.options.get("tile")) else None
             self._out.declare(kind, axes=axes, **load.options)
         for kind, load in loads.items():
-            self._out.put(step, kind, **load.fields)
+            self._out._put_part(step, kind, load.fields, load.layout)
         self._last_step = step
 
 

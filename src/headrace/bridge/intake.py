@@ -33,6 +33,7 @@ class PutArguments(NamedTuple):
 
     options: dict[str, Any]
     fields: dict[str, Values]
+    layout: tuple[int, ...] = ()  # of the stream's whole array: see `Array.layout`
 
     @property
     def nbytes(self) -> int:
@@ -90,7 +91,9 @@ class Intake:
         numbers = np.arange(rows.start, rows.stop)
         fields = {name: array.read(numbers) for name, array in arrays.items()}
         if kind.bunch or kind.target_after:
-            return PutArguments(options | {"bunch": kind.bunch, "origin": (rows.start,)}, fields)
+            return PutArguments(
+                options | {"bunch": kind.bunch, "origin": (rows.start,)}, fields, first.layout
+            )
         return PutArguments(options, fields | {POSITION: numbers[:, None]})
 
     def _read_mesh(
@@ -116,7 +119,8 @@ class Intake:
         numbers = with_halo(rows, size, halo[0], periodic[0])
         origin[0], ghosts[0], periodic[0] = origin[0] + rows.start, halo[0], False
         cut = {"tile": tile, "halo": halo, "ghosts": ghosts, "periodic": periodic, "origin": origin}
-        return PutArguments(options | cut, {name: array.read(numbers) for name, array in arrays.items()})
+        fields = {name: array.read(numbers) for name, array in arrays.items()}
+        return PutArguments(options | cut, fields, first.layout)
 
     def _window(self, mesh: Array, axes: int) -> list[int]:
         """How many cells a moving mesh is from the coordinates' zero."""

@@ -8,6 +8,7 @@ from pathlib import Path
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
 from headrace.core.errors import HeadraceError
+from headrace.core.run import Run
 from headrace.producer.producer import Producer
 from headrace.transport.logs import start_logging
 
@@ -36,7 +37,9 @@ def run_bridge(
             raise HeadraceError(
                 f"Say with --ranks how many bridges share the stream: this is rank {share.rank}."
             )
-        with SstStream(stream.replace(RANK_MARK, str(out.rank)), settings, verbose_log) as opened:
+        # Through all of an ensemble's members, or each would read the streams of the first.
+        number = out.member * Run.open(run).config.simulation.ranks_per_member + out.rank
+        with SstStream(stream.replace(RANK_MARK, str(number)), settings, verbose_log) as opened:
             Bridge(out, settings, share).relay(opened)
 
 

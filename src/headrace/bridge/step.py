@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
@@ -20,6 +21,7 @@ DTYPES: dict[str, np.dtype[Any]] = {
     "double complex": np.dtype("c16"),
     **{f"{sign}int{bits}_t": np.dtype(f"{sign}int{bits}") for sign in ("", "u") for bits in (8, 16, 32, 64)},
 }
+MARK = 0xA5  # any byte would do, and a rare one saves a second read
 
 
 # Where the writers' blocks lie in an array, and whether they fill it.
@@ -63,7 +65,7 @@ def fill(blocks: list[WriterBlock], shape: tuple[int, ...]) -> bool:
     if sum(math.prod(block.sizes) for block in blocks) < math.prod(shape):
         return False
     if not blocks or blocks[0].corner is None:
-        return True
+        return True  # as far as can be told: see `_fill_whole`
     corners = np.array([block.corner for block in blocks])
     spans = np.minimum([corners, corners + [block.sizes for block in blocks]], shape)
     edges = [np.union1d(spans[..., axis], (0, size)) for axis, size in enumerate(shape)]
@@ -141,9 +143,13 @@ class Step:
             read = partial(self._fill_from_blocks, variable, rows)
             return Array((sum(rows), *rests.pop()), dtype, read, self.attributes(name), rows)
         shape = tuple(variable.Shape())
+        holed = f"The writers filled only part of {where}, of shape {shape}: write it all."
         if not fill(blocks, shape):
-            raise HeadraceError(f"The writers filled only part of {where}, of shape {shape}: write it all.")
-        return Array(shape, dtype, partial(self._fill, variable), self.attributes(name))
+            raise HeadraceError(holed)
+        read = partial(self._fill, variable)
+        if blocks and blocks[0].corner is None:
+            read = partial(_fill_whole, read, holed)
+        return Array(shape, dtype, read, self.attributes(name))
 
     def _fill(self, variable: Any, row: int, out: Values) -> None:
         variable.SetSelection(([row] + [0] * (out.ndim - 1), list(out.shape)))
@@ -164,6 +170,18 @@ class Step:
         self._engine.PerformGets()
         for target, source in spilled:
             target[...] = source
+
+
+def _fill_whole(read: Callable[[int, Values], None], holed: str, row: int, out: Values) -> None:
+    """For an array whose blocks' places are unknown. A cell that keeps both marks was not written."""
+    cells = out.view(np.uint8)
+    cells.fill(MARK)
+    read(row, out)
+    if (unsure := cells == MARK).any():
+        cells.fill(MARK + 1)
+        read(row, out)
+        if (cells[unsure] != MARK).any():
+            raise HeadraceError(holed)
 
 
 def _plain(value: Any) -> Any:

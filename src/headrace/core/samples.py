@@ -130,6 +130,17 @@ class Holdout:
         steps = range(put.step, put.step + targets * target_after + 1, target_after)
         return self._below > 0 and len({self._has(put, step) for step in steps}) > 1
 
+    def leaks(self, put: PutId, target_after: int, targets: int) -> bool:
+        """Whether the window that begins with this put must go, to keep held-out states out of gradients.
+
+        `targets` is 0 for a plain pair. A stretch may be too short to hold one, and nothing would be left to
+        score. Such a pair is held out by its first step, and the pairs before and after it give way.
+        """
+        if targets or self._stretch >= 2 * target_after:
+            return self.splits(put, target_after, targets or 1)
+        neighbours = (put.step - target_after, put.step + target_after)
+        return put not in self and any(step >= 0 and self._has(put, step) for step in neighbours)
+
     def _has(self, put: PutId, step: int) -> bool:
         if self._members and self._member_of(put.rank) in self._members:
             return True

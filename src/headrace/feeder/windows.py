@@ -125,7 +125,7 @@ class Windows:
         waiting = self._waiting[copy.box]
         is_target = waiting and waiting[0].target_step == put.step
         windows = self._extend(waiting.popleft(), copy) if is_target else []
-        if held and cut.targets and self._holdout.splits(put, cut.target_after, cut.targets):
+        if held and self._holdout.leaks(put, cut.target_after, cut.targets):
             held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         elif held:
             windows.append(_Window(copy, held))

@@ -298,6 +298,8 @@ def array_in_time(name: str, value: Any, late: Late) -> Array:
         parts.append(part if at_once else part[None])
     if len({part.shape[1:] for part in parts}) > 1:
         raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU (its rows differ in shape).")
+    if len({part.dtype for part in parts}) > 1 and isinstance(value, list | tuple):
+        return _promoted(name, value, (len(value), *parts[0].shape[1:]), late)
     dtype = as_array(name, [np.empty(0, part.dtype) for part in parts]).dtype  # as NumPy would promote them
     whole, at = np.empty((len(value), *parts[0].shape[1:]), dtype), 0
     for part in parts:
@@ -307,6 +309,34 @@ def array_in_time(name: str, value: Any, late: Late) -> Array:
             target[...] = source
         at += len(part)
     return whole
+
+
+def _promoted(name: str, value: Sequence[Any], shape: tuple[int, ...], late: Late) -> Array:
+    """Read a list of unlike types as NumPy does: promote value by value, and convert each only once."""
+    dtype = None
+    for _, run in _runs(value, shape, late):
+        if not isinstance(run, SEQUENCES):
+            found = run.dtype
+        else:
+            found = as_array(name, run if dtype is None else [np.zeros(np.shape(run[0]), dtype), *run]).dtype
+        dtype = found if dtype is None else as_array(name, [np.empty(0, dtype), np.empty(0, found)]).dtype
+    whole = np.empty(shape, dtype)
+    for where, run in _runs(value, shape, late):
+        whole[where] = np.asarray(run, dtype)
+    return whole
+
+
+def _runs(value: Any, shape: tuple[int, ...], late: Late) -> Iterator[tuple[tuple[int | slice, ...], Any]]:
+    """A nested list in parts that are quick to read, each with its place."""
+    value = value if isinstance(value, SEQUENCES) else np.asarray(value)
+    at_once = LISTED_VALUES // max(1, math.prod(shape[1:]))
+    for at in range(0, shape[0], at_once or 1):
+        if late():
+            raise TooLate
+        if at_once:
+            yield (slice(at, at + at_once),), value[at : at + at_once]
+        else:
+            yield from (((at, *where), run) for where, run in _runs(value[at], shape[1:], late))
 
 
 def _values_in(value: Any) -> int:
@@ -327,11 +357,24 @@ def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
         array = np.asarray(value.detach() if hasattr(value, "detach") else value)
     except (TypeError, ValueError, RuntimeError) as error:
         raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
+    if array is not value and not array.dtype.hasobject and _has_masked_cells(value, array.ndim):
+        raise ValueError(
+            f"Fill the masked cells of `{name}`, as `.filled(np.nan)` does, and put the mask as a field if "
+            "training needs it: what lies under a mask would arrive as data."
+        )
     if array.dtype.hasobject:
         raise TypeError(f"Give `{name}` a dtype that holds no Python objects, not {array.dtype}.")
     if array.ndim < least_axes:
         raise ValueError(f"Give `{name}` as an array with a first axis, or as a list of such arrays.")
     return array
+
+
+def _has_masked_cells(value: Any, ndim: int) -> bool:
+    """NumPy drops a mask without a word, also that of a row in a list."""
+    if isinstance(value, list | tuple):
+        return ndim > 1 and any(_has_masked_cells(row, ndim - 1) for row in value)
+    mask = getattr(value, "mask", None) if isinstance(value, np.ndarray) else None
+    return isinstance(mask, np.ndarray | np.generic) and bool(np.count_nonzero(mask))
 
 
 def as_raw(array: Array) -> Array:

@@ -223,7 +223,15 @@ class Producer:
             **fields: Arrays, by name. Unless the kind is declared, the first axis indexes samples. A single
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
         """
-        receipt = self._rank.put(step, kind, fields)
+        return self._put(step, kind, fields, ())
+
+    @_alone
+    def _put_part(self, step: int, kind: str, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
+        """For a bridge, which puts a part of a larger array. Only parts of one `layout` are paired."""
+        return self._put(step, kind, fields, layout)
+
+    def _put(self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
+        receipt = self._rank.put(step, kind, fields, layout)
         if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._doorbell.ring()
         self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)

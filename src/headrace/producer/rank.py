@@ -7,7 +7,7 @@ until the end of the put. Memory, clock and randomness are handed in; producer.p
 
 import operator
 import struct
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from random import Random
 from typing import Any, NamedTuple
@@ -152,7 +152,9 @@ class Rank:
             self._check_held_out(declaration.cut)
         self._declared[kind] = declaration
 
-    def put(self, step: int, kind: str | None, values: Mapping[str, Any]) -> Receipt:
+    def put(
+        self, step: int, kind: str | None, values: Mapping[str, Any], layout: Sequence[int] = ()
+    ) -> Receipt:
         began = self._stopwatch.start()
         step = checked_step(step)
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
@@ -173,7 +175,7 @@ class Rank:
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        box = _box(fields, earlier_puts) if cutting and isinstance(fields, Whole) else earlier_puts
+        box = _box(fields, earlier_puts, layout) if cutting and isinstance(fields, Whole) else earlier_puts
         if box in earlier.boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
@@ -418,10 +420,10 @@ class Rank:
         return False
 
 
-def _box(fields: Whole, earlier_puts: int) -> int:
-    """What a put shares with its target: the origin, or if rows are found by id, its place in the step."""
+def _box(fields: Whole, earlier_puts: int, layout: Sequence[int]) -> int:
+    """What a put shares with its target: its origin and layout, or with ids, its place in the step."""
     if (cut := fields.cut).target_after and not cut.id_field:
-        return checksum(struct.pack(f"<{cut.axes}q", *fields.origin)) >> 1
+        return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *fields.origin, *layout)) >> 1
     return earlier_puts
 
 

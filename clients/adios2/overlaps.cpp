@@ -1,0 +1,107 @@
+#include "overlaps.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace headrace_adios2 {
+namespace {
+
+constexpr size_t MOST_OVERLAPS = 1 << 18; // 4,096 blocks with 26 neighbours each have a fifth as many
+
+int64_t end_of(const Block &block, size_t axis) { return block.start[axis] + block.count[axis]; }
+
+bool overlap(const Block &one, const Block &other) {
+    for (size_t axis = 0; axis < one.count.size(); axis++)
+        if (one.start[axis] >= end_of(other, axis) || other.start[axis] >= end_of(one, axis)) return false;
+    return true;
+}
+
+bool contains(const Block &outer, const Block &inner) {
+    for (size_t axis = 0; axis < outer.count.size(); axis++)
+        if (outer.start[axis] > inner.start[axis] || end_of(outer, axis) < end_of(inner, axis)) return false;
+    return true;
+}
+
+// Each (later, earlier) that overlap, in order. It sweeps along the axis that is cut most finely.
+std::vector<std::pair<size_t, size_t>> overlapping(const std::string &name, const std::vector<Block> &array) {
+    const Block &first = array[0];
+    size_t axis = 0;
+    for (size_t other = 1; other < first.count.size(); other++)
+        if (first.shape[other] / first.count[other] > first.shape[axis] / first.count[axis]) axis = other;
+    std::vector<size_t> order(array.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::sort(order.begin(), order.end(),
+              [&](size_t one, size_t other) { return array[one].start[axis] < array[other].start[axis]; });
+    std::vector<std::pair<size_t, size_t>> pairs;
+    for (auto one = order.begin(); one != order.end(); ++one) {
+        int64_t end = end_of(array[*one], axis);
+        for (auto other = one + 1; other != order.end() && array[*other].start[axis] < end; ++other)
+            if (overlap(array[*one], array[*other]))
+                pairs.emplace_back(std::max(*one, *other), std::min(*one, *other));
+        if (pairs.size() > MOST_OVERLAPS)
+            throw Mistake("Put " + quoted(name) + " in blocks that overlap less often.");
+    }
+    std::sort(pairs.begin(), pairs.end());
+    return pairs;
+}
+
+// Calls `visit(at, from, bytes)` for each run of cells that the blocks share, until it returns false. A
+// block's last axis is always contiguous.
+template <class Visit>
+bool each_run(const Block &one, const Block &other, const char *at, const char *from, size_t axis,
+              Visit visit) {
+    int64_t first = std::max(one.start[axis], other.start[axis]),
+            cells = std::min(end_of(one, axis), end_of(other, axis)) - first;
+    at += (first - one.start[axis]) * one.strides[axis];
+    from += (first - other.start[axis]) * other.strides[axis];
+    if (axis + 1 == one.count.size()) return visit(at, from, static_cast<size_t>(cells * one.type.bytes));
+    for (; cells--; at += one.strides[axis], from += other.strides[axis])
+        if (!each_run(one, other, at, from, axis + 1, visit)) return false;
+    return true;
+}
+
+// Blocks that share their edge nodes mostly agree, and then nothing is copied.
+void overwrite(Block &earlier, const Block &later, bool &is_own_copy, Blocks &blocks) {
+    auto in_time = [&] { return !(earlier.is_late |= later.is_late || now_s() >= blocks.stop_at); };
+    int64_t runs = 0;
+    auto go_on = [&](size_t bytes) { return (bytes < 4096 && ++runs % 1024) || in_time(); };
+    auto is_same = [&](const char *at, const char *from, size_t bytes) {
+        return go_on(bytes) && !std::memcmp(at, from, bytes);
+    };
+    if (!in_time() || each_run(earlier, later, earlier.data, later.data, 0, is_same) || !in_time()) return;
+    if (!is_own_copy) blocks.copy(earlier); // its memory is the simulation's, or serves other kinds too
+    is_own_copy = true;
+    if (!in_time()) return;
+    auto write = [&](const char *at, const char *from, size_t bytes) {
+        std::memcpy(const_cast<char *>(at), from, bytes);
+        return go_on(bytes);
+    };
+    each_run(earlier, later, earlier.data, later.data, 0, write);
+}
+
+} // namespace
+
+void settle_overlaps(const std::string &name, std::vector<Block> &array, bool has_ghosts, Blocks &blocks) {
+    for (const Block &block : array)
+        if (block.count.size() != array[0].count.size())
+            throw Mistake("Keep the number of axes of " + quoted(name) + ".");
+    if (array.size() < 2 || array[0].shape.empty()) return;
+    std::vector<bool> is_gone(array.size()), is_own_copy(array.size());
+    for (auto [later, earlier] : overlapping(name, array)) {
+        if (is_gone[earlier]) continue;
+        if (!is_gone[later] && contains(array[later], array[earlier])) {
+            is_gone[earlier] = true;
+            continue;
+        }
+        bool is_within = contains(array[earlier], array[later]), is_own = is_own_copy[earlier];
+        if (is_within || !has_ghosts) overwrite(array[earlier], array[later], is_own, blocks);
+        is_own_copy[earlier] = is_own;
+        if (is_within) is_gone[later] = true;
+    }
+    std::vector<Block> left;
+    for (size_t at = 0; at < array.size(); at++)
+        if (!is_gone[at]) left.push_back(std::move(array[at]));
+    array = std::move(left);
+}
+
+} // namespace headrace_adios2

@@ -1,0 +1,13 @@
+# Bug 409: a masked array's fill values were trained on
+
+**How it showed.** `put` took a masked array, and the trainer got 9.97e36 as data.
+
+**Who found it.** The project's own developers (K13), and independent review and testing.
+
+**Cause.** `np.asarray` drops the mask.
+
+**Fix.** `put` raises if any cell is masked, also in a list's rows, and says how to fill them. A mask that hides nothing, as netCDF4 often gives, passes.
+
+**Cost.** One pass over the mask. A simulation whose first masked cell comes late meets the error late.
+
+**Test.** `test_masked_cells_are_refused_wherever_they_lie` in `tests/producer/test_lists.py`.

@@ -1,0 +1,67 @@
+"""A bridge's samples have the targets and the member that their writer gave them."""
+
+import json
+import subprocess
+import sys
+
+from tests.bridge.rig import LOOPBACK
+from tests.system.rig import PATIENCE_S
+
+# Each step is a list of blocks of 4 columns: [rows of the global array or None, first row, rows, value].
+WRITER = """
+import json, sys
+sys.modules["torch"] = None
+import adios2, numpy as np
+name, parameters, steps = sys.argv[1], *map(json.loads, sys.argv[2:])
+library = adios2.Adios()
+io = library.declare_io("output")
+io.set_engine("SST")
+io.set_parameters(parameters)
+with adios2.Stream(io, name, "w") as stream:
+    for blocks in steps:
+        stream.begin_step()
+        for size, first, rows, value in blocks:
+            place = ([size, 4], [first, 0]) if size else ([], [])
+            stream.write("u", np.full((rows, 4), value, "u1"), *place, [rows, 4])
+        stream.end_step()
+"""
+PAIRS = "[kinds.k]\ntile = [4, 4]\ntarget_after = 1"
+
+
+def write(rig, steps, stream="stream", bridges=1):
+    parameters = LOOPBACK | {"RendezvousReaderCount": str(bridges)}
+    rig.start([sys.executable, "-c", WRITER, str(rig.root / stream), *map(json.dumps, (parameters, steps))])
+
+
+def pairs(rig):
+    return sorted((s.step, s.fields["u"].max(), s.fields["target/u"].max()) for s in rig.samples("k"))
+
+
+def test_no_bridge_pairs_tiles_across_a_change_of_the_whole_mesh(rig):
+    """The first bridge has the same rows of both. The values are also those with which holes are sought."""
+    write(rig, [[(size, 0, size, value)] for size, value in [(8, 165), (8, 165), (12, 166)]], bridges=2)
+    rig.finish(rig.launch(rig.bridge(PAIRS), ranks=2))
+    assert pairs(rig) == [(0, 165, 165)] * 2
+
+
+def test_local_blocks_do_not_get_each_others_targets(rig):
+    write(rig, [[(None, 0, 4 * (patch != empty), patch) for patch in range(3)] for empty in (2, 2, 0, 0)])
+    rig.finish(rig.launch(rig.bridge(PAIRS)))
+    assert pairs(rig) == [(0, 0, 0), (0, 1, 1), (2, 1, 1), (2, 2, 2)]
+
+
+def test_each_member_reads_a_stream_of_its_own(rig):
+    for member in range(2):
+        write(rig, [[(4, 0, 4, member)]], f"s-{member}")
+    kinds = "wait_s = 60\n[kinds.k]\ntile = [4, 4]"
+    rig.finish(rig.launch(rig.bridge(kinds, "s-{rank}"), members=2, at_once=2))
+    assert sorted(sample.fields["u"].max() for sample in rig.samples("k")) == [0, 1]
+
+
+def test_a_hole_in_an_array_of_bytes_is_refused_though_its_blocks_overlap(rig):
+    rig.launch(training=False)
+    write(rig, [[(8, 0, 4, 200), (8, 0, 4, 200)]])
+    command = [*rig.bridge("[kinds.k]\ntile = [4, 4]"), "--run", rig.directory, "--node", "feeder-0"]
+    bridge = rig.start(command, stderr=subprocess.PIPE)
+    assert "filled only part of 'u'" in bridge.communicate(timeout=PATIENCE_S)[1]
+    assert bridge.returncode == 2

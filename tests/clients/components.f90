@@ -1,0 +1,57 @@
+!> Puts components of arrays of records, in the ways that gfortran 12 passes wrongly if it is let.
+program components
+    use, intrinsic :: iso_fortran_env
+    use headrace
+    implicit none
+
+    type :: particle
+        real :: mass, x, v
+    end type
+
+    type :: species
+        type(particle), allocatable :: particles(:)
+    end type
+
+    type :: extent
+        integer :: cells, first
+        integer(int64) :: far
+    end type
+
+    type(headrace_producer) :: out
+    type(headrace_receipt) :: receipt
+    type(headrace_field) :: kept
+    type(particle), allocatable, target :: owned(:)
+    type(particle), pointer :: pointed(:)
+    type(species), target :: ions
+    complex, allocatable, target :: psi(:)
+    real, pointer :: x(:)
+    real, target :: u(1, 1) = 0
+    type(extent) :: axis(2) = [extent(1, 100, 300), extent(1, 200, 400)]
+    integer :: step, i, stat
+
+    allocate (pointed(3))
+    owned = [(particle(-1, i, -2), i=0, 2)]
+    pointed = owned
+    ions%particles = [particle(-1, -1, -1), owned]
+    psi = cmplx([0, 1, 2], [0, 2, 4])
+    x => ions%particles%x
+
+    call out%open()
+    do step = 0, 1
+        kept = headrace_field("owned", owned%x)
+        call out%put(step, [kept, headrace_field("pointed", pointed%x), headrace_field("re", psi%re), &
+                            headrace_field("im", aimag(psi)/2), headrace_field("section", x(2:))], "rows")
+    end do
+    if (any(owned%mass /= -1) .or. any(pointed%mass /= -1) .or. psi(2) /= (1, 2)) error stop "harmed"
+    deallocate (owned, pointed, psi)
+    call out%put(2, [kept], "stale", stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "stale"
+
+    call out%declare("declared", tile=axis%cells, origin=axis%first)
+    call out%put(2, [headrace_field("u", u)], "declared")
+    call out%declare("placed", tile=axis%cells)
+    call out%put(2, [headrace_field("u", u)], "placed", origin=axis%far, receipt=receipt)
+    do while (.not. out%staged(receipt))
+    end do
+    call out%close()
+end program
