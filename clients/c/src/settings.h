@@ -23,11 +23,13 @@ typedef struct {
     int64_t ranks, ranks_per_member;        /* `rank` counts through all members: see core/ensemble.py */
     bool has_ring_mb;
     uint64_t seed;
+    int64_t run_id; /* 0 if run.toml has none */
     double deadline_s, held_out_share;
     int64_t held_out_steps;
     KindWeight *kind_weights;
     double rank_weight, least_rank_weight, least_kind_weight; /* the first is 0 if no range has this rank */
     Key address_key, ring_key;
+    char *directory; /* the run's */
 } Settings;
 
 /* The arguments are headrace_open_member's. Free the settings even if this fails. */

@@ -140,6 +140,7 @@ def run(
     """
     from headrace.cli.follow import follow_to_mistake
     from headrace.cli.output import ProgramOutput
+    from headrace.watch.overview import Watcher
     from headrace.watch.terminal import render
 
     try:
@@ -169,11 +170,11 @@ def run(
         console.print(f"\n{name} exited with {failure.code}:\n{last_words}", style="red")
         console.print("Starting it again would not help, so the run was stopped. Correct it, and run again.")
         raise typer.Exit(1)
-    seen, failures = headrace.overview(run_dir), local.failures()
+    seen, failures = Watcher(local.opened).look(local.exits), local.failures()
     console.print(render(seen, console.width))
     for name, how in list(failures.items())[:1]:
         console.print(f"{how}:\n{local.log_tail(name)}", style="red")
-    if failures or not seen["succeeded"]:
+    if not seen["succeeded"]:
         raise typer.Exit(1)
 
 
@@ -284,8 +285,13 @@ def trace(
 def stop(
     run_dir: RunDir,
     patience_s: Annotated[
-        float, Option(min=0, help="Drain for at most this long. What is left is reported as dropped.")
-    ] = 30,
+        float | None,
+        Option(
+            min=0,
+            help="Drain for at most this long, then drop what is left and undo what only a busy trainer "
+            "holds. Without it, drain for 30 s and wait for such a trainer.",
+        ),
+    ] = None,
     wait: Annotated[bool, Option(help="Whether to return only once the run has closed.")] = True,
     train_on_s: Annotated[
         float | None, Option(min=0, max=1e9, help="After the drain, train on the reservoirs for this long.")
@@ -402,6 +408,19 @@ def move(
         )
     move_keepers(run, [address.strip() for address in keepers.split(",")])
     print("Moved. Each keeper needs its directory as it is now, and every machine the new run.toml.")
+
+
+@app.command(rich_help_panel=ROLES)
+def go_on(
+    run_dir: RunDir,
+    without: Annotated[str, Option(metavar="INDEX,...", help="The keepers that are gone for good.")],
+) -> None:
+    """Let keepers that wait for another go on. If one of them has an old disk, commits may be lost."""
+    from headrace.storage.etcd.roll_call import go_on_without
+
+    indices = {int(word) if word.strip().isdecimal() else -1 for word in without.split(",")}
+    go_on_without(Run.open(run_dir), indices)
+    print("The keepers go on. Give the one that is gone an empty directory, if it is ever started again.")
 
 
 @app.command(rich_help_panel=ROLES)

@@ -1,10 +1,12 @@
 """Sets a run up: its directory, with the secret and a commented run.toml, and free ports for its keepers."""
 
 import json
+import os
 import random
+import secrets
 import socket
 from collections.abc import Iterator, Mapping
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,7 @@ Settings = Mapping[str, Mapping[str, Any]]
 LAUNCHER_LOCK = "launcher.lock"
 NOTES = {
     "keepers": "1, 3 or 5 of host:port. Each keeper's etcd member takes the next two ports.",
+    "id": "Tells this run from any other that has the same secret. Leave it as it is.",
     "seed": "Keys the permutation that decides which samples go first.",
     "lost_after_s": "A node that is silent for this long is declared lost, with the samples that it held.",
     "tls": 'Control and file links are always under TLS. With "all", so are samples and gradients.',
@@ -51,6 +54,8 @@ NOTES = {
     "max_replays": "Replays stand in for missing fresh samples, up to this many for each fresh one.",
     "train_on_s": "Train on the reservoirs for this long after the stream has ended and been drained.",
     "train_on_versions": "Or for this many versions. If both are set, the first to be reached ends the run.",
+    "wait_for_trainer_s": "How long to wait for busy trainers that are needed, before undoing their work.",
+    "wait_for_node_s": "The same for a node on which no stager answers, whose trainers may have died.",
     "compact_after_mb": "Segments of the ledger are compacted into Parquet when they come to this much.",
     "shrink_after_s": "Older records keep a sample's state and reason, not its version; 0 keeps all.",
     "scrub_mb_s": "The rate at which each keeper reads its copy of the ledger, to find and repair damage.",
@@ -80,14 +85,29 @@ def claim_secret(run: Run) -> AbstractContextManager[object]:
 
 
 def create_run(directory: Path, settings: Settings) -> None:
+    run = settings.get("run", {})
+    if isinstance(run, Mapping):  # or else `render` says what is wrong
+        settings = {**settings, "run": {"id": 1 + secrets.randbelow((1 << 63) - 1), **run}}
     text = render(settings)
     draft = directory / "run.toml.new"
     try:
         create_secret(directory)
         draft.write_text(text)
+        _sync(draft)  # or a power cut could leave it empty, which reads as all the defaults
         draft.replace(directory / "run.toml")
+        _sync(directory)
+        with suppress(OSError):  # it may be closed to us
+            _sync(directory.absolute().parent)
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+
+
+def _sync(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
 
 
 def render(settings: Settings) -> str:

@@ -29,6 +29,7 @@ from headrace.core.messages import (
     BatchRef,
     Begin,
     Committed,
+    Dismiss,
     Gradient,
     Keep,
     Load,
@@ -44,7 +45,9 @@ from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.core.trace import Recorder
+from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
+from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
 from headrace.trainer import ending, signals
 from headrace.trainer.batch import Batch, Placement
@@ -60,6 +63,7 @@ from headrace.transport.blocking import Connection
 from headrace.transport.logs import offer_logging
 from headrace.transport.machine import machine_bytes
 from headrace.transport.memory import ArenaView, private_view
+from headrace.transport.presence import Seat
 
 log = logging.getLogger(__name__)
 
@@ -143,6 +147,7 @@ class Trainer:
         self._scaling = None if scaler is None else Scaling(scaler, optimizer)
         placement = self._device.placement if fetch_to_device else Placement
         name = str(name or os.environ.get("HEADRACE_NAME") or f"{self._node}/{os.getpid()}")[:LONGEST_NAME]
+        tell_launcher_of_name(name)
         offer_logging("trainer", f"{name}@{self._node}")
         self._recorder, self._tracing = Recorder(time.monotonic, lambda: self.version), 0
         replica.trace_hooks(self._recorder)
@@ -158,6 +163,7 @@ class Trainer:
             self._poll,
         )
         self._connection: Connection | None = None
+        self._seat = Seat(self._run, self._node, self._forget_link)
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._outstanding: list[Batch] = []
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
@@ -327,6 +333,7 @@ class Trainer:
         finally:
             self._disconnect()
         self._has_left = True
+        self._seat.release()
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         self._replica.close()
@@ -422,6 +429,7 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
+        close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
@@ -604,6 +612,8 @@ class Trainer:
             if self._prefetched and isinstance(received[0], Update) and has_step_hooks(self._optimizer):
                 # A transform would share the generator that is seeded alike for every replica's hooks.
                 futures.wait(self._prefetched.values())
+            if isinstance(received[0], Dismiss):
+                self._seat.release()
             self._driver.on_message(*received)
         return received is not None
 
@@ -665,12 +675,18 @@ class Trainer:
         except OSError:
             return None
         self._close_detector.heard()
+        self._seat.take()
         assert connection.shared_fd is not None
         memory = ArenaView(connection.shared_fd).data
         self._device.share(memory)
         private = functools.partial(private_view, connection.shared_fd)
         self._driver.connected(self._send, memory, self._device.pins, private)
         return connection
+
+    def _forget_link(self) -> None:
+        """In a forked child, whose copy of it would hide this process's death from the stager."""
+        if self._connection:
+            self._connection.close()
 
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None

@@ -20,6 +20,7 @@ class WantSnapshot(Message):
 
     version: int
     share: Share = WHOLE
+    state: int = 0  # from the leader: that version's digest on record, which the stager may never have heard
 
 
 class Snapshot(Message):
@@ -40,3 +41,4 @@ class WantChunk(Message):
 
 class Unavailable(Message):
     error: Name = ""  # from a keeper, if it will stay so until somebody steps in
+    waiting: Name = ""  # from a keeper, if its etcd may not start until other keepers have come
