@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -148,7 +147,7 @@ class Checks:
         if reason == "held_out_overlap":
             if put.paired and not self._site.scenario.targets:  # a pair gives way to a held-out neighbour
                 holdout, after = Holdout(self._config), self._site.scenario.target_after
-                around = [replace(put_id, step=put_id.step + by) for by in (-after, after)]
+                around = [PutId(put_id.rank, 0, put_id.step + by, put_id.kind, 0) for by in (-after, after)]
                 return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
@@ -171,11 +170,11 @@ class Checks:
         steps = [put_id.step + later * (scenario.target_after or 0) for later in range(scenario.targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
 
-    def _states(self, puts: set[PutId]) -> set[tuple[int, int]]:
-        """The (rank, step)s that these puts' samples have, as inputs or as targets."""
+    def _states(self, puts: set[PutId]) -> set[tuple[int, int, str]]:
+        """The (rank, step, kind)s that these puts' samples have, as inputs or as targets."""
         after, targets = self._site.scenario.target_after or 0, self._site.scenario.targets or 1
         return {
-            (put_id.rank, put_id.step + later * after)
+            (put_id.rank, put_id.step + later * after, put_id.kind)
             for put_id in puts
             for later in range(self._truth.puts[put_id].paired * targets + 1)
         }
@@ -292,8 +291,8 @@ class Checks:
             if truth.puts[put_id].paired and len(self._sides(put_id)) == 2:
                 yield f"the window of {put_id} is partly held out, yet reached a trainer"
         in_training = self._states(trained)
-        for rank, step in sorted(self._states(evaluated | reported) & in_training):
-            yield f"step {step} of rank {rank} is in a held-out sample, and in one that was trained on"
+        for rank, step, kind in sorted(self._states(evaluated | reported) & in_training):
+            yield f"step {step} of rank {rank} is both in held-out {kind!r} samples and in trained ones"
         for put_id in evaluated | reported:
             if put_id not in holdout:
                 yield f"{put_id} was held out, against the settings"
