@@ -14,6 +14,7 @@ from observer.truth import Truth
 
 
 def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
+    trained = {(s[0], s[2]) for offer in history.offers.values() for s in offer.offered.fresh}
     for lot, [(_, put), *_] in history.puts.items():
         if lot in history.boxes:  # windows.py judges these, box by box
             continue
@@ -22,6 +23,9 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
         for fate, indices in claims.fates.get(lot, []):
             if fate.reason in ("no_target", "target_dropped") and (why := _false(history, lot, fate.reason)):
                 yield f"{len(indices)} of {lot} were dropped as {fate.reason}, but {why}"
+            near = {(lot[0], lot[2] + by * meshes.TARGET_AFTER) for by in (-1, 0, 1)}
+            if fate.reason == "held_out_overlap" and (lot[3] != "pairs" or near <= trained):
+                yield f"{len(indices)} of {lot} were dropped as {fate.reason}, but overlap nothing held out"
     given = {s[:4] for offer in history.offers.values() for s in offer.offered.fresh if s[3] == "pairs"}
     for lot in given:
         if _moves(lot) or not (_target(history, lot) or _perhaps_put(history, lot)):
