@@ -22,6 +22,9 @@ class Process {
     Stopwatch stopwatch{}; // during a call: for what is not yet in those
     void lap();            // adds it
 
+    // By kind, the latest of its scalars. They hold in the kind's next file too.
+    std::map<std::string, std::map<std::string, Scalar>> scalars;
+
     void open(const Settings &settings);
 
     // Says why on standard error, and closes the producer as aborted. Nothing is put after this.
