@@ -8,4 +8,7 @@
 
 **Fix.** It returns the commit with the bytes. The export takes its number from that, and so does `Ledger.committed` after `state_dict`.
 
+The first form of this fix made a cycle of references, so each `Ledger` kept DuckDB's threads until the next full collection. DuckDB 2 starts 128 on 32 cores, and one worker of the tests
+reached 15,767. The cycle is gone, and those threads are held to the reader's own limit.
+
 **Test.** `test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number` in `tests/ledger/test_reading.py`.

@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+import weakref
 
 import msgspec
 import pytest
@@ -251,6 +252,14 @@ def test_a_keeper_that_is_only_silent_is_not_taken_for_a_crash(run):
 def test_a_sample_that_may_still_be_in_its_ring_is_open_and_not_denied(run, keepers):
     for sample in ("0:99:0", "7:0:0"):
         assert "open; if it was offered" in command("ledger", "fate", run.directory, sample)
+
+
+def test_a_ledger_that_is_let_go_is_freed_at_once(run):
+    """With its database's threads. A program that opens one every second would otherwise run out of them."""
+    for keeper in (0, 1):
+        Book().store(run.keeper_directory(keeper))
+    ledger = weakref.ref(Ledger.open(run.directory))
+    assert ledger() is None
 
 
 def test_missing_empty_and_damaged_directories_get_one_clear_error(run):

@@ -35,7 +35,7 @@ class RunSettings(Section, frozen=True):
         taken: set[tuple[str, int]] = set()
         for address in self.keepers:
             host, _, port = address.rpartition(":")
-            if not _is_host(host) or not port.isdecimal() or not 0 < int(port) < 65534:
+            if not host or not port.isdecimal() or not 0 < int(port) < 65534:
                 raise ValueError(f"write the keeper {address!r} as host:port")
             ports = {(host, int(port) + offset) for offset in range(3)}
             if ports & taken:
@@ -155,8 +155,14 @@ def parse_config(text: bytes, source: str = "run.toml") -> Config:
         ) from None
 
 
+def check_keeper_hosts(config: Config) -> None:
+    """Before they reach etcd, which would commit a host that fits no URL, and then crash at every start."""
+    for address in config.run.keepers:
+        if not _is_host(address.rpartition(":")[0]):
+            raise HeadraceError(f"Write the keeper {address!r} as host:port.")
+
+
 def _is_host(text: str) -> bool:
-    """One that etcd can put in a URL. It would commit any other to its log, and then crash at every start."""
     try:
         return ipaddress.IPv6Address(text.removeprefix("[").removesuffix("]")).scope_id is None
     except ValueError:

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 
+from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
@@ -34,6 +35,7 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     keepers = run.config.run.keepers
     if not 0 <= index < len(keepers):
         raise HeadraceError(f"Give an --index from 0 to {len(keepers) - 1}, one for each keeper in run.toml.")
+    check_keeper_hosts(run.config)
     start_logging("keeper", f"{index}@{node_name()}")
     # On a shared file system, this keeper's earlier self may still be running on another machine.
     with locked(run.keeper_lock(index), "stop the keeper that has it"):

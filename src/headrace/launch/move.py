@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 import tomlkit
 
-from headrace.core.config import RunSettings, parse_config
+from headrace.core.config import RunSettings, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, locked
 from headrace.launch.rundir import free_keepers
@@ -57,6 +57,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
     document.setdefault("run", {})["keepers"] = list(keepers)
     text = tomlkit.dumps(document).encode()
     moved = replace(run, config=parse_config(text, "the keepers"))
+    check_keeper_hosts(moved.config)
     count = len(run.config.run.keepers)
     _check_in_sight(run)
     with ExitStack() as exits:

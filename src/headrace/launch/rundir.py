@@ -13,7 +13,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from headrace.core.config import Config, parse_config
+from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_path, create_secret, locked
 
@@ -123,7 +123,7 @@ def render(settings: Settings) -> str:
             lines += [f"# {NOTES[key]}"] if key in NOTES else []
             lines.append(f"{'' if key in given else '# '}{key} = {_toml(value)}")
     text = "\n".join(lines) + "\n"
-    parse_config(text.encode(), "the settings")
+    check_keeper_hosts(parse_config(text.encode(), "the settings"))
     return text
 
 

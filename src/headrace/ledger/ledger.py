@@ -1,6 +1,7 @@
 """A run's durable records, as questions and answers. docs/ledger.md explains them."""
 
 import os
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
@@ -117,7 +118,7 @@ class Ledger:
     def of(source: Source, only_rank: int | None = None) -> "Ledger":
         def read_checkpoint(commit: records.Commit) -> bytes:
             found, data = source.checkpoint(commit)
-            ledger.committed = found.file.number
+            asker.committed = found.file.number
             return data
 
         archive, traces = source.archive(), source.traces()
@@ -131,6 +132,7 @@ class Ledger:
             archive=archive,
             only_rank=only_rank,
         )
+        asker = weakref.proxy(ledger)  # a cycle would keep its database and scratch files after their use
         ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
         return ledger
 

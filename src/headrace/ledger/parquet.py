@@ -9,6 +9,7 @@ import glob
 import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -98,6 +99,8 @@ class Engine:
             }
             database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
             database.execute("SET GLOBAL enable_external_file_cache = false")
+            with suppress(duckdb.CatalogException):  # DuckDB 2 starts four more for each core of the machine
+                database.execute(f"SET GLOBAL async_threads = {settings['threads']}")
             database = self._databases.setdefault(os.getpid(), database)
         return database
 
