@@ -27,7 +27,7 @@ def bias(mix: Counter[int]) -> float:
     return abs(mix[0] / mix.total() - 0.5)
 
 
-@pytest.mark.parametrize("seed", [0, 20])
+@pytest.mark.parametrize("seed", [0, 20, 200, 240])  # in the last two, some stagers join well after the first
 def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
     sizes = {"stagers": 8, "homes": tuple(range(8)), "feeders": 2, "ranks": 2, "put_samples": 60}
     scenario, world = replace(two_rows_of_two(seed), racks=2, **sizes), World(seed, False)

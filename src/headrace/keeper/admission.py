@@ -34,6 +34,7 @@ FILLING_MB = 256  # a buffer that is sized by the node's memory counts as no lar
 BLOCKS_PER_S = 250  # for each trainer: a block's samples travel together, so more blocks mix better
 MIN_EVERY_S = 0.25
 REPORTS_PER_S = 4096
+GATHERED_AFTER_S, LONGEST_GATHERING_S = 0.5, 3.0  # see `Admission._gathering`
 
 
 class Admission:
@@ -61,6 +62,10 @@ class Admission:
         self._heard_at = dict.fromkeys(live, clock() + 1.0)  # they have yet to find this keeper
         self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
         self._layout = (-1, b"")
+        self._first_layout_at: float | None = None
+        self._layout_at = clock()
+        decision = commit_log.pointer.decision
+        self._gathered = decision is not None and decision.version > 0
 
     @property
     def keep_rate(self) -> float:
@@ -120,6 +125,7 @@ class Admission:
         assert published is not None
         if self._layout[0] != rounds.layout.epoch:
             self._layout = rounds.layout.epoch, msgspec.msgpack.encode(rounds.layout)
+            self._layout_at = self._clock()
         statuses = {status.stager: status for status in rounds.statuses()}
         wanted = self.demand_weights(statuses)
         demand_weights = [
@@ -134,7 +140,7 @@ class Admission:
                 every_s=self.every_s,
                 phase=published.pointer.phase,
                 keep_rate=self.keep_rate,
-                layout=self._layout[1],
+                layout=b"" if self._gathering() else self._layout[1],
                 demand_weights=demand_weights,
                 trainers=trainers,
                 feeders=len(self._heard_at),
@@ -148,6 +154,21 @@ class Admission:
                 },
             )
         )
+
+    def _gathering(self) -> bool:
+        """A new run's stagers are still joining, so the first steps wait in the rings for a moment.
+
+        Sent at once, they would all go to the few that came first, whose trainers would then replay them
+        in place of a fair mix of the ranks.
+        """
+        now = self._clock()
+        if self._gathered or not self._rounds.layout.groups:
+            return not self._gathered
+        if self._first_layout_at is None:
+            self._first_layout_at = now
+        until = min(self._layout_at + GATHERED_AFTER_S, self._first_layout_at + LONGEST_GATHERING_S)
+        self._gathered = now >= until
+        return not self._gathered
 
     def _block_bytes(self, trainers: int) -> float:
         """The smallest block that is affordable at the present flow.
