@@ -399,7 +399,12 @@ def parts_of(
     try:
         state = snapshot.loads(data)
         state["outside"] = dict(enumerate(state.get("outside", ())))
-        return {p: snapshot.averaged_weights(state) if p == "ema" else dict(state[p] or {}) for p in parts}
+        readers: dict[str, Callable[[dict[str, Any]], Any]] = {
+            "ema": snapshot.averaged_weights,
+            "optimizer": snapshot.optimizer_state,
+            "scheduler": snapshot.scheduler_state,
+        }
+        return {p: readers[p](state) if p in readers else dict(state[p] or {}) for p in parts}
     except (ValueError, TypeError, KeyError) as error:
         raise HeadraceError(
             f"The latest checkpoint makes no sense ({error}): "

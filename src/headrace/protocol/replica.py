@@ -231,6 +231,11 @@ class ReplicaMachine:
     def has_left_nothing_unsaved(self) -> bool:
         return self.committed >= self.leaves_at or (self.dismissed and not self._was_trained)
 
+    @property
+    def next_retry(self) -> int | None:
+        """The number of the batch that overflowed and is handed out next, if there is one."""
+        return self._retries[0].batch if self._retries else None
+
     def could_count(self, batch: int | None) -> bool:
         """False if this batch's gradient will miss whatever it is."""
         return self._suspension is not Suspension.OVERTAKEN and batch in self._held

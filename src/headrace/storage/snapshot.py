@@ -298,6 +298,37 @@ def averaged_weights(state: dict[str, Any]) -> dict[str, Any]:
     return weights
 
 
+def optimizer_state(state: dict[str, Any]) -> dict[str, Any]:
+    """The optimizer's `state_dict`, with each moment in its weight's memory format, as a fused step needs."""
+    layouts = state.get("layouts", [])
+
+    def laid_out(value: Any, among: list[Any]) -> Any:
+        if isinstance(value, dict):
+            return {key: laid_out(each, among) for key, each in value.items()}
+        if type(value) in (list, tuple):
+            return type(value)(laid_out(each, among) for each in value)
+        if isinstance(value, Tensor) and value.layout is torch.strided:
+            for shape, strides in among:
+                if shape == [*value.shape]:
+                    return value.new_empty_strided(shape, strides).copy_(value)
+        return value
+
+    # Where a wrapper's state does not number the weights as one optimizer does, only their shapes can tell.
+    saved = dict(laid_out(state["optimizer"], layouts) if layouts else state["optimizer"])
+    if isinstance(own := state["optimizer"].get("state"), dict) and own.keys() <= set(range(len(layouts))):
+        saved["state"] = {number: laid_out(each, [layouts[number]]) for number, each in own.items()}
+    return saved
+
+
+def scheduler_state(state: dict[str, Any]) -> Any:
+    """The scheduler's `state_dict`. Lightning's are saved as one, and make a list if there are several."""
+    saved = dict(state["scheduler"] or {})
+    if saved.keys() != {"last_epoch", "intervals", "schedulers"}:
+        return saved
+    states = [each for _, each in saved["schedulers"]]
+    return states[0] if len(states) == 1 else states
+
+
 def digest(state: Any) -> int:
     """Equal for equal states, whatever their devices, strides and orders of insertion."""
     return _checksum(*flatten(state, canonical=True))

@@ -17,6 +17,7 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _NormBase
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_MAXIMA, Maxima
@@ -67,14 +68,14 @@ class Buffer:
         out[:] = 0
         if now.tobytes() == before.tobytes():
             return True
-        change = now - before
+        change, weight = now - before, self._weight()
         size = np.abs(before)
         if not self._whole and (far := ~(size < SENTINEL_FROM) | (np.abs(now) < size * SHRUNK_TO)).any():
             replaced = far & (now != before) & ~(np.isnan(now) & np.isnan(before))
             change[far] = 0
             change[replaced] = now[replaced]
-            out[self._senders_at :] = replaced * float(samples)
-        out[: self._senders_at] = self._into_lanes(change) * float(samples)
+            out[self._senders_at :] = replaced * (weight * samples)
+        out[: self._senders_at] = self._into_lanes(change * weight) * float(samples)
         fits = bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
         if not fits and not self._has_warned:
             self._has_warned = True
@@ -99,12 +100,27 @@ class Buffer:
         bits = SAME_SIZE[flat.element_size()]  # PyTorch cannot index into most unsigned types
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
 
+    def was_set_by_hand(self) -> bool:
+        """Whether it has changed, and is not of a layer that is known to change it in a forward pass."""
+        if isinstance(self._module, _NormBase | RunningNorm) or type(self._module).__module__.startswith(
+            ("torch.ao.", "torch.nn.utils.")
+        ):
+            return False
+        return self._has_changed()
+
     def revert(self) -> None:
         self._home.data.copy_(self.settled)
         self._module._buffers[self._key] = self._home
 
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
+
+    def _has_changed(self) -> bool:
+        return self._wide(self.current).tobytes() != self._wide(self.settled).tobytes()
+
+    def _weight(self) -> float:
+        """How much this trainer's change counts, beside its number of samples."""
+        return 1
 
     def _into_lanes(self, change: NDArray[Any]) -> NDArray[Any]:
         if self._lanes == 1:
@@ -121,6 +137,55 @@ class Buffer:
         return (
             as_real(tensor.detach()).cpu().to(torch.int64 if self._whole else torch.float64).numpy().ravel()
         )
+
+
+class Count(Buffer):
+    """A `RunningNorm`'s count of values. In place of the senders' weight it carries that of its moments.
+
+    A trainer's moments stand for as many values as its count says, so one that has seen none has no say.
+    """
+
+    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
+        super().__init__(name, module, key, tensor, narrow)
+        self.moments: list[Moment] = []
+        self.mean_weight = 0.0  # in the last version
+
+    def weight_of_moments(self) -> float:
+        """As a multiple of the version's count, so that it stays near 1."""
+        before = float(self.settled)
+        weight = max(float(self.current), before) / max(before, 1)
+        return weight or float(any(moment._has_changed() for moment in self.moments))  # as if set by hand
+
+    def write(self, out: NDArray[Any], samples: int) -> bool:
+        out[: self._senders_at] = self._into_lanes(self._wide(self.current) - self._wide(self.settled))
+        out[: self._senders_at] *= samples
+        out[self._senders_at] = self.weight_of_moments() * samples
+        return bool(np.isfinite(out).all())
+
+    def advance(self, mean: NDArray[Any]) -> None:
+        self.mean_weight = float(mean[self._senders_at])
+        self.settled.add_(float(self._out_of_lanes(mean, np.arange(1))[0])).clamp_(min=0)
+
+
+class Moment(Buffer):
+    """A `RunningNorm`'s mean or variance. It advances after its `Count`."""
+
+    def __init__(
+        self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool, count: Count
+    ) -> None:
+        super().__init__(name, module, key, tensor, narrow)
+        self._counted = count
+        count.moments.append(self)
+
+    def advance(self, mean: NDArray[Any]) -> None:
+        if weight := self._counted.mean_weight:
+            mean = mean.astype(np.float64) / weight
+            senders = mean[self._senders_at :]
+            senders[np.abs(senders - 1) < 1e-6] = 1  # or rounding would leave some of a replaced value
+            super().advance(mean)
+
+    def _weight(self) -> float:
+        return self._counted.weight_of_moments()
 
 
 class Extreme(Buffer):
@@ -170,6 +235,10 @@ def persistent_buffers(model: nn.Module, narrow: bool) -> list[Buffer]:
             if key in signs:
                 buffers.append(Extreme(name, module, key, tensor, signs[key], extremes))
                 extremes += tensor.numel()
+            elif signs and key == "count":
+                buffers.append(count := Count(name, module, key, tensor, narrow))
+            elif signs and key in ("mean", "variance"):
+                buffers.append(Moment(name, module, key, tensor, narrow, count))
             else:
                 buffers.append(Buffer(name, module, key, tensor, narrow))
     return buffers

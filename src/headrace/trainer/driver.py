@@ -108,7 +108,7 @@ class ReplicaDriver(Generic[BatchT]):
         return self.machine.outcome
 
     def could_count(self, batch: BatchT) -> bool:
-        return self.machine.could_count(self._number_of(batch))
+        return self.machine.could_count(self.number_of(batch))
 
     def connected(
         self,
@@ -159,13 +159,13 @@ class ReplicaDriver(Generic[BatchT]):
         self._step(ev.LoopSuspended(mid_gradient))
 
     def submit(self, batch: BatchT, loss: float, measures: Measures | None = None) -> None:
-        self._step(ev.Stepped(self._number_of(batch), loss, measures))
+        self._step(ev.Stepped(self.number_of(batch), loss, measures))
 
     def forgo(self, batch: BatchT) -> None:
-        self._step(ev.Overflowed(self._number_of(batch)))
+        self._step(ev.Overflowed(self.number_of(batch)))
 
     def abandon(self, batch: BatchT, why: Literal["skipped", "unused"]) -> None:
-        self._step(ev.BatchReturned(self._number_of(batch), why))
+        self._step(ev.BatchReturned(self.number_of(batch), why))
 
     def user_code_ran(self) -> None:
         self._step(ev.UserCodeRan())
@@ -173,7 +173,7 @@ class ReplicaDriver(Generic[BatchT]):
     def leave(self) -> None:
         self._step(ev.Leaving())
 
-    def _number_of(self, batch: BatchT) -> int | None:
+    def number_of(self, batch: BatchT) -> int | None:
         return next((number for number, copy in [*self._copies.items()] if copy is batch), None)
 
     def _ask_to_compute(self, takes_next: bool) -> ev.Proceed | None:

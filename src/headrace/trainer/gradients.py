@@ -157,7 +157,7 @@ class Gradients:
     def _fitted(self, number: int, view: Tensor) -> Tensor:
         """That parameter's gradient, from a view of its values."""
         parameter, grad = self.parameters[number], view
-        if not self._viewable[number]:
+        if not self._viewable[number] or parameter.stride() != view.stride():  # a hook may have changed them
             grad = torch.empty_like(parameter)
             as_real(grad).copy_(view)
         return grad.to_sparse(1) if parameter in self._sparse else grad

@@ -27,7 +27,7 @@ LONGEST_LIST = 8  # in a description
 
 
 class Hyperparameters:
-    """Made from an optimizer and a scheduler that have not been stepped. `others` are only described.
+    """Made from an optimizer and a scheduler as the script hands them over. `others` are only described.
 
     It keeps no reference to either, so that it can be kept for as long as the optimizer lives, and no longer.
     """
@@ -46,7 +46,14 @@ class Hyperparameters:
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
         self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
-        self.scheduler_steps = 0
+        self.scheduler_steps = 0  # one for each update, so that a scheduler that is added later can catch up
+        self.steps_at_start = 0  # those of them that an earlier Trainer gave this very scheduler
+        self.note(optimizer, scheduler)
+
+    def note(self, optimizer: Optimizer, scheduler: Any) -> None:
+        """Remember the settings as a version left them, so that a script's later change to them shows."""
+        groups = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
+        self.last_seen = snapshot.digest([groups, None if scheduler is None else scheduler.state_dict()])
 
     @property
     def _is_own_schedule(self) -> bool:
@@ -69,6 +76,7 @@ class Hyperparameters:
         optimizing.load_optimizer(optimizer, state["optimizer"])
         if self._is_own_schedule and scheduler is not None:
             optimizing.load_scheduler(scheduler, state["scheduler"])
+        self.note(optimizer, scheduler)
 
     def _show_foreign_schedule(self, optimizer: Optimizer, scheduler: Any) -> None:
         """Until the next update the loop may read its scheduler, and must find this version's there (P3).
@@ -110,7 +118,7 @@ class Hyperparameters:
         decision = decision_being_applied()
         with applying(decision and replace(decision, metrics=(), samples=0)), warnings.catch_warnings():
             warnings.simplefilter("ignore")  # that the optimizer has not stepped yet
-            for _ in range(self.scheduler_steps):
+            for _ in range(self.scheduler_steps - self.steps_at_start):
                 scheduler.step()
 
 

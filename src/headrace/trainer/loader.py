@@ -84,10 +84,15 @@ class Loader:
 
             while queue or take():
                 batch, transformed = queue[0]
+                if batch not in trainer._prefetched:  # `close`, or another loop, has put it back
+                    queue.popleft()
+                    continue
                 wait([transformed], QUICK_TRANSFORM_S)
                 while len(queue) <= self._prefetch and take(until=transformed.done):
                     pass
                 item = queue.popleft()[1].result()
-                if trainer._prefetched.pop(batch, None) is None:  # `close`, or another loop, has put it back
-                    return
-                yield batch, item
+                if trainer._prefetched.pop(batch, None) is not None:
+                    yield batch, item
+                # A loop inside this one, as for a plot, leaves behind what it had prefetched.
+                if strays := trainer._prefetched.copy().keys() - {own for own, _ in queue}:
+                    trainer._put_back([*strays])

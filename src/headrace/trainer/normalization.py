@@ -1,8 +1,8 @@
 """`headrace.RunningNorm`: scales a field by the statistics of all that every trainer has seen of it.
 
 A stream has no data set to fit a scaler to beforehand. Each trainer folds its batch into the mean and the
-variance, and the version averages those changes as it does for any buffer. An average of minima would be no
-minimum, so new records take another way: see `Extreme` in buffers.py.
+variance, and the version averages those changes by the trainers' counts. An average of minima would be no
+minimum, so new records take another way. See `Count` and `Extreme` in buffers.py.
 """
 
 from typing import Literal

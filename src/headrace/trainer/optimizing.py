@@ -40,18 +40,20 @@ def parameters_of(optimizer: Optimizer) -> list[Tensor]:
 
 
 def optimizers_in(optimizer: Optimizer) -> list[Optimizer]:
-    """The optimizer and those that it wraps, directly or in a list, tuple or dictionary."""
+    """The optimizer and those that it wraps at any depth, directly or in a list, tuple or dictionary."""
     found = [optimizer]
-    for value in getattr(optimizer, "__dict__", {}).values():
-        held = (
-            value.values()
-            if isinstance(value, dict)
-            else value
-            if isinstance(value, list | tuple)
-            else [value]
-        )
-        found += [inner for inner in held if isinstance(inner, Optimizer)]
-    return list({id(each): each for each in found}.values())
+    for outer in found:
+        for value in getattr(outer, "__dict__", {}).values():
+            held = value.values() if isinstance(value, dict) else value
+            for inner in held if isinstance(value, dict | list | tuple) else [value]:
+                if _is_optimizer(inner) and not any(inner is each for each in found):
+                    found.append(inner)
+    return found
+
+
+def _is_optimizer(value: Any) -> bool:
+    """An object that holds several need not be an `Optimizer`."""
+    return hasattr(type(value), "step") and hasattr(value, "param_groups")
 
 
 def needs_closure(optimizer: Optimizer) -> bool:
@@ -187,14 +189,20 @@ def step_scheduler(scheduler: Any, loss: float) -> None:
 
 def load_optimizer(optimizer: Optimizer, saved: dict[str, Any]) -> None:
     """As `load_state_dict`, which alone would round the state to its parameter's dtype."""
-    groups = list(optimizer.param_groups)
+    held = [(each, list(each.param_groups)) for each in optimizers_in(optimizer)]
     optimizer.load_state_dict(saved)
-    # The user may hold a group, to read its learning rate.
-    for old, new in zip(groups, optimizer.param_groups, strict=True):
-        if old is not new:
-            old.clear()
-            old.update(new)
-    optimizer.param_groups[:] = groups
+    # Loading makes new groups. A wrapper may have listed the old ones, and the user may hold one too.
+    for each, groups in held:
+        for old, new in zip(groups, each.param_groups, strict=True):
+            if old is not new:
+                old.clear()
+                old.update(new)
+    for each, groups in held:
+        each.param_groups[:] = groups
+    for inner, _ in held[1:]:  # only the wrapper knows where their state is in `saved`
+        for parameter in parameters_of(inner):
+            if not parameter.is_contiguous() and (state := getattr(inner, "state", {}).get(parameter)):
+                state.update(_exact(dict(state), state, parameter))
     for number, parameter in enumerate(parameters_of(optimizer)):
         loaded = getattr(optimizer, "state", {}).get(parameter, {})
         for key, value in saved.get("state", {}).get(number, {}).items():

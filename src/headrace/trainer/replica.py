@@ -14,13 +14,14 @@ import weakref
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.chunks import Share
 from headrace.core.columns import Bytes, checksum
@@ -48,9 +49,18 @@ MOST_READS = 16
 LOUD = 1 << 16  # times a known value, this still fits in half precision
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
-_first_seen: weakref.WeakKeyDictionary[Optimizer, dict[int, tuple[int, Hyperparameters]]] = (
-    weakref.WeakKeyDictionary()
-)
+
+
+class _Earlier(NamedTuple):
+    """What a Trainer found in an optimizer."""
+
+    setting: int
+    scheduler: Callable[[], Any]  # a weak reference, since a scheduler would keep its optimizer alive
+    fingerprint: int
+    hyperparameters: Hyperparameters
+
+
+_earlier: weakref.WeakKeyDictionary[Optimizer, list[_Earlier]] = weakref.WeakKeyDictionary()
 
 
 class TorchReplica:
@@ -73,6 +83,9 @@ class TorchReplica:
         self._clip_norm, self._ema_decay = clip_norm, ema_decay
         optimized = optimizing.parameters_of(optimizer)
         self._optimized = len(optimized)
+        # A file has its tensors in C order, and an export needs these to give the moments their weights'.
+        layouts = [[[*p.shape], [*torch.empty_like(p, device="meta").stride()]] for p in optimized]
+        self._saved_layouts = {} if all(p.is_contiguous() for p in optimized) else {"layouts": layouts}
         self._frozen = [p for p in optimized if not p.requires_grad]
         self._thread_proof = optimizing.is_thread_proof(optimizer)
         trained = list(dict.fromkeys(p for p in optimized if p.requires_grad))
@@ -92,7 +105,7 @@ class TorchReplica:
             elements += buffer.elements
         self._extremes = [buffer for buffer, _ in self._buffers if isinstance(buffer, Extreme)]
         self._average = None if ema_decay is None else WeightAverage(model, trained, ema_decay)
-        # Extra state cannot be averaged, so what a forward pass does to it is undone.
+        # Extra state cannot be averaged, so only an update may change it: see `check_extra_state`.
         self._extras = {
             module: copy.deepcopy(module.get_extra_state())
             for module in model.modules()
@@ -128,6 +141,7 @@ class TorchReplica:
             self._structure,
             self._hyperparameters.description,
         )
+        self._strides = self._present_strides()
         self._gradients.release_copy()
         _return_freed_memory()
 
@@ -171,6 +185,33 @@ class TorchReplica:
                 "graph, assign the captured gradient tensors to .grad again."
             )
 
+    def check_extra_state(self) -> None:
+        """Raises if a module's extra state is not the version's, to which every update would put it back."""
+        for module, extra in self._extras.items():
+            if snapshot.digest(module.get_extra_state()) != snapshot.digest(extra):
+                raise HeadraceError(
+                    f"The extra state of a {type(module).__name__} changed outside trainer.step, and cannot "
+                    "be averaged over trainers: keep that value in a buffer, or change it in a step hook."
+                )
+
+    def check_nothing_fitted(self, is_new_loop: bool = False) -> None:
+        """Raises if the script has changed buffers with no gradient to carry that to the other trainers.
+
+        What a batch's own forward pass did goes with that batch, and is put back without a word. But a
+        loop that begins before any step follows only a look at the data, whatever that look computed.
+        """
+        after_a_look = is_new_loop and not self._has_submitted
+        if self._has_gradient() if after_a_look else self.is_mid_gradient():
+            return
+        self.check_extra_state()
+        for buffer, _ in self._buffers:
+            if buffer.was_set_by_hand():
+                raise HeadraceError(
+                    f"The buffer {buffer.name} was changed with no step to share that change, so it would be "
+                    "lost: set it before the first batch is taken, or between taking a batch and its "
+                    "trainer.step, or let a headrace.RunningNorm fit the statistics."
+                )
+
     def is_mid_gradient(self) -> bool:
         """Whether a forward or backward pass may have run since the gradients were last cleared."""
         return self._has_gradient() or _autograd_position() != self._cleared_at
@@ -194,6 +235,7 @@ class TorchReplica:
 
     def write_gradient(self, vector: NDArray[Any], samples: int) -> bool:
         self._check_trained()
+        self._check_strides()
         if not self._has_submitted:  # most such changes are made by the first forward pass
             self._check_entries()
             self._has_submitted = True
@@ -252,6 +294,7 @@ class TorchReplica:
             raise HeadraceError(hook_check.NOT_REPRODUCIBLE)
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
+        self._check_strides()
         with applying(decision):
             self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
@@ -270,8 +313,10 @@ class TorchReplica:
                 self._step_optimizer(vector)
             with self._ahead.watching() if self._ahead else nullcontext():
                 optimizing.step_scheduler(self._scheduler, loss)
+                self._hyperparameters.note(self._optimizer, self._scheduler)
+        self._strides = self._present_strides()  # a step hook may assign to a weight's `.data`
         self._check_code()
-        self._hyperparameters.scheduler_steps += self._scheduler is not None
+        self._hyperparameters.scheduler_steps += 1
         if self._average:
             self._average.update()
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
@@ -279,6 +324,7 @@ class TorchReplica:
     def start(self) -> None:
         """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
         self._check_entries()
+        self._check_strides()
         if self._ahead:
             self._ahead.void()
         self._settle()
@@ -302,7 +348,8 @@ class TorchReplica:
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
         state = snapshot.loads(data, like=own)
-        if not isinstance(state, dict) or state.keys() != own.keys() or state["structure"] != self._structure:
+        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts"}
+        if not is_alike or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model or optimizer")
         if self._ahead:
             self._ahead.void()
@@ -335,6 +382,17 @@ class TorchReplica:
             raise HeadraceError(
                 "The model's parameters were replaced, moved or converted: do that before making the "
                 "optimizer and the Trainer."
+            )
+
+    def _present_strides(self) -> list[tuple[int, ...]]:
+        return [parameter.stride() for parameter in self._gradients.parameters]
+
+    def _check_strides(self) -> None:
+        """A fused step takes it on trust that a weight and its moments lie in the same order."""
+        if self._present_strides() != self._strides:
+            raise HeadraceError(
+                "The model's parameters were converted to another memory format: do that before making the "
+                "Trainer."
             )
 
     def _unsaved_code(self, saved: set[Tensor] | None = None) -> list[Any]:
@@ -371,6 +429,7 @@ class TorchReplica:
             "outside": self._outside,
             "average": self._average and self._average.state(),
             **self._optimizing_state(),
+            **self._saved_layouts,
         }
 
     def _read_entries(self) -> tuple[dict[str, Any], Callable[[], bool]]:
@@ -454,14 +513,23 @@ class TorchReplica:
         return direct
 
     def _as_at_first(self, fingerprint: int, settings: Hyperparameters) -> tuple[int, Hyperparameters]:
-        """An optimizer that has trained would give others, so a second Trainer takes the first one's."""
+        """An optimizer that has trained would give others, so a second Trainer takes the first one's.
+
+        It does not if the script has changed a setting since, which the run then adopts or refuses.
+        """
         try:
-            earlier = _first_seen.setdefault(self._optimizer, {})
+            earlier = _earlier.setdefault(self._optimizer, [])
+            scheduler = (lambda: None) if self._scheduler is None else weakref.ref(self._scheduler)
         except TypeError:  # a wrapper that cannot be a key
             return fingerprint, settings
-        return earlier.setdefault(
-            snapshot.digest([*self._setting(), id(self._scheduler)]), (fingerprint, settings)
-        )
+        setting = snapshot.digest(self._setting())
+        for each in earlier:
+            if each.scheduler() is self._scheduler:
+                if (each.setting, each.hyperparameters.last_seen) == (setting, settings.last_seen):
+                    return each.fingerprint, each.hyperparameters
+                settings.steps_at_start = max(settings.steps_at_start, each.hyperparameters.scheduler_steps)
+        earlier.append(_Earlier(setting, scheduler, fingerprint, settings))
+        return fingerprint, settings
 
     def _setting(self) -> list[Any]:
         # A CPU and a GPU round differently, even if the trial's few steps do not show it.
@@ -470,6 +538,7 @@ class TorchReplica:
             self._structure,
             *(value and float(value) for value in (self._clip_norm, self._ema_decay)),
             places,
+            *self._saved_layouts.values(),
         ]
 
     def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
@@ -563,6 +632,11 @@ def _check_arguments(model: nn.Module, optimizer: Optimizer, scheduler: Any, cli
         raise TypeError("Pass a scheduler that has step, state_dict and load_state_dict, or None.")
     if clip_norm is not None and not clip_norm > 0:
         raise ValueError("Pass a positive clip_norm, or None.")
+    if isinstance(scheduler, ReduceLROnPlateau) and scheduler.mode == "max":
+        raise HeadraceError(
+            'ReduceLROnPlateau is given each version\'s loss, so mode="max" would cut the rate whenever the '
+            'model learns: use mode="min", or Lightning\'s "monitor" to watch another metric.'
+        )
     if optimizing.needs_closure(optimizer):
         raise HeadraceError(optimizing.NEEDS_CLOSURE)
     if _is_sharded(model):

@@ -166,6 +166,7 @@ class Trainer:
         self._seat = Seat(self._run, self._node, self._forget_link)
         self._deferred: deque[tuple[Message, Bytes]] = deque()  # read, but not handled yet
         self._outstanding: list[Batch] = []
+        self._passed_over: list[Batch] = []  # those that are older than the last one that was stepped
         # Those of them that a Loader has not handed to the loop yet, with their transforms.
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
@@ -241,18 +242,21 @@ class Trainer:
         self._recorder.enter("step")
         if could_count := driver.could_count(batch):
             self._replica.require_gradient()
+            self._replica.check_extra_state()
         if self._device.busy():
             self._fetch_ahead()
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         measures = measures_of(metrics, len(batch), self._replica.new_records())
         with self._starting_over_if_interrupted():
+            self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
             if self._scaling and not could_count:
                 self._scaling.forget()
-            if self._scaling and could_count and not self._scaling.unscale(value):
+            if self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch)):
                 driver.forgo(batch)
             else:
                 driver.submit(batch, value, measures)
+            self._prepare_scale()
             while (outcome := driver.outcome) is None:
                 if self._has_left:
                     raise self._failure or HeadraceError(
@@ -271,6 +275,8 @@ class Trainer:
         """In place of `step`: clear the gradients, and have this batch's samples reported as `skipped`."""
         batch = self._resolve(batch, "skip(batch)")
         with self._starting_over_if_interrupted():
+            if not self._closed:
+                self._replica.check_nothing_fitted()
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -332,6 +338,8 @@ class Trainer:
             self._failure = error
         finally:
             self._disconnect()
+        if self._scaling and not self._driver.hands_off:
+            self._scaling.prepare(None)  # a later Trainer takes the scale that it finds for the usual one
         self._has_left = True
         self._seat.release()
         atexit.unregister(self._close_at_exit)
@@ -431,6 +439,8 @@ class Trainer:
         self._check_open()
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
+            if self.version >= 0 and not self._driver.dismissed:
+                self._replica.check_nothing_fitted(is_new_loop=True)
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
                 self._replica.start()
@@ -598,6 +608,24 @@ class Trainer:
         self._driver.abandon(batch, why)
         if self._scaling:
             self._scaling.forget()
+        self._prepare_scale()
+
+    @outside_modes
+    def _put_back(self, batches: list[Batch]) -> None:
+        """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
+        with self._starting_over_if_interrupted():
+            for batch in batches:
+                self._prefetched.pop(batch, None)
+                if batch in self._outstanding:
+                    self._put_down(batch, "unused")
+            self._resume()
+
+    def _prepare_scale(self) -> None:
+        """A loop computes its batches in the order in which it got them, but for any that it keeps aside."""
+        if self._scaling:
+            driver = self._driver
+            in_line = [batch for batch in self._outstanding if batch not in self._passed_over]
+            self._scaling.prepare(driver.number_of(in_line[0]) if in_line else driver.machine.next_retry)
 
     def _receive(self, timeout_s: float) -> bool:
         """Handle one message; False if none came."""
@@ -691,6 +719,8 @@ class Trainer:
     def _disconnect(self) -> None:
         connection, self._connection = self._connection, None
         self._deferred.clear()
+        if self._scaling:
+            self._scaling.drop_retries()
         self._tracing = 0
         self._recorder.finish()
         self._driver.disconnected()

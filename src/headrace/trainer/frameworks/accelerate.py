@@ -4,12 +4,14 @@ Accelerate is kept to one process, and so sees to devices, precision and tracker
 scheduler that `prepare` returns never step the real ones: the trainer does that, once for each version.
 """
 
+import math
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
 
 import torch
+from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.loader import Loader
@@ -60,11 +62,13 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
 
     def prepare_optimizer(self, optimizer: Any, device_placement: Any = None) -> Any:
         if not isinstance(optimizer, _PreparedOptimizer):
+            self._check_not_begun("optimizer")
             self._optimizers.append(optimizer := _PreparedOptimizer(self, optimizer))
         return optimizer
 
     def prepare_scheduler(self, scheduler: Any) -> Any:
-        self._schedulers.append(prepared := _PreparedScheduler(scheduler, self._optimizers))
+        self._check_not_begun("scheduler")
+        self._schedulers.append(prepared := _PreparedScheduler(self, scheduler))
         return prepared
 
     def backward(self, loss: Any, **options: Any) -> None:
@@ -86,6 +90,13 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def print(self, *arguments: Any, **options: Any) -> None:
         if self.trainer is None or self.is_main_process:
             super().print(*arguments, **options)
+
+    def _check_not_begun(self, what: str) -> None:
+        if self.trainer is not None:
+            raise HeadraceError(
+                f"Another {what} cannot take over once the loop has begun: prepare one scheduler for all "
+                "phases, such as a SequentialLR, or stop the run and start it again with other settings."
+            )
 
     def _make_trainer(self) -> Trainer:
         if len(self._optimizers) != 1 or len(self._schedulers) > 1:
@@ -127,8 +138,27 @@ class _PreparedOptimizer(AcceleratedOptimizer):  # type: ignore[misc]
 
 
 class _PreparedScheduler(AcceleratedScheduler):  # type: ignore[misc]
+    def __init__(self, accelerator: Accelerator, scheduler: Any) -> None:
+        super().__init__(scheduler, accelerator._optimizers)
+        self._accelerator = accelerator
+
     def step(self, *arguments: Any, **options: Any) -> None:
-        """The trainer has stepped the real one."""
+        """The trainer has stepped the real one, and gives it nothing but, for a plateau, the loss."""
+        given = [value for value in (*arguments, *options.values()) if value is not None]
+        is_plateau = isinstance(self.scheduler, ReduceLROnPlateau)
+        if given and not (is_plateau and len(given) == 1 and self._is_loss(given[0])):
+            raise HeadraceError(
+                f"{type(self.scheduler).__name__} is stepped with each version, alike on every trainer, so "
+                "it cannot take this trainer's own number: call scheduler.step() with nothing or, for "
+                "ReduceLROnPlateau, with the loss that went to accelerator.backward."
+            )
+
+    def _is_loss(self, value: Any) -> bool:
+        value, trainer = float(torch.as_tensor(value).detach()), self._accelerator.trainer
+        losses = [float(self._accelerator._loss), trainer.metrics.get("loss") if trainer else None]
+        return math.isnan(value) or any(
+            loss is not None and math.isclose(value, loss, rel_tol=1e-3) for loss in losses
+        )
 
 
 @contextmanager

@@ -8,6 +8,7 @@ trainer is the main one. journal/frameworks.md has the reasons.
 
 import logging
 import os
+import signal
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -19,6 +20,7 @@ from torch.optim import Optimizer
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_METRICS
+from headrace.core.run import Run
 from headrace.trainer import optimizing
 from headrace.trainer.batch import Batch
 from headrace.trainer.loader import Loader
@@ -30,16 +32,20 @@ try:
     import lightning.pytorch as pl
     from lightning.fabric.plugins.environments.lightning import LightningEnvironment
     from lightning.pytorch.accelerators import CUDAAccelerator
+    from lightning.pytorch.callbacks import BatchSizeFinder, GradientAccumulationScheduler, LearningRateFinder
     from lightning.pytorch.loggers import CSVLogger
     from lightning.pytorch.loggers.utilities import _log_hyperparams
     from lightning.pytorch.strategies import SingleDeviceStrategy
     from lightning.pytorch.trainer import call
     from lightning.pytorch.utilities import GradClipAlgorithmType, rank_zero_only
+    from lightning.pytorch.utilities.exceptions import SIGTERMException
     from lightning.pytorch.utilities.model_helpers import is_overridden
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
 
 log = logging.getLogger(__name__)
+
+RUN_KEY = "headrace_run"  # in a checkpoint of Lightning's
 
 
 class LightningStrategy(SingleDeviceStrategy):
@@ -61,6 +67,8 @@ class LightningStrategy(SingleDeviceStrategy):
         self._fetched: deque[Batch] = deque()  # Lightning fetches a batch ahead, and trains on them in order
         self._batch: Batch | None = None  # that of the present training step
         self._has_been_main = False
+        self._run_id = ""  # of the run that it has trained
+        self._in_charge: list[Any] = []  # the optimizer and the schedulers that the Trainer steps
 
     @property
     def root_device(self) -> torch.device:
@@ -91,11 +99,17 @@ class LightningStrategy(SingleDeviceStrategy):
                 "A headrace.Loader is only for training: to score held-out samples, pass `evaluate` to the "
                 "LightningStrategy."
             )
+        if not self.optimizers:  # `configure_optimizers` is asking for the loader's length
+            raise HeadraceError(
+                "A stream has no known length, so `estimated_stepping_batches` has no answer: use "
+                "headrace.ProgressLR, or give Lightning max_steps and no max_epochs."
+            )
         return _Iterable(lambda: self._batches(dataloader))
 
     def batch_to_device(self, batch: Any, device: torch.device | None = None, dataloader_idx: int = 0) -> Any:
         """Lightning calls this once as it begins on each batch, whether or not that comes to a step."""
         if self._module.trainer.training and self.trainer and self._fetched:
+            _check_supported(self._module)  # a callback may have changed the settings
             if self._batch is not None:
                 self.trainer.skip(self._batch)
             self._batch = self._fetched.popleft()
@@ -109,8 +123,15 @@ class LightningStrategy(SingleDeviceStrategy):
             raise HeadraceError(
                 "This step has no batch from Headrace: train on a headrace.Loader, one step a batch."
             )
+        if [*map(id, self._optimizing())] != [*map(id, self._in_charge)]:
+            raise HeadraceError(
+                "Another optimizer or scheduler cannot take over during a fit: configure one scheduler for "
+                "all phases, such as a SequentialLR, or stop the run and start it again with other settings."
+            )
         loss, self._batch = closure(), None
-        if loss is None:
+        if 0 <= lightning.max_steps <= trainer.version:  # the others got there while this batch was fetched
+            trainer._put_back([batch])
+        elif loss is None:
             trainer.skip(batch)
         else:
             if scaler := getattr(self.precision_plugin, "scaler", None):
@@ -121,6 +142,25 @@ class LightningStrategy(SingleDeviceStrategy):
         self._count_steps(trainer.version - 1)  # Lightning is about to add one
         return loss
 
+    def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
+        super().save_checkpoint({**checkpoint, RUN_KEY: self._run_id}, *arguments, **options)
+
+    def load_checkpoint(self, *arguments: Any, **options: Any) -> dict[str, Any]:
+        """The run has a later optimizer and schedule than any checkpoint of it, and gives those on joining.
+
+        Restored here, they would be taken for the settings with which the script begins.
+        """
+        checkpoint = super().load_checkpoint(*arguments, **options)
+        is_fit = self._module.trainer.state.fn == "fit"
+        if is_fit and checkpoint.get(RUN_KEY) == _id_of(Run.open(self._options.get("run"))):
+            return {**checkpoint, "optimizer_states": [], "lr_schedulers": []}
+        return checkpoint
+
+    def on_exception(self, exception: BaseException) -> None:
+        if isinstance(exception, SIGTERMException):  # it would exit with 0, as a trainer that has finished
+            exception.code = 128 + signal.SIGTERM
+        super().on_exception(exception)
+
     def teardown(self) -> None:
         if self.trainer:
             self.trainer.close()  # first, since Lightning moves the model off its GPU
@@ -129,20 +169,28 @@ class LightningStrategy(SingleDeviceStrategy):
 
     def _batches(self, loader: Loader) -> Iterator[Any]:
         self.trainer = self.trainer or self._make_trainer()
-        self._fetched, self._batch = deque(), None
+        self._run_id = _id_of(self.trainer._run)
+        fetched = self._fetched = deque()
+        self._batch = None
         for batch, item in loader.with_batches(self.trainer):
-            self._fetched.append(batch)
+            fetched.append(batch)
             yield item
-        self._module.trainer.should_stop = True  # any further epoch would be empty
+            if self._fetched is not fetched:  # what Lightning holds has gone back to the buffer
+                raise HeadraceError(
+                    "Another loop took a batch from the Loader during an epoch: look at the batch that a "
+                    "hook such as on_train_batch_end is given."
+                )
+        lightning = self._module.trainer
+        lightning.should_stop = True  # any further epoch would be empty
+        lightning.fit_loop.min_epochs = lightning.fit_loop.epoch_loop.min_steps = None  # or it would not stop
+
+    def _optimizing(self) -> list[Any]:
+        return [*self.optimizers, *(config.scheduler for config in self.lr_scheduler_configs)]
 
     def _make_trainer(self) -> Trainer:
         """At the first batch, so after whatever Lightning restores from a checkpoint of its own."""
         module, lightning, options = self._module, self._module.trainer, dict(self._options)
-        if not self.optimizers:
-            raise HeadraceError(
-                "A stream has no known length, so `estimated_stepping_batches` has no answer: use "
-                "headrace.ProgressLR, or give Lightning max_steps and no max_epochs."
-            )
+        self._in_charge = self._optimizing()
         (optimizer,), limit, how = (
             self.optimizers,
             lightning.gradient_clip_val,
@@ -246,6 +294,10 @@ class _Schedules:
             optimizing.load_scheduler(config.scheduler, state)
 
 
+def _id_of(run: Run) -> str:
+    return str(run.config.run.id or run.directory)
+
+
 def _versions_between_steps(config: Any, lightning: pl.Trainer) -> int:
     if config.interval == "step" or isinstance(config.scheduler, ProgressLR):
         return int(config.frequency)
@@ -263,7 +315,14 @@ def _check_supported(module: pl.LightningModule) -> None:
             "Manual optimization cannot work, since each batch gives one gradient for one shared step: "
             "use automatic optimization, or a plain loop with headrace.Trainer."
         )
-    if module.trainer.accumulate_grad_batches != 1:
+    callbacks = module.trainer.callbacks  # type: ignore[attr-defined]
+    if any(isinstance(each, LearningRateFinder | BatchSizeFinder) for each in callbacks):
+        raise HeadraceError(
+            "LearningRateFinder and BatchSizeFinder cannot work, since their trial steps would be versions "
+            "of the run: use them beforehand, on saved samples and without this strategy."
+        )
+    planned = [each.scheduling for each in callbacks if isinstance(each, GradientAccumulationScheduler)]
+    if {module.trainer.accumulate_grad_batches, *(n for plan in planned for n in plan.values())} != {1}:
         raise HeadraceError(
             "accumulate_grad_batches cannot work, since a gradient is credited to one batch: use a larger "
             "batch or more trainers."

@@ -1,0 +1,207 @@
+"""A script's habits take effect or raise, with a real stager. The trainer is in the test's own process."""
+
+import signal
+from types import SimpleNamespace
+
+import lightning as L
+import numpy as np
+import pytest
+import torch
+from lightning.pytorch import callbacks
+from lightning.pytorch.utilities import rank_zero_only
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+
+import headrace
+from headrace import HeadraceError
+from tests.system.rig import until
+from tests.system.test_lightning_options import QUIET, Module
+from tests.system.test_outstanding import ahead, backward
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+BATCHES = 12
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    """A run whose whole stream is staged: `BATCHES` batches of 4."""
+    monkeypatch.setattr(rank_zero_only, "rank", 0)
+    directory, settings = tmp_path / "run", {"simulation": {"ranks": 1}, "training": {"replay_share": 0.0}}
+    with headrace.LocalRun(directory, settings=settings) as run:
+        with headrace.Producer(directory, rank=0, node="feeder-0") as out:
+            receipt = out.put(0, x=np.ones((4 * BATCHES, 2), np.float32))
+            until(lambda: receipt.staged, "for the samples to be staged")
+        options, trainers = {"run": directory, "node": "stager-0"}, []
+
+        def trainer(model, rate=0.01, **more):
+            trainers.append(headrace.Trainer(model, optim.SGD(model.parameters(), rate), **options, **more))
+            return trainers[-1]
+
+        def fitter(**more):
+            strategy = headrace.LightningStrategy(**options)
+            return L.Trainer(strategy=strategy, **QUIET | {"max_epochs": -1} | more)
+
+        def ledger():
+            run.wait(60)
+            return headrace.Ledger.open(directory)
+
+        yield SimpleNamespace(options=options, trainer=trainer, fitter=fitter, ledger=ledger)
+        for each in trainers:
+            each.close()
+
+
+@pytest.mark.parametrize(("depth", "keeps_one"), [(0, False), (2, False), (1, True)])
+def test_bad_batches_do_not_cost_good_ones_their_scale(site, depth, keeps_one):
+    model, scaler = nn.Linear(2, 1), torch.amp.GradScaler("cpu", init_scale=2.0**10)
+    trainer = site.trainer(model, 0.0, scaler=scaler)
+    batches, slopes, scales = trainer.batches(4), {}, []
+    kept = next(batches) if keeps_one else None
+    for batch in ahead(batches, depth):
+        which = batch.kinds["default"].ids[0]
+        slope = slopes.setdefault(which, {2: 2.0**20, 3: np.nan}.get(len(slopes), 1.0))
+        scale = scaler.get_scale()
+        scaler.scale(model.bias.half().float().sum() * slope).backward()
+        if trainer.step(1.0, batch).applied:
+            scales.append((slope, scale))
+        if kept and len(scales) == 6:
+            kept = trainer.skip(kept)
+    assert (2.0**20, 2.0**-5) in scales
+    good = [scale for slope, scale in scales if slope == 1]
+    assert len(good) == BATCHES - 2 - keeps_one and set(good) <= {2.0**10, 2.0**9}
+    assert scaler.get_scale() == 2.0**9  # as after plain PyTorch has skipped the outlier
+
+
+def test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(site):
+    model = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
+    model.register_buffer("mean", torch.zeros(2))
+    trainer = site.trainer(model)
+    with torch.no_grad():
+        model(next(trainer.batches(4))["x"])  # what this does to the batch norm goes with its batch
+    for go_on in (lambda: next(trainer.batches(4)), trainer.skip):
+        model.mean.copy_(next(trainer.batches(4))["x"].mean(0))
+        with pytest.raises(HeadraceError, match="buffer mean was changed"):
+            go_on()
+
+    batch = next(trainer.batches(4))  # as the error advises
+    model.mean.copy_(batch["x"].mean(0))
+    assert trainer.step(backward(model, batch)).applied and model.mean.tolist() == [1, 1]
+
+
+def test_extra_state_that_a_forward_pass_changes_is_refused(site):
+    class Counting(nn.Linear):
+        passes = 0
+
+        def get_extra_state(self):
+            return self.passes
+
+        def set_extra_state(self, state):
+            self.passes = state
+
+        def forward(self, x):
+            self.passes += 1
+            return super().forward(x)
+
+    trainer = site.trainer(model := Counting(2, 1))
+    loss = backward(model, next(trainer.batches(4)))
+    with pytest.raises(HeadraceError, match="extra state of a Counting"):
+        trainer.step(loss)
+    assert trainer.version == 0
+
+
+@pytest.mark.parametrize("prefetch", [1, 2])
+def test_a_loader_goes_on_after_a_look_at_one_batch(site, monkeypatch, prefetch):
+    # A transform that is never done in time, so that the loader always fetches ahead.
+    take = headrace.Trainer._take
+
+    def patient_take(trainer, size, max_bytes, until=None):
+        return take(trainer, size, max_bytes, until and (lambda: trainer.version > 5 and until()))
+
+    monkeypatch.setattr(headrace.Trainer, "_take", patient_take)
+    trainer = site.trainer(model := nn.Linear(2, 1))
+    loader = headrace.Loader(4, lambda batch: batch, prefetch=prefetch, trainer=trainer)
+    for batch in loader:
+        if trainer.step(backward(model, batch)).version == 2:
+            next(iter(loader))
+            trainer.skip()
+    assert trainer.version == BATCHES - 1
+    assert site.ledger().totals()["dropped"] == {"skipped": 4}
+
+
+def test_accelerate_refuses_a_number_for_its_scheduler_and_a_second_optimizer(site):
+    model, accelerator = nn.Linear(2, 1), headrace.Accelerator(trainer_options=site.options)
+    optimizer = optim.SGD(model.parameters(), 0.01)
+    model, optimizer, loader, scheduler = accelerator.prepare(
+        model, optimizer, headrace.Loader(4), schedules.ReduceLROnPlateau(optimizer)
+    )
+    accelerator.backward(loss := model(next(iter(loader))["x"]).square().mean())
+    optimizer.step()
+    accelerator.trainer.close()
+    scheduler.step(loss)
+    with pytest.raises(HeadraceError, match="this trainer's own number"):
+        scheduler.step(loss + 1)
+    with pytest.raises(HeadraceError, match="Another optimizer"):
+        accelerator.prepare(optim.SGD(model.parameters(), 0.001))
+
+
+def after_each_batch(action):
+    return callbacks.LambdaCallback(on_train_batch_end=lambda fitter, module, *_: action(fitter, module))
+
+
+@pytest.mark.parametrize(
+    ("callback", "words"),
+    [
+        (callbacks.GradientAccumulationScheduler({1: 4}), "accumulate_grad_batches cannot work"),
+        (callbacks.LearningRateFinder(), "trial steps would be versions"),
+    ],
+)
+def test_lightning_refuses_a_callback_that_cannot_work_before_it_joins(callback, words):
+    fitter = L.Trainer(strategy=headrace.LightningStrategy(), callbacks=[callback], **QUIET)
+    with pytest.raises(HeadraceError, match=words):
+        fitter.fit(Module(), headrace.Loader(4))
+
+
+def test_lightning_refuses_what_a_hook_changes_during_the_fit(site):
+    changes = {
+        "accumulate_grad_batches": lambda fitter, _: setattr(fitter, "accumulate_grad_batches", 2),
+        "Another optimizer": lambda fitter, m: setattr(fitter, "optimizers", [optim.SGD(m.parameters())]),
+        "Another loop": lambda fitter, _: next(iter(fitter.train_dataloader)),
+    }
+    for version, (words, change) in enumerate(changes.items(), start=1):
+        fitter = site.fitter(callbacks=[after_each_batch(change)])
+        with pytest.raises(HeadraceError, match=words):
+            fitter.fit(Module(), headrace.Loader(4))
+        assert fitter.global_step == version
+
+
+def test_lightning_stops_at_max_steps_and_at_the_end_whatever_min_steps_says(site):
+    for _ in range(2):  # the second learns only with its first batch that the goal has been reached
+        site.fitter(max_steps=3, limit_train_batches=2).fit(Module(), headrace.Loader(4))
+        trainer = site.trainer(Module(), 1.0)
+        next(trainer.batches(4))
+        trainer.close()
+        assert trainer.version == 3
+
+    def check_not_spinning(fitter, _):
+        assert fitter.current_epoch == 0
+
+    callback = callbacks.LambdaCallback(on_train_epoch_start=check_not_spinning)
+    site.fitter(min_steps=1000, callbacks=[callback]).fit(Module(), headrace.Loader(4))
+    assert site.ledger().totals()["used"] == 4 * BATCHES
+
+
+def test_lightning_goes_on_from_its_own_checkpoint_after_sigterm_and_exports_its_scheduler(site, tmp_path):
+    def module():
+        return Module(lambda _, o: [{"scheduler": schedules.ExponentialLR(o, 0.5), "interval": "step"}])
+
+    def interrupt(fitter, _):
+        if fitter.global_step == 2:
+            fitter.save_checkpoint(tmp_path / "last.ckpt")
+        if fitter.global_step == 4:
+            fitter._signal_connector.received_sigterm = True
+
+    with pytest.raises(SystemExit) as ended:
+        site.fitter(callbacks=[after_each_batch(interrupt)]).fit(module(), headrace.Loader(4))
+    (fitter := site.fitter()).fit(module(), headrace.Loader(4), ckpt_path=tmp_path / "last.ckpt")
+    assert fitter.optimizers[0].param_groups[0]["lr"] == 0.5**BATCHES
+    assert site.ledger().state_dict("scheduler") == fitter.lr_scheduler_configs[0].scheduler.state_dict()
+    assert ended.value.code == 128 + signal.SIGTERM
