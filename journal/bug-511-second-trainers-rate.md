@@ -8,6 +8,6 @@
 
 **Fix.** It is given them only if the groups and the scheduler are as the last version left them. Otherwise its settings are its own: a run that is going on refuses them, and one that was started again adopts them.
 
-**Cost.** One more digest of the settings with each update.
+**Cost.** A copy of the settings with each update.
 
 **Test.** `test_a_rate_that_is_set_for_a_second_trainer_is_another_setting` in `tests/trainer/test_like_pytorch.py`.

@@ -82,7 +82,7 @@ def test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(
         with pytest.raises(HeadraceError, match="buffer mean was changed"):
             go_on()
 
-    batch = next(trainer.batches(4))  # as the error advises
+    batch = next(trainer.batches(4))  # a step carries the change
     model.mean.copy_(batch["x"].mean(0))
     assert trainer.step(backward(model, batch)).applied and model.mean.tolist() == [1, 1]
 

@@ -17,7 +17,8 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 from torch import Tensor, nn
-from torch.nn.modules.batchnorm import _NormBase
+from torch.nn.modules.batchnorm import _BatchNorm
+from torch.nn.modules.instancenorm import _InstanceNorm
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_MAXIMA, Maxima
@@ -99,14 +100,6 @@ class Buffer:
         flat = as_real(self.settled).view(-1)
         bits = SAME_SIZE[flat.element_size()]  # PyTorch cannot index into most unsigned types
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
-
-    def was_set_by_hand(self) -> bool:
-        """Whether it has changed, and is not of a layer that is known to change it in a forward pass."""
-        if isinstance(self._module, _NormBase | RunningNorm) or type(self._module).__module__.startswith(
-            ("torch.ao.", "torch.nn.utils.")
-        ):
-            return False
-        return self._has_changed()
 
     def revert(self) -> None:
         self._home.data.copy_(self.settled)
@@ -216,6 +209,21 @@ class Extreme(Buffer):
         for place, value in maxima:
             if place in self._places:
                 self.settled[place - self._places.start] = self._sign * value
+
+
+def set_by_hand(buffers: list[Buffer]) -> list[str]:
+    """The names of those that have changed, unless it is plain that a layer's own forward pass did that."""
+    changed = [buffer for buffer in buffers if buffer._has_changed()]
+    have_run = {buffer._module for buffer in changed if _shows_a_forward_pass(buffer._module, buffer._key)}
+    return [buffer.name for buffer in changed if buffer._module not in have_run]
+
+
+def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:
+    if isinstance(module, _BatchNorm | RunningNorm):
+        return key in ("num_batches_tracked", "count")
+    # These count nothing: instance norm, quantization's observers, and spectral norm in its two forms.
+    is_stock = type(module).__module__.startswith(("torch.ao.", "torch.nn.utils."))
+    return is_stock or isinstance(module, _InstanceNorm) or key in ("weight_u", "weight_v")
 
 
 def persistent_buffers(model: nn.Module, narrow: bool) -> list[Buffer]:

@@ -53,7 +53,14 @@ class Hyperparameters:
     def note(self, optimizer: Optimizer, scheduler: Any) -> None:
         """Remember the settings as a version left them, so that a script's later change to them shows."""
         groups = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
-        self.last_seen = snapshot.digest([groups, None if scheduler is None else scheduler.state_dict()])
+        schedule = None if scheduler is None else scheduler.state_dict()
+        text, tensors = snapshot.flatten([groups, schedule], canonical=True)
+        self._noted = text, [tensor.detach().clone() for tensor in tensors]  # not read: that waits for a GPU
+
+    @property
+    def last_seen(self) -> int:
+        """A digest of the settings that were last noted."""
+        return snapshot.digest(self._noted)
 
     @property
     def _is_own_schedule(self) -> bool:

@@ -34,7 +34,7 @@ from headrace.storage import snapshot
 from headrace.trainer import hook_check, optimizing
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
-from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers
+from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, set_by_hand
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.hyperparameters import Hyperparameters
@@ -204,13 +204,12 @@ class TorchReplica:
         if self._has_gradient() if after_a_look else self.is_mid_gradient():
             return
         self.check_extra_state()
-        for buffer, _ in self._buffers:
-            if buffer.was_set_by_hand():
-                raise HeadraceError(
-                    f"The buffer {buffer.name} was changed with no step to share that change, so it would be "
-                    "lost: set it before the first batch is taken, or between taking a batch and its "
-                    "trainer.step, or let a headrace.RunningNorm fit the statistics."
-                )
+        if names := set_by_hand([buffer for buffer, _ in self._buffers]):
+            raise HeadraceError(
+                f"The buffer {names[0]} was changed with no step to share that change, so it would be lost: "
+                "set it before the first batch is taken, let a headrace.RunningNorm fit the statistics, or "
+                "update it in each forward pass, whose changes are averaged over the trainers."
+            )
 
     def is_mid_gradient(self) -> bool:
         """Whether a forward or backward pass may have run since the gradients were last cleared."""
@@ -523,7 +522,7 @@ class TorchReplica:
         except TypeError:  # a wrapper that cannot be a key
             return fingerprint, settings
         setting = snapshot.digest(self._setting())
-        for each in earlier:
+        for each in reversed(earlier):
             if each.scheduler() is self._scheduler:
                 if (each.setting, each.hyperparameters.last_seen) == (setting, settings.last_seen):
                     return each.fingerprint, each.hyperparameters
