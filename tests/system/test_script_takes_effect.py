@@ -143,6 +143,10 @@ def test_accelerate_refuses_a_number_for_its_scheduler_and_a_second_optimizer(si
         accelerator.prepare(optim.SGD(model.parameters(), 0.001))
 
 
+def test_accelerate_does_the_main_trainers_set_up_before_the_loop():
+    assert headrace.Accelerator().is_main_process
+
+
 def after_each_batch(action):
     return callbacks.LambdaCallback(on_train_batch_end=lambda fitter, module, *_: action(fitter, module))
 

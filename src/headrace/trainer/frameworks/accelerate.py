@@ -54,7 +54,8 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
 
     @property
     def is_main_process(self) -> bool:
-        return self.trainer is not None and self.trainer.is_main
+        """True before the loop: any trainer may become the main one, so each must do that one's set-up."""
+        return self.trainer is None or self.trainer.is_main
 
     def prepare(self, *objects: Any, device_placement: Any = None) -> Any:
         wrapped = [_PreparedLoader(self, each) if isinstance(each, Loader) else each for each in objects]
@@ -88,7 +89,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
             super().log(values, self.trainer.version if step is None else step, **options)
 
     def print(self, *arguments: Any, **options: Any) -> None:
-        if self.trainer is None or self.is_main_process:
+        if self.is_main_process:
             super().print(*arguments, **options)
 
     def _check_not_begun(self, what: str) -> None:
