@@ -40,6 +40,12 @@ int64_t iteration_number(adios2::IO io, const std::string &iteration) {
     return number->type.as_integer(number->bytes);
 }
 
+bool comes_before(const std::string &iteration, const std::string &other) {
+    size_t first = DATA.size() + 1;
+    return iteration.size() > first && other.size() > first &&
+           std::stoll(iteration.substr(first)) < std::stoll(other.substr(first));
+}
+
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind) {
     std::string folder = kind.species.empty() ? "meshes" : "particles";
     std::string given = Attribute(io, "/" + folder + "Path").text;
@@ -82,7 +88,7 @@ Block absolute(adios2::IO io, const std::string &position_path, const Block &pos
     for (int64_t row = 0; row < sum.count[0] && !sum.is_late; row++) {
         values[row] = position.type.as_double(position.data + row * position.strides[0]) * position_unit +
                       offset.type.as_double(offset.data + row * offset.strides[0]) * offset_unit;
-        sum.is_late = row % ROWS_BETWEEN_LOOKS == 0 && now_s() >= blocks.stop_at;
+        sum.is_late = row % ROWS_BETWEEN_LOOKS == 0 && hr_own_now_s() >= blocks.stop_at;
     }
     return sum;
 }

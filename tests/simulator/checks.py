@@ -10,6 +10,7 @@ from headrace.core.records import CommitPointer, FileRef, Joined, Lost, Phase
 from headrace.core.samples import Holdout, Permutation, PutId
 from headrace.ledger.fates import ANY_RANK
 from headrace.ledger.ledger import Ledger
+from headrace.protocol.log_state import LogState
 from tests.simulator.compactor import read, records_of
 from tests.simulator.model import digest_of
 from tests.simulator.site import Site
@@ -47,7 +48,7 @@ class Checks:
 
     def violations(self) -> list[Broken]:
         checkers = {"P1": self.p1, "P2": self.p2, "P3": self.p3, "P4": self.p4, "P5": self.p5}
-        checkers |= {"Held out": self.held_out, "Reuse": self.reuse}
+        checkers |= {"Held out": self.held_out, "Reuse": self.reuse, "Live counts": self.live_counts}
         found = [Broken(name, said) for name, checker in checkers.items() if (said := next(checker(), ""))]
         return found + [Broken("Audit", str(violation)) for violation in self.ledger.audit()[:3]]
 
@@ -145,6 +146,10 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
+            if put.paired and not self._site.scenario.targets:  # a pair gives way to a held-out neighbour
+                holdout, after = Holdout(self._config), self._site.scenario.target_after
+                around = [PutId(put_id.rank, 0, put_id.step + by, put_id.kind, 0) for by in (-after, after)]
+                return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
             return self._truth.ended_in.get(put_id.incarnation) is not Phase.RUNNING  # or it is no_target
@@ -166,6 +171,15 @@ class Checks:
         steps = [put_id.step + later * (scenario.target_after or 0) for later in range(scenario.targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
 
+    def _states(self, puts: set[PutId]) -> set[tuple[int, int, str]]:
+        """The (rank, step, kind)s that these puts' samples have, as inputs or as targets."""
+        after, targets = self._site.scenario.target_after or 0, self._site.scenario.targets or 1
+        return {
+            (put_id.rank, put_id.step + later * after, put_id.kind)
+            for put_id in puts
+            for later in range(self._truth.puts[put_id].paired * targets + 1)
+        }
+
     def _target_settled_before_the_stop(self, put_id: PutId) -> bool:
         """Whether its rank had by then put the last target, or gone past it."""
         due = put_id.step + self._site.scenario.target_after * (self._site.scenario.targets or 1)
@@ -174,6 +188,21 @@ class Checks:
             for other, put in self._truth.puts.items()
             if (other.rank, other.incarnation, other.kind) == (put_id.rank, put_id.incarnation, put_id.kind)
         )
+
+    def live_counts(self) -> Iterator[str]:
+        """The leader's running totals of losses end as the ledger's."""
+        log_state = LogState()
+        for entry in self._entries:
+            log_state.enter(entry)
+        live, exact = log_state.figures()["samples"], self.ledger.totals()
+        if live["in_flight"]:
+            yield f"{live['in_flight']} samples stay in flight"
+        # Counts cannot place a sample if neither its offer nor its arrival was ever filed.
+        unoffered = exact["offered"] - exact["open"] - live["offered"] if self.ledger.open_ranges() else 0
+        for reason, most_missed in (("lost", max(0, unoffered)), ("link_lost", 0)):
+            shown, true = live["dropped"].get(reason, 0), exact["dropped"].get(reason, 0)
+            if not true - most_missed <= shown <= true:
+                yield f"status has {shown} samples {reason}, and the ledger {true}"
 
     def p2(self) -> Iterator[str]:
         """What the ledger calls used is what the final checkpoint was trained on, and no more or less."""
@@ -277,6 +306,9 @@ class Checks:
         for put_id in trained | evaluated:
             if truth.puts[put_id].paired and len(self._sides(put_id)) == 2:
                 yield f"the window of {put_id} is partly held out, yet reached a trainer"
+        in_training = self._states(trained)
+        for rank, step, kind in sorted(self._states(evaluated | reported) & in_training):
+            yield f"step {step} of rank {rank} is both in held-out {kind!r} samples and in trained ones"
         for put_id in evaluated | reported:
             if put_id not in holdout:
                 yield f"{put_id} was held out, against the settings"

@@ -14,6 +14,7 @@
 #include <unistd.h>
 
 #include "status.h"
+#include "stopwatch.h"
 
 enum { MOST_NOTES_BYTES = 1 << 20 };
 
@@ -108,8 +109,9 @@ static bool offer(Handover *handover) {
 bool hr_ring_doorbell(Handover *handover) {
     if (handover->socket >= 0) {
         if (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN) return true;
-        close_descriptor(&handover->socket);
     }
+    hr_may_sleep(true); /* it should not, but then the audit must see it */
+    close_descriptor(&handover->socket);
     return handover->file >= 0 && offer(handover);
 }
 
@@ -130,7 +132,7 @@ void hr_leave_note(const Settings *settings, int64_t incarnation) {
 }
 
 void hr_hang_up(Handover *handover) {
-    close_descriptor(&handover->socket);
     close_descriptor(&handover->sign);
+    close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */
     close_descriptor(&handover->file);
 }

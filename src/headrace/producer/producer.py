@@ -20,13 +20,14 @@ from headrace.core.memory_budget import ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
 from headrace.producer import declaration
-from headrace.producer.budget import Stopwatch, core_waits_s
+from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
 from headrace.ring.notes import leave_note
+from headrace.ring.overruns import note_overrun
 from headrace.transport.machine import RAM_BYTES, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
@@ -83,15 +84,16 @@ class Producer:
         node: str | None = None,
         member: int | None = None,
     ) -> None:
-        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s)
+        self._stopwatch = stopwatch = Stopwatch(time.monotonic, core_waits_s, work_done)
         stopwatch.start()
+        stopwatch.may_sleep()  # it reads files
         require_ordering()
         opened = Run.open(run)
         rank = (_number_in(*RANK_VARIABLES) or 0) if rank is None else operator.index(rank)
         if not 0 <= rank <= MAX_COUNT:
             raise ValueError(f"Give a rank from 0 to {MAX_COUNT}, not {rank}.")
         member = _number_in(MEMBER_VARIABLE) if member is None else operator.index(member)
-        self._own_rank = rank
+        self._own_rank, self._directory = rank, opened.directory.absolute()
         if member is not None:
             rank = _rank_in_run(opened.config.simulation, member, rank)
         self._member = opened.config.simulation.member_of(rank)
@@ -226,11 +228,20 @@ class Producer:
             **fields: Arrays, by name. Unless the kind is declared, the first axis indexes samples. A single
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
         """
-        receipt = self._rank.put(step, kind, fields)
+        return self._put(step, kind, fields, ())
+
+    @_alone
+    def _put_part(self, step: int, kind: str, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
+        """For a bridge, which puts a part of a larger array. Only parts of one `layout` are paired."""
+        return self._put(step, kind, fields, layout)
+
+    def _put(self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
+        receipt = self._rank.put(step, kind, fields, layout)
         if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
-            self._doorbell.ring()
+            self._doorbell.ring(self._stopwatch.may_sleep)
         self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
+            self._stopwatch.may_sleep()
             self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         self._rank.spend()
         return receipt
@@ -271,11 +282,15 @@ class Producer:
             began = self._stopwatch.start()
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
-            while not self._doorbell.ring() and time.monotonic() < give_up_at:
+            while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
+                self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)
             self._rank.spend()
+            self._stopwatch.may_sleep()
             # The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it.
             self._disown("This Producer is closed: put before closing it, or open a new one.")
+            self._rank.spend()
+            note_overrun(self._directory, self._rank.rank, *self._rank.writer.longest_unexcused)
 
     def _disown(self, refusal: str) -> None:
         self._refusal = refusal

@@ -7,7 +7,7 @@ until the end of the put. Memory, clock and randomness are handed in; producer.p
 
 import operator
 import struct
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from random import Random
 from typing import Any, NamedTuple
@@ -42,6 +42,8 @@ RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
 UNDECLARED = Declaration()
 DEFAULT_KIND = "default"
 MAX_PUTS = 4096  # of one kind in a step. The ring has records for fewer.
+PLAIN = (np.ndarray, np.generic, int, float, complex)
+MOST_INSPECTED = 1 << 16  # values of a list
 
 
 class Earlier:
@@ -127,7 +129,7 @@ class Rank:
     ) -> None:
         """`remind` is called whenever a receipt is found not to be staged yet."""
         self._config, self._random, self._remind = config, random, remind
-        self._stopwatch, self._now = stopwatch, stopwatch.now
+        self._stopwatch, self._now = stopwatch, stopwatch.own_now
         self.rank, self.incarnation = rank, new_id(random)
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
@@ -152,8 +154,15 @@ class Rank:
             self._check_held_out(declaration.cut)
         self._declared[kind] = declaration
 
-    def put(self, step: int, kind: str | None, values: Mapping[str, Any]) -> Receipt:
+    def put(
+        self, step: int, kind: str | None, values: Mapping[str, Any], layout: Sequence[int] = ()
+    ) -> Receipt:
         began = self._stopwatch.start()
+        may_sleep = type(step) is not int and not _is_plain(step)
+        for name in values:
+            may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
+        if may_sleep:
+            self._stopwatch.may_sleep()
         step = checked_step(step)
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
         if not isinstance(kind, str):
@@ -173,7 +182,7 @@ class Rank:
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        box = _box(fields, earlier_puts) if cutting and isinstance(fields, Whole) else earlier_puts
+        box = _box(fields, earlier_puts, layout) if cutting and isinstance(fields, Whole) else earlier_puts
         if box in earlier.boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
@@ -186,6 +195,7 @@ class Rank:
         name_at, weight = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
+        self._stopwatch.may_sleep(False)
         writer = self.writer
         writer.begin()
         if self._step is not None and step < self._step:
@@ -256,7 +266,8 @@ class Rank:
         self._charge(series, done)
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            name_at, ring.NO_SLOT, share, budget.spent_s * 1e3, began, budget.excused_s * 1e3, put.first, box,
+            name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
+            budget.excused_s * 1e3, put.first, box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
@@ -265,7 +276,7 @@ class Rank:
     def spend(self) -> None:
         """Count the stopwatch's lap, which the caller spent outside `put`, towards the present step."""
         elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.spent_s += elapsed_s
+        self.budget.spent_s += elapsed_s - excused_s
         self._note_blocked(excused_s)
 
     def close(self, how: Ending) -> None:
@@ -273,12 +284,14 @@ class Rank:
 
     def _charge(self, series: Series, done: float) -> None:
         elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.charge(series, elapsed_s, done)
+        self.budget.charge(series, elapsed_s - excused_s, done)
         self._note_blocked(excused_s)
 
     def _note_blocked(self, excused_s: float) -> None:
         self.budget.excused_s += excused_s
-        self.writer.note_blocked(self.budget.spent_s, self.budget.excused_s, self._step)
+        self.writer.note_blocked(
+            self.budget.spent_s + self.budget.excused_s, self.budget.excused_s, self._step
+        )
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
@@ -418,10 +431,19 @@ class Rank:
         return False
 
 
-def _box(fields: Whole, earlier_puts: int) -> int:
-    """What a put shares with its target: the origin, or if rows are found by id, its place in the step."""
+def _is_plain(value: Any) -> bool:
+    """Whether reading it runs none of the caller's code, which could wait for a file or a GPU."""
+    if type(value) is Ragged:
+        return _is_plain(value.values) and _is_plain(value.offsets)
+    if type(value) in (list, tuple):
+        return len(value) <= MOST_INSPECTED and all(issubclass(each, PLAIN) for each in set(map(type, value)))
+    return isinstance(value, PLAIN)
+
+
+def _box(fields: Whole, earlier_puts: int, layout: Sequence[int]) -> int:
+    """What a put shares with its target: its origin and layout, or with ids, its place in the step."""
     if (cut := fields.cut).target_after and not cut.id_field:
-        return checksum(struct.pack(f"<{cut.axes}q", *fields.origin)) >> 1
+        return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *fields.origin, *layout)) >> 1
     return earlier_puts
 
 
