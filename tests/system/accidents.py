@@ -9,6 +9,7 @@ import time
 import torch
 
 import headrace
+from headrace.trainer import signals
 from tests.system.model import Model, digest
 from tests.system.notes import Notes
 from tests.system.rig import until
@@ -84,14 +85,16 @@ def train():
 
 optimizer.register_step_post_hook(after_update)
 trainer = headrace.Trainer(model, optimizer, on_version=on_version)
-if name == "interrupted":
+if name == "interrupted":  # anywhere, as by a second Ctrl-C, and not only where the trainer gives way
+    signals.ENDING.remove(signal.SIGALRM)
+if name in ("interrupted", "alarmed"):
     signal.signal(signal.SIGALRM, on_alarm)
     signal.setitimer(signal.ITIMER_REAL, 0.037, 0.037)
 while True:
     try:
         train()
     except KeyboardInterrupt:
-        if name == "interrupted":
+        if name in ("interrupted", "alarmed"):
             continue
         try:
             trainer.close()

@@ -71,7 +71,7 @@ def test_the_end_of_the_stream_waits_for_the_only_replica_to_finish_evaluating(r
         assert finish(rig, run).totals()["used"] == 200
 
 
-@pytest.mark.parametrize(("name", "accidents"), [("garbler", 10), ("interrupted", 100)])
+@pytest.mark.parametrize(("name", "accidents"), [("garbler", 10), ("interrupted", 100), ("alarmed", 100)])
 def test_a_trainer_carries_on_after_accidents_and_harms_nobody(rig, name, accidents):
     with launch(rig, stagers=1) as run:
         run.add_trainer(0, "bystander")

@@ -193,3 +193,62 @@ def test_a_trainer_that_is_far_behind_at_the_close_gets_the_final_version_or_rai
     assert "lacks 1 parameter" in subprocess.check_output(command, env=os.environ | ENV, text=True)
     subprocess.check_call([*command, "--optimizer"], env=os.environ | ENV)
     assert torch.load(tmp_path / "all.pt")["outside"] == [constants[0]]
+
+
+@pytest.mark.parametrize("where", ["_giving_way", "_working"])
+def test_an_exception_just_inside_a_with_statement_does_not_disable_close(site, where):
+    model, _, trainer = site.join()
+    train(model, trainer, 3)
+    with pytest.raises(KeyboardInterrupt), trainer._working():
+        (never_left := getattr(trainer, where)()).__enter__()
+        raise KeyboardInterrupt
+    del never_left  # as the traceback is let go
+    trainer.close()
+    assert site.committed == 3
+
+
+def train_on_and_die(model, trainer):
+    train(model, trainer, 2)
+    trainer._disconnect()
+    trainer._seat.release()
+    trainer._has_left = True
+
+
+def test_a_pass_in_which_a_signal_handler_closed_goes_on_and_is_missed(site):
+    (model, _, trainer), (other_model, _, other) = site.join(), site.join()
+    other.skip(next(other.batches(4)))
+    train(model, trainer, 2)
+    batches = trainer.batches(4)
+    loss = (model(next(batches)["x"]) * model.weight).sum()
+    train_on_and_die(other_model, other)
+    trainer.close()
+    loss.backward()
+    assert trainer.step(loss).status == "missed" and list(batches) == []
+    assert site.committed == 4
+
+
+def test_an_idle_thread_that_ran_the_loop_does_not_keep_the_last_replica_from_its_commit(tmp_path):
+    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
+        site = Site(run)
+        (model, _, trainer), (other_model, _, other) = site.join(), site.join()
+        other.skip(next(other.batches(4)))
+        pool.submit(train, model, trainer, 2).result(PATIENCE_S)
+        train_on_and_die(other_model, other)
+        trainer.close()
+        assert site.committed == 4
+
+
+def test_a_step_raises_if_the_close_that_its_hook_asked_for_fails(tmp_path):
+    def stall_and_close(*_):
+        os.kill(keeper, signal.SIGSTOP)
+        trainer.close()
+
+    with launch(tmp_path, leave_timeout_s=1.0) as run:
+        (model, optimizer, trainer), keeper = Site(run).join(), until(lambda: run.pid("keeper-0"))
+        train(model, trainer, 2)
+        optimizer.register_step_post_hook(stall_and_close)
+        try:
+            with pytest.raises(headrace.HeadraceError, match="without a commit of version 3"):
+                train(model, trainer, 1)
+        finally:
+            os.kill(keeper, signal.SIGCONT)

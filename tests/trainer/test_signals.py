@@ -1,5 +1,6 @@
 """Signal handlers wait while a trainer works."""
 
+import os
 import signal
 
 import pytest
@@ -39,3 +40,12 @@ def test_a_second_ctrl_c_is_not_held(calls):
     finally:
         signal.signal(signal.SIGINT, before)
     assert calls == ["first"]
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_nothing_is_held_in_a_child_that_was_forked_meanwhile(calls):
+    with signals.held():
+        if not (child := os.fork()):
+            signal.raise_signal(signal.SIGUSR1)
+            os._exit(0 if calls else 1)
+    assert os.waitpid(child, 0)[1] == 0

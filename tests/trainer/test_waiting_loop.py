@@ -12,6 +12,7 @@ import pytest
 from headrace.core.chunks import WHOLE
 from headrace.core.messages import BatchRef, Dismiss, Keep, Save, Saved, StartBy
 from headrace.trainer.driver import ReplicaDriver
+from headrace.trainer.signals import Calls
 from headrace.trainer.trainer import Trainer
 
 VERSION, STATE, POLLS_TO_SAVE = 3, 7, 5
@@ -51,6 +52,7 @@ def test_a_save_is_answered_while_the_loop_waits(waits_for, holds_a_batch):
     trainer._driver, trainer._replica, trainer._connection = driver, replica, stager
     trainer._recorder, trainer._deferred, trainer._closed = Mock(on=False), deque(), False
     trainer._outstanding, trainer._prefetched, trainer._seat = [], {}, Mock()
+    trainer._calls = Calls()
     if holds_a_batch:
         driver.on_message(BatchRef(1, [], {}), b"")
         trainer._outstanding.append(driver.begin())

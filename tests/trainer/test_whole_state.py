@@ -164,6 +164,25 @@ def test_checking_a_sound_hook_changes_nothing_and_one_that_only_reads_is_called
     assert checked.digest() == plain.digest() and len(calls) == 2
 
 
+def test_a_hook_may_use_up_what_one_that_only_reads_has_put_by_for_it():
+    def make(**options):
+        kept = []
+        return hooked(
+            lambda model: kept.append(model.bias.detach().clone()),
+            lambda model: model.bias.data.add_(kept.pop()) is None,
+        )[1](**options)
+
+    checked, plain = make(checks_hooks=True), make()
+    for replica in (checked, plain):
+        update(replica, 1, 2)
+    assert checked.digest() == plain.digest()
+
+
+def test_a_checkpoint_from_before_enums_were_saved_is_refused_as_that():
+    with pytest.raises(HeadraceError, match="before Enums were saved, and lacks the Stage"):
+        staged(Stage.WARM, Stage.COOL)[1].load(staged(abs, abs)[1].save())
+
+
 def test_a_forward_pass_on_another_thread_does_not_get_into_a_save():
     def pass_once(*_):
         if passes:

@@ -194,6 +194,11 @@ def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT)
         items = (decode(item, other, alike.get(i, ABSENT)) for i, item in enumerate(payload))
         return _SEQUENCES[tag](None if item is ABSENT else item for item in items)
     match tag:
+        case "local" if isinstance(like, Enum):
+            raise HeadraceError(
+                f"This checkpoint was made before Enums were saved, and lacks the {type(like).__name__} that "
+                "the script has: start a new run from the weights that `headrace export` gives."
+            )
         case "local":
             return like
         case "enum":
@@ -280,7 +285,7 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         if _checksum(bytes(contents.tree), tensors) != contents.check:
             raise ValueError("its checksum does not match")
         return decode(msgspec.json.decode(contents.tree), placed, like)
-    except torch.OutOfMemoryError:
+    except (torch.OutOfMemoryError, HeadraceError):
         raise
     except Exception as error:  # safetensors and PyTorch have no narrower class for bad input
         raise ValueError(f"not a saved state: {error!r}") from None

@@ -44,6 +44,10 @@ class LeavingWait:
         self._looked_at, self._waited_s, self._alone_s = time.monotonic(), 0.0, 0.0
         self._complain_at_s = FIRST_COMPLAINT_S
 
+    @property
+    def is_half_over(self) -> bool:
+        return self._waited_s > self._timeout_s / 2
+
     def why_give_up(self, version: int, has_stager: bool) -> str:
         """Empty while there is reason to wait."""
         before, self._looked_at = self._looked_at, time.monotonic()

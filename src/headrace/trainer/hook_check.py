@@ -3,7 +3,7 @@
 The constructor's trial cannot: hooks log, count and time, and expect a trainer that exists and a real update.
 A vote cannot either, if there is only one replica. So the first update is watched. A hook that only reads is
 called once, as ever. If any changed the gradients or the state, the update is undone and made again with just
-those, and must give the same bits (P3).
+those, or failing that with all, and must give the same bits (P3).
 """
 
 from collections.abc import Callable, Iterator

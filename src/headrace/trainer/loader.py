@@ -78,8 +78,8 @@ class Loader:
             def take(until: Callable[[], bool] | None = None) -> bool:
                 if (batch := trainer._take(*self._limits, until)) is None:
                     return False
-                trainer._prefetched[batch] = threads.submit(transform, batch)
-                queue.append((batch, trainer._prefetched[batch]))
+                trainer._prefetched[batch] = future = threads.submit(transform, batch)
+                queue.append((batch, future))  # `close` may have emptied that table already
                 return True
 
             while queue or take():

@@ -11,8 +11,8 @@ import ctypes
 import threading
 import warnings
 import weakref
-from collections.abc import Callable
-from contextlib import nullcontext, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -209,6 +209,15 @@ class TorchReplica:
         if self._ahead:
             self._ahead.close()
 
+    @contextmanager
+    def sparing_graphs(self) -> Iterator[None]:
+        """Updates in here do not make a backward pass from before raise. Its gradient must not be used."""
+        with ExitStack() as stack:
+            for tensor in (*self._parameters, *self._model.buffers()):
+                if not tensor.is_inference():
+                    stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
+            yield
+
     def discard(self) -> None:
         self._stream.discard()
         self._clear_gradients()
@@ -245,7 +254,11 @@ class TorchReplica:
             return
         first = self.digest()
         self.load(before)
-        with hook_check.without_readers(self._optimizer, only_read):
+        # A hook that writes may need what one that only reads has just put by for it.
+        with suppress(Exception), hook_check.without_readers(self._optimizer, only_read):
+            apply()
+        if self.digest() != first and any(only_read.values()):
+            self.load(before)
             apply()
         if self.digest() != first:
             self.load(before)

@@ -6,10 +6,12 @@ half sent or a gradient half written. So handlers are held while the trainer wor
 or calls the user's code. A second Ctrl-C is never held, in case the work itself has hung.
 """
 
+import os
 import signal
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from types import FrameType
 from typing import Any
 
@@ -19,16 +21,61 @@ ENDING = [
 ]
 
 
+@dataclass(eq=False)
+class _Call:
+    at_work: bool = True
+
+
+class Calls:
+    """A trainer's calls that are under way, one inside another.
+
+    A handler that raises can strike just inside a `with` statement, whose generator is then ended late, as it
+    is collected. So each of these changes only its own call, which by then is nobody's concern.
+    """
+
+    def __init__(self) -> None:
+        self._stack: list[_Call] = []
+
+    @property
+    def at_work(self) -> bool:
+        """Whether the innermost is at a point where `close` must not cut in."""
+        return bool(self._stack) and self._stack[-1].at_work
+
+    @contextmanager
+    def working(self) -> Iterator[None]:
+        call = _Call()
+        try:
+            self._stack.append(call)
+            yield
+        finally:
+            if call in self._stack:
+                del self._stack[self._stack.index(call) :]
+
+    @contextmanager
+    def giving_way(self) -> Iterator[None]:
+        call = self._stack[-1] if self._stack else _Call()
+        was_at_work = call.at_work
+        try:
+            call.at_work = False
+            yield
+        finally:
+            call.at_work = was_at_work
+
+    def forget(self) -> None:
+        self._stack = []
+
+
 class _Hold:
     def __init__(self) -> None:
         self.handlers: dict[int, Callable[..., Any]] = {
             number: handler for number in ENDING if callable(handler := signal.getsignal(number))
         }
-        self.is_on = False
+        self.is_on, self._pid = False, os.getpid()
         self._pending: dict[int, FrameType | None] = {}
 
     def intercept(self, number: int, frame: FrameType | None) -> None:
-        if self.is_on and not (number == signal.SIGINT and number in self._pending):
+        is_on = self.is_on and os.getpid() == self._pid  # nothing would ever lift it in a forked child
+        if is_on and not (number == signal.SIGINT and number in self._pending):
             self._pending[number] = frame
         else:
             self._pending.pop(number, None)

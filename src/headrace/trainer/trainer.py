@@ -113,7 +113,6 @@ class Trainer:
     _closed = False  # `close` has been called, and may have left the rest to a call that was under way
     _has_left = False
     _failure: HeadraceError | None = None  # of leaving
-    _at_work = False  # a call is under way, at a point where `close` must not cut in
     _loop_thread: threading.Thread | None = None  # the one whose own code may be using the model
     _has_final_version = False
 
@@ -170,6 +169,7 @@ class Trainer:
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
         self._pid, self._in_use = os.getpid(), threading.RLock()
+        self._calls = signals.Calls()
         atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
         self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
@@ -263,6 +263,8 @@ class Trainer:
                 else:
                     self._receive(LOOK_UP_S)
             self._resume()
+        if self._failure:  # a step hook's `close` could not raise it, and the loop may end here
+            raise self._failure
         self._recorder.enter("between steps")
         return outcome
 
@@ -294,7 +296,7 @@ class Trainer:
         if not self._in_use.acquire(blocking=False):
             self._await_other_thread()
         try:
-            if not self._at_work:  # or this is a step hook, whose call leaves once the update is whole
+            if not self._calls.at_work:  # or this is a step hook, whose call leaves once the update is whole
                 with self._working():
                     self._leave()
         finally:
@@ -317,6 +319,7 @@ class Trainer:
             while not self._has_left and os.getpid() == self._pid:
                 with contextlib.suppress(SystemExit):  # a signal handler asks for what is being done already
                     self.close()
+                    self._calls.forget()  # if it has not left, an exception left a call without ending it
         except BaseException as error:
             log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
             ending.fail_at_exit()
@@ -327,7 +330,10 @@ class Trainer:
             return
         try:
             if self._driver.machine.is_leaving or not self._driver.dismissed:
-                self._await_commit()
+                # A signal handler may have called `close` in a pass, which goes on when that returns.
+                is_in_pass = bool(self._handed_out()) and not self._is_model_in_use()
+                with self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext():
+                    self._await_commit()
         except HeadraceError as error:
             self._failure = error
         finally:
@@ -351,7 +357,10 @@ class Trainer:
         driver.leave()
         try:
             while not (machine.may_leave or self._has_left or why):
-                driver.hands_off = self._is_model_in_use()
+                # A thread that holds no batch may never be back, and this may be the last replica.
+                driver.hands_off = self._is_model_in_use() and bool(
+                    self._outstanding or not wait.is_half_over
+                )
                 if self._connection:
                     self._receive_while_leaving()
                 elif not self._dial():
@@ -563,8 +572,7 @@ class Trainer:
 
         Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
         """
-        with signals.held():
-            was_at_work, self._at_work = self._at_work, True
+        with signals.held(), self._calls.working():
             try:
                 yield
             except BaseException:
@@ -574,18 +582,12 @@ class Trainer:
                     if self._scaling:
                         self._scaling.forget()
                 raise
-            finally:
-                self._at_work = was_at_work
 
     @contextlib.contextmanager
     def _giving_way(self) -> Iterator[None]:
         """Nothing is half done here, so signal handlers and the user's code may run, and may call `close`."""
-        was_at_work, self._at_work = self._at_work, False
-        try:
-            with signals.let_through():
-                yield
-        finally:
-            self._at_work = was_at_work
+        with self._calls.giving_way(), signals.let_through():
+            yield
 
     @outside_modes
     def _return_outstanding(self) -> None:
