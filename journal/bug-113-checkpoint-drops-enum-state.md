@@ -13,3 +13,5 @@ State that no `state_dict` shows, such as a list that a closure appends to, is f
 **Cost.** The format has a new tag. An older checkpoint of a state with an Enum lacks it, and is refused when it is loaded; others are read as before. A callable object whose attributes never change is now refused too.
 
 **Test.** The first four tests in `tests/trainer/test_whole_state.py`.
+
+**Tried by a second tester.** Checkpoints of 19 arrangements of PyTorch's schedulers, made before the fix, load with the same digests. One with an Enum was refused as "changed on being loaded", which blamed the script. It now says what it is, and what to do.

@@ -11,3 +11,6 @@
 **Cost.** With no stager on its node, `close` waits a minute and then raises.
 
 **Test.** `test_close_finds_a_stager_that_was_restarted` in `tests/system/test_leaving.py`.
+
+**Tried by a second tester.** A script that trained inside `with LocalRun(...)`, and left the block early or by an exception, waited a minute at exit for the stager that it had ended, and failed.
+Leaving an open run's block now first closes the trainers of that thread, which commits. So such a trainer cannot be carried into a second block: make a new one. Test: `test_leaving_a_local_run_...`.

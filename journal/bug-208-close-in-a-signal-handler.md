@@ -12,3 +12,11 @@ Putting the close off until the handler had returned would have been simpler, bu
 **Cost.** A handler runs up to 50 ms late, or after an update or a dial. Holding takes some tens of microseconds for each call, and for each write by a gradient's hook.
 
 **Test.** `test_a_signal_handler_may_close_in_the_middle_of_an_update` and `test_a_trainer_that_is_closed_in_a_step_...` in `tests/system/test_leaving.py`; `tests/trainer/test_signals.py`.
+
+**Tried by a second tester.** Four things broke, and are mended, with tests in `tests/system/test_leaving.py` and `tests/trainer/test_signals.py`.
+
+- One Ctrl-C in about 200, with a small model, struck just inside a `with` statement. Its generator was ended late, and marked the trainer as at work for good: `close` then returned without a commit, and the exit spun for ever. Each call now has its own mark (`signals.Calls`).
+  The "interrupted" case of `test_accidents.py` had come to strike only where the trainer gives way. It strikes anywhere again, which is how this showed, and "alarmed" is the case with held handlers.
+- A handler that closed between a forward and a backward pass applied waiting updates, and the backward pass then raised. Autograd's counts are now kept, so that the batch is missed as documented.
+- If a step hook's `close` failed and the loop ended at that step, nothing raised. Now the step does.
+- A child that was forked while handlers were held never ran them.

@@ -12,3 +12,6 @@ And a thread that closes while the loop's thread lives only reads the model: it 
 **Cost.** On a CPU, mapping and reading 100 MB takes 16 ms where reading it took 5. A copy would take 10 ms, but also the memory of one more model.
 
 **Test.** `test_another_thread_that_closes_leaves_the_model_to_the_loop` and `test_a_write_to_the_gradient_during_an_update_...` in `tests/system/test_leaving.py`.
+
+**Tried by a second tester.** A loop that had run in a thread pool kept its claim on the model, since the idle thread lived. If the other trainers had died ahead of it, `close` could not catch up, and failed after five minutes with all since the last commit lost.
+Now, if the loop holds no batch and half of the time limit has passed, the closing thread applies the updates. Test: `test_an_idle_thread_that_ran_the_loop_...`.

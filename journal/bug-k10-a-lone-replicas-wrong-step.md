@@ -19,3 +19,5 @@ If it does not, the trainer raises with the version before in its model, so noth
 **Cost.** With step hooks, the first update needs one more copy of the state, and a hook that writes is called twice for it.
 
 **Test.** The last two tests in `tests/trainer/test_whole_state.py`.
+
+**Tried by a second tester.** A sound pair of hooks failed, if one only put something by and the other used it up: the second ran alone the second time. If the writers alone do not give the same bits, the update is now made once more with all hooks.

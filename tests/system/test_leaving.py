@@ -252,3 +252,10 @@ def test_a_step_raises_if_the_close_that_its_hook_asked_for_fails(tmp_path):
                 train(model, trainer, 1)
         finally:
             os.kill(keeper, signal.SIGCONT)
+
+
+def test_leaving_a_local_run_commits_what_this_threads_trainer_holds(tmp_path):
+    with launch(tmp_path) as run:
+        model, _, trainer = Site(run).join()
+        train(model, trainer, 3)
+    assert trainer.committed == headrace.status(tmp_path)["committed"] == 3

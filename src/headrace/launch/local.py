@@ -58,6 +58,7 @@ class LocalRun:
 
     Entering starts everything, whatever dies is started again, and leaving ends every process. The processes
     are named `keeper-N`, `feeder-N`, `stager-N`, `rank-N` and `trainer-N`, and each logs to `logs/NAME.log`.
+    If the run is still open, leaving first closes any `Trainer` whose loop ran on the same thread.
 
     Args:
         run_dir: The run's directory, which is made if need be. If it has a run already, that goes on.
@@ -170,7 +171,9 @@ class LocalRun:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._exits.close()
+        with self._exits:
+            if not self._keeper_finished():  # afterwards nothing could commit what such a trainer holds
+                client.close_own_trainers(self.opened)
 
     def pid(self, name: str) -> int | None:
         """That process's id; `None` while it is down."""

@@ -32,6 +32,13 @@ def close_before_stop(run: Run, close: Callable[[], None]) -> None:
     _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.secret
 
 
+def close_own_trainers(run: Run) -> None:
+    """Those of this run whose loop is on the calling thread."""
+    for loop, owner in list(_loops.items()):
+        if owner == (threading.get_ident(), run.secret) and (close := loop()):
+            close()
+
+
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
     """How a run is doing, from its leader or else from the disk. docs/reference/status.md lists the keys.
 
@@ -80,9 +87,8 @@ def stop(
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
-    for loop, owner in list(_loops.items()) if wait else ():
-        if owner == (threading.get_ident(), run.secret) and (close := loop()):
-            close()
+    if wait:
+        close_own_trainers(run)
     ask_launchers_to_stop(run)
     heard: CommitPointer | None = None
     told_in_term: int | None = None
