@@ -25,6 +25,7 @@ from headrace.core.records import (
     FileRef,
     Phase,
     Segment,
+    Stalled,
     Started,
     previous_in_start,
     previous_segment,
@@ -33,6 +34,7 @@ from headrace.core.run import Run, check_settled
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
+from headrace.ring.overruns import read_overruns
 from headrace.storage.identity import check_directories
 from headrace.transport.blocking import Connection
 
@@ -196,6 +198,9 @@ class Source:
                 f"The commit pointer and the segments in {self._run.directory} name different checkpoints: "
                 "start the keepers, and read the ledger from them."
             )
+
+    def overruns(self) -> list[Stalled]:
+        return read_overruns(self._run.directory)
 
     def traces(self) -> set[int]:
         return traced_feeders(self._run.directory)
