@@ -8,6 +8,8 @@ import sys
 
 import pytest
 
+from headrace.core.errors import HeadraceError
+from headrace.core.privacy import make_private
 from headrace.launch.rundir import free_keepers
 from tests.cli.programs import simulation, training
 
@@ -69,3 +71,20 @@ def test_a_directory_that_others_may_have_written_in_is_refused(tmp_path, verb, 
     os.chown(tmp_path, os.geteuid(), os.getegid())
     assert done.returncode == 2 and fix in done.stderr
     assert not (tmp_path / "keeper-0").exists()
+
+
+def test_others_may_not_write_in_the_parents_that_are_made_for_a_run(tmp_path):
+    assert command("init", tmp_path / "runs/today/mine").returncode == 0
+    assert [mode(tmp_path / name) for name in ("runs", "runs/today")] == [0o755, 0o755]
+
+
+def test_a_file_that_arrives_just_as_the_directory_is_closed_is_noticed(tmp_path, monkeypatch):
+    def late_chmod(path, bits):
+        (path / "keeper-0").mkdir(exist_ok=True)
+        os.chmod(path, bits)
+
+    tmp_path.chmod(0o777)
+    monkeypatch.setattr(type(tmp_path), "chmod", late_chmod)
+    for _ in range(2):
+        with pytest.raises(HeadraceError, match="Other users may write"):
+            make_private(tmp_path)

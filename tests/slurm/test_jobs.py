@@ -417,3 +417,36 @@ def test_a_trainer_that_fails_after_its_loop_fails_the_job(site, tmp_path):
     state, said = user.await_end(user.submit(1, *programs))
     assert state == "FAILED" and "ZeroDivisionError" in said
     assert user.status()["verdict"]["code"] == "trainer_failed"
+
+
+def test_training_on_outlasts_an_idle_node_and_is_joined_by_a_second_job(site, tmp_path):
+    user = User(site, tmp_path, nodes=3)
+    user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
+    slow = training(step="trainer.step(loss), time.sleep(0.05)")
+    programs = "--simulation", shlex.join(simulation()), "--training", shlex.join(slow), "--drain-s=0"
+    job = user.submit(2, *programs)
+    until(lambda: user.status().get("training_on"))
+    user.fail("node2")
+    until(lambda: "Slurm has given up on node2" in user.output(job))
+    extra = user.submit(1, *programs, "--join")
+    until(lambda: user.status().get("trainers") == 2 or "no spare" in user.output(job), "for the second job")
+    assert user.status().get("training_on") and "no spare" not in user.output(job)
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    assert user.await_end(job)[0] == user.await_end(extra)[0] == "COMPLETED"
+
+
+def test_a_member_that_was_given_up_fails_a_job_that_is_requeued_while_it_trains_on(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# ranks_per_member = 0", "ranks_per_member = 1")
+    user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    rank = ["sh", "-c", f"[ $HEADRACE_MEMBER != 0 ] || exit 3; exec {shlex.join(simulation())}"]
+    slow = training(step="trainer.step(loss), time.sleep(0.05)")
+    programs = "--simulation", shlex.join(rank), "--training", shlex.join(slow)
+    job = user.submit(1, *programs, "--members=2", "--restarts=0")
+    until(lambda: (seen := user.status()).get("training_on") and seen["committed"] > 0)
+    site.run("scontrol", "requeue", job)
+    until(lambda: "After 1 requeue(s)" in user.output(job) and user.status()["live"])
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    state, said = user.await_end(job)
+    assert state == "FAILED" and "member-0 exited with 3" in said, said

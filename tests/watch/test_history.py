@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 from collections import defaultdict
+from contextlib import closing
 from types import SimpleNamespace
 from urllib.error import HTTPError
 from urllib.parse import urlsplit
@@ -19,6 +20,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 import headrace
+from headrace.watch.scalars import Scalars
 from tests.system.rig import HEADRACE, PATIENCE_S
 from tests.watch.rig import command, dashboard, finish, launch, see
 
@@ -184,3 +186,27 @@ def test_the_dashboard_answers_only_on_loopback_and_only_to_the_token(tmp_path):
         assert metrics(scrape(url))["headrace_verdict", "not_started"] == 1
         taken = command("dashboard", tmp_path, f"--port={urlsplit(url).port}")
         assert taken.returncode == 2 and "--port" in taken.stderr
+
+
+def test_tensorboard_gets_the_figures_that_change_with_no_new_version(tmp_path):
+    seen = {
+        "live": True,
+        "version": 7,
+        "committed": 0,
+        "samples": {"in_flight": 5, "used": 9, "dropped": {}},
+        "curves": {"training": [], "held_out": [], "metrics": {}},
+        "blocks": {"points": []},
+        "map": {"steps": [], "shares": []},
+        "trainer_states": {},
+        "rates": {},
+    }
+    closed = seen | {"committed": 7, "samples": {"in_flight": 0, "used": 9, "dropped": {"run_ended": 5}}}
+    with closing(Scalars(tmp_path)) as writer:
+        for overview in (seen, seen, closed):
+            writer.add_overview(overview)
+    assert scalars(tmp_path) == {
+        "samples/in_flight": [(7, 5), (7, 0)],
+        "samples/used": [(7, 9)],
+        "dropped/run_ended": [(7, 5)],
+        "versions/committed": [(7, 0), (7, 7)],
+    }

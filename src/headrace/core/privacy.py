@@ -32,14 +32,17 @@ def make_private(directory: Path) -> None:
     changed the batch script. Only the user can tell.
     """
     try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for parent in reversed(directory.parents):
+            if not parent.exists():  # whoever may write there could put another directory in this one's place
+                parent.mkdir(mode=0o755, exist_ok=True)
+        directory.mkdir(mode=0o700, exist_ok=True)
         facts, quoted = directory.stat(), shlex.quote(str(directory))
         if facts.st_uid != os.geteuid():
             raise HeadraceError(
                 f"{directory} belongs to another user, who could read the model: choose another path or, "
                 f"if you trust what it holds, run `chown -R {os.geteuid()} {quoted}`."
             )
-        if facts.st_mode & WRITABLE_BY_OTHERS and any(directory.iterdir()):
+        if facts.st_mode & WRITABLE_BY_OTHERS and not _close_if_empty(directory, stat.S_IMODE(facts.st_mode)):
             raise HeadraceError(
                 f"Other users may write in {directory}, and so could read the model: choose another path or, "
                 f"if you trust what it holds, run `chmod 700 {quoted}`."
@@ -48,3 +51,12 @@ def make_private(directory: Path) -> None:
             directory.chmod(stat.S_IMODE(facts.st_mode) & ~OPEN_TO_OTHERS)
     except OSError as error:
         raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): choose another path.") from None
+
+
+def _close_if_empty(directory: Path, mode: int) -> bool:
+    if any(directory.iterdir()):
+        return False
+    directory.chmod(mode & ~OPEN_TO_OTHERS)
+    if is_taken := any(directory.iterdir()):  # somebody was quicker, so it must be refused next time too
+        directory.chmod(mode)
+    return not is_taken

@@ -125,6 +125,7 @@ class LocalRun:
         self._recording = threading.Lock()  # both the user's thread and the follower note exits
         self._only_closes = False  # it is the first part of another launch: see _finish_earlier_close
         self._gave_up, self._has_given_up = "", threading.Event()  # why; and whether it has done closing
+        self._interrupted = ""
 
     def __enter__(self) -> Self:
         if not self._only_closes:
@@ -169,7 +170,10 @@ class LocalRun:
             self._exits = exits.pop_all()
         return self
 
-    def __exit__(self, *exception: object) -> None:
+    def __exit__(self, kind: object = None, error: object = None, traceback: object = None) -> None:
+        programs = self._all("rank") + self._all("trainer")
+        if isinstance(error, KeyboardInterrupt | SystemExit) and any(map(self._supervisor.pid, programs)):
+            self._interrupted = "it was interrupted before it had seen its programs exit"
         self._exits.close()
 
     def pid(self, name: str) -> int | None:
@@ -429,14 +433,14 @@ class LocalRun:
         simulation, training = (
             next(filter(None, map(Child.failure, self._all(role))), "") for role in ("rank", "trainer")
         )
-        self._launch.note(simulation if self._ranks else None, training)
+        members = self._queue.exited_well if self._queue is not None else ()
+        self._launch.note(simulation if self._ranks else None, training, members)
 
     def _finish(self) -> None:
         with self._recording:
             self._note_exits()
-            members = self._queue.exited_well if self._queue is not None else ()
             gaps = next((how for name, how in self.failures().items() if name.startswith("keeper")), "")
-            self._launch.finish(self._gave_up or gaps, members=members)
+            self._launch.finish(self._gave_up or gaps or self._interrupted)
 
     def _give_up(self, why: str) -> None:
         culprits = [child for child in self._supervisor.failing() if child.name.partition("-")[0] in why]

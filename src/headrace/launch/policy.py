@@ -21,7 +21,7 @@ from headrace.core.records import FileRef, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
 from headrace.ledger.close_detector import last_close, latest_pointer
-from headrace.ledger.exits import Exits, ExitsWriter
+from headrace.ledger.exits import Exits, ExitsWriter, last_launch
 from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
@@ -66,9 +66,20 @@ class Launch:
         self.run, pointer = run, latest_pointer(run)
         self.earlier_close = last_close(run)
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
-        self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
         self._has_trained, self._told_of = False, ""
-        self.record = ExitsWriter(run, Exits(job=job, earlier_close=self.earlier_close))
+        after_segment = pointer.segment.number if pointer and pointer.segment else 0
+        exits = Exits(job=job, earlier_close=self.earlier_close, after_segment=after_segment)
+        is_closing = pointer is not None and pointer.phase in (Phase.DRAINING, Phase.CLOSING)
+        if is_closing and (earlier := last_launch(run)) and not earlier.close:
+            # This one only sees another's close through, so it answers for that one's simulation.
+            exits = Exits(
+                job=job,
+                simulation=earlier.simulation,
+                resumed_at=earlier.resumed_at,
+                after_segment=earlier.after_segment,
+                members=earlier.members,
+            )
+        self.record = ExitsWriter(run, exits)
         if pointer and pointer.phase is Phase.RUNNING:  # a crash leaves no mark in the ledger to count from
             offered = 0
             with contextlib.suppress(HeadraceError, OSError):
@@ -108,17 +119,25 @@ class Launch:
                 give_up_at = time.monotonic() + GIVE_UP_S
             time.sleep(0.1)
 
-    def note(self, simulation: str | None, training: str) -> None:
-        """The failures so far. `simulation` is None if this launch has started none."""
-        close = last_close(self.run) if self.phase is Phase.CLOSED else None
-        self.record.note(close=close, simulation=simulation, training=training)
+    def note(self, simulation: str | None, training: str, members: Collection[int]) -> None:
+        """The failures so far, and the members that exited with 0.
 
-    def finish(self, gave_up: str = "", paused: bool = False, members: Collection[int] = ()) -> None:
-        """Every exit has been noted. `members` are those of an ensemble that exited with 0."""
+        `simulation` is None if this launch has started none.
+        """
+        phase, news = self.phase, dict[str, object]()
+        if simulation is not None:
+            news["simulation"] = simulation
+            if phase is not Phase.RUNNING:  # or each member's end would rewrite the list
+                news["members"] = tuple(sorted(members))
+        close = last_close(self.run) if phase is Phase.CLOSED else None
+        self.record.note(close=close, training=training, **news)
+
+    def finish(self, gave_up: str = "", paused: bool = False) -> None:
+        """Every exit has been noted."""
         if (exits := self.record.exits).final or self._withdraws():
             return
         if exits.close and exits.simulation == "" and not paused:
-            self.record.note(simulation=self._failure_in_ledger(members))
+            self.record.note(simulation=self._failure_in_ledger(exits))
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
 
     def leave(self) -> None:
@@ -133,7 +152,7 @@ class Launch:
             self.record.withdraw()
         return unopened
 
-    def _failure_in_ledger(self, members: Collection[int]) -> str:
+    def _failure_in_ledger(self, exits: Exits) -> str:
         """A rank can abort its Producer and yet exit with 0, as under the ADIOS2 plugin.
 
         A member has also failed if a rank left its Producer open. The ledger is read only if one of
@@ -147,9 +166,9 @@ class Launch:
         except HeadraceError as error:
             return f"a rank ended without closing its Producer, and the ledger cannot say how ({error})"
         settings = self.run.config.simulation
-        for rank, life in sorted(lives_since(summary, lambda rank: self._after_segment).items()):
+        for rank, life in sorted(lives_since(summary, lambda rank: exits.after_segment).items()):
             member = settings.member_of(rank) if settings.ranks_per_member else None
-            if life.closed == "aborted" or (life.closed == "died" and member in members):
+            if life.closed == "aborted" or (life.closed == "died" and member in exits.members):
                 who = f"rank {rank}" if member is None else f"rank {rank}, of member {member},"
                 return f"{who} {'aborted' if life.closed == 'aborted' else 'did not close'} its Producer"
         return ""

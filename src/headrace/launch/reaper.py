@@ -6,15 +6,14 @@ stopped from outside might never end. The commit pointer of a closed run tells t
 comes here at once, so none may read the ledger.
 """
 
-import contextlib
 import logging
-import os
 import time
 from pathlib import Path
 
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.run import Run
+from headrace.launch.process_tree import trees_of
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
 from headrace.ledger.source import Source, await_keepers
@@ -65,6 +64,10 @@ def _did_its_part(child: Child, attendance: FinalAttendance | None, settings: Si
     if "HEADRACE_RANKS" in child.env:
         unfinished = attendance.unfinished_ranks(settings.ranks)
         first = int(child.env.get(MEMBER_VARIABLE, 0)) * settings.ranks_per_member
+        if "HEADRACE_RANK" in child.env and settings.ranks_per_member and MEMBER_VARIABLE not in child.env:
+            # It may be a driver that goes from member to member, so its place in each of them counts.
+            rank, ranks = int(child.env["HEADRACE_RANK"]), int(child.env["HEADRACE_RANKS"])
+            return not any(other % ranks == rank for other in unfinished)
         if "HEADRACE_RANK" in child.env:
             return first + int(child.env["HEADRACE_RANK"]) not in unfinished
         if MEMBER_VARIABLE in child.env:  # it started all of that member's ranks
@@ -75,13 +78,5 @@ def _did_its_part(child: Child, attendance: FinalAttendance | None, settings: Si
     return any(attendance.trained_at.get(name, 0.0) > started for name in names)
 
 
-def _cpu_s(group: int | None) -> float:
-    """The CPU time of a process group and its children, since mpirun gives each rank a group of its own."""
-    stats = {}
-    for stat in Path("/proc").glob("[0-9]*/stat"):
-        with contextlib.suppress(OSError):
-            if fields := stat.read_text(errors="replace").rpartition(")")[2].split():
-                stats[stat.parent.name] = fields
-    members = {pid for pid, fields in stats.items() if int(fields[2]) == group}
-    ticks = sum(sum(map(int, fields[11:15])) for pid, fields in stats.items() if {pid, fields[1]} & members)
-    return ticks / os.sysconf("SC_CLK_TCK")
+def _cpu_s(leader: int | None) -> float:
+    return sum(process.cpu_s for process in trees_of([leader]))

@@ -23,7 +23,7 @@ from typing import NamedTuple
 
 from headrace.core.errors import INCOMPLETE
 from headrace.core.records import Phase
-from headrace.launch import parent_death
+from headrace.launch import parent_death, process_tree
 
 log = logging.getLogger(__name__)
 
@@ -154,7 +154,9 @@ class Supervisor:
     def end(self, child: Child) -> None:
         with self._changed:
             child.restart, child.ended = False, self.pid(child) is not None
+            tree = process_tree.trees_of([self.pid(child)])
             _signal(child, signal.SIGKILL)
+            process_tree.kill(tree)
 
     def close(self) -> None:
         with self._changed:
@@ -209,6 +211,9 @@ class Supervisor:
             child.code = CANNOT_START if child.done else child.code
         else:
             child.start_error = ""
+            # A rank's new start takes the failed one's place, even if a stop ends it.
+            if child.failed_with and child.name.startswith("rank") and self._phase() is Phase.RUNNING:
+                child.failed_with = 0
 
     def _start(self, child: Child) -> None:
         argv = child.later_argv() if child.starts and child.later_argv else child.argv
@@ -260,6 +265,7 @@ class Supervisor:
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]
+        trees = process_tree.trees_of({child.process.pid for child in alive if child.process})
         for child in alive:
             _signal(child, signal.SIGTERM)
             _signal(child, signal.SIGCONT)
@@ -268,6 +274,7 @@ class Supervisor:
             time.sleep(0.01)
         for child in alive:
             self._reap(child)
+        process_tree.kill(trees)
         self._guard.kill()
         self._guard.communicate()
 

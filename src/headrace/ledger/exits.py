@@ -41,6 +41,8 @@ class Exits(msgspec.Struct, frozen=True):
     job: str = ""  # Slurm's id
     earlier_close: FileRef | None = None  # what this launch undoes
     resumed_at: tuple[int, int] | None = None  # after a crash: the latest version, and the samples offered
+    after_segment: int = 0  # the last one before the simulation began
+    members: tuple[int, ...] = ()  # those of an ensemble that exited with 0, once the stream has ended
 
 
 class ExitsWriter:

@@ -45,6 +45,7 @@ class Scalars:
             raise HeadraceError(f"Cannot write in {directory} ({error.strerror}): pass --logdir.") from None
         self._event, self._summary = event_pb2.Event, summary_pb2.Summary
         self._written: dict[str, int] = {}  # each tag's last step
+        self._figures: dict[str, float] = {}  # as last written
 
     def add_ledger(self, ledger: Ledger) -> None:
         """Every version's loss, where an overview has only means of many."""
@@ -76,7 +77,11 @@ class Scalars:
         figures |= {f"trainers/{state}": count for state, count in seen["trainer_states"].items()}
         figures |= {f"rates/{name}": rate for name, rate in seen["rates"].items()}
         for tag, value in (figures | {"versions/committed": seen["committed"]}).items():
-            self._add(tag, seen["version"], value)
+            # These change with no new version too: while no trainer runs, and at the close.
+            step = max(seen["version"], self._written.get(tag, -1))
+            if step != self._written.get(tag) or value != self._figures[tag]:
+                self._figures[tag] = value
+                self._write(tag, step, value)
         self._writer.flush()
 
     def close(self) -> None:
@@ -84,6 +89,9 @@ class Scalars:
 
     def _add(self, tag: str, step: int, value: float, at: float | None = None) -> None:
         if step > self._written.get(tag, -1):
-            self._written[tag] = step
-            summary = self._summary(value=[self._summary.Value(tag=tag, simple_value=value)])
-            self._writer.add_event(self._event(wall_time=at or time.time(), step=step, summary=summary))
+            self._write(tag, step, value, at)
+
+    def _write(self, tag: str, step: int, value: float, at: float | None = None) -> None:
+        self._written[tag] = step
+        summary = self._summary(value=[self._summary.Value(tag=tag, simple_value=value)])
+        self._writer.add_event(self._event(wall_time=at or time.time(), step=step, summary=summary))

@@ -152,13 +152,13 @@ class NodeRoles(Struct, frozen=True):
         free = [node for node in self.simulation(living) if busy.get(node, 0) + on_each <= ranks_per_node]
         return free[:nodes] if len(free) >= nodes else []
 
-    def shortage(self, living: Collection[str]) -> str:
+    def shortage(self, living: Collection[str], is_simulating: bool = True) -> str:
         """Why the job cannot go on with only these nodes, if it cannot."""
         if 2 * sum(node in living for node in self.keepers) <= len(self.keepers):
             return "Most keepers' nodes have failed."
         if not any(node in living for node in self.trainers):
             return "Every trainer node has failed."
-        if len(self.simulation(living)) < self.simulating:
+        if is_simulating and len(self.simulation(living)) < self.simulating:
             return "A simulation node has failed, and no spare is left."
         return ""
 

@@ -207,7 +207,6 @@ class SlurmJob:
         """Starts everything but the simulation. `warnings` grows when the time limit is near."""
         self._options, self._allocation, self._supervisor = options, allocation, supervisor
         self._launch, self._warnings = launch, warnings
-        inherits_close = phase_on_disk(run) in (Phase.DRAINING, Phase.CLOSING)
         self._placement = placement = place(
             allocation.nodes, _count_keepers(run, allocation), options.trainer_nodes, options.spare_nodes
         )
@@ -231,8 +230,6 @@ class SlurmJob:
         self._ask_slurm_at = 0.0
         self._pause_mark = run.directory / PAUSE_FILE
         self._exits: dict[int | None, str] = {}  # by member: how its latest start failed, or nothing
-        if inherits_close and (earlier := launch.record.before) and earlier.simulation is not None:
-            self._exits[None] = earlier.simulation
         self._dead_end = ""
         self._opened = self._finished = False  # the run has been seen running; the simulation has finished
 
@@ -278,12 +275,12 @@ class SlurmJob:
     def finish(self, gave_up: str = "") -> None:
         """Record what this job saw, for the verdict."""
         self._note_exits(self._nodes.failure("trainer"))
-        members = self._queue.exited_well if self._queue is not None else ()
         paused = not gave_up and not self.is_over
-        self._launch.finish(gave_up or ("" if paused else self._nodes.failure("keeper")), paused, members)
+        self._launch.finish(gave_up or ("" if paused else self._nodes.failure("keeper")), paused)
 
     def _note_exits(self, training: str = "") -> None:
-        self._launch.note(next(filter(None, self._exits.values()), "") if self._exits else None, training)
+        simulation = next(filter(None, self._exits.values()), "") if self._exits else None
+        self._launch.note(simulation, training, self._queue.exited_well if self._queue is not None else ())
 
     @property
     def _is_stopped(self) -> bool:
@@ -470,7 +467,8 @@ class SlurmJob:
         if failed := [node for node in before if node not in living]:
             log.warning("Slurm has given up on %s", ", ".join(failed))
         end_steps([simulation for simulation in self._simulations if not living.issuperset(simulation.nodes)])
-        if shortage := self._placement.shortage(living):
+        has_ended = self._finished or phase_on_disk(self._run) in (Phase.DRAINING, Phase.CLOSING)
+        if shortage := self._placement.shortage(living, is_simulating=not has_ended):
             raise Interrupted(shortage)
 
     def _report(self) -> None:
@@ -491,7 +489,7 @@ def join_job(directory: Path, training: list[str], trainers_per_node: int) -> No
         while not nodes or nodes.code is None:
             time.sleep(TICK_S)
             run = Run.open(directory)
-            if live_status(run).get("phase") == "running":
+            if live_status(run).get("phase") in ("running", "draining"):  # training on is part of the drain
                 heard_at = time.monotonic()
                 if not nodes or nodes.spec.keepers != run.config.run.keepers:
                     if nodes:  # the keepers have moved: their job crashed, and was requeued

@@ -1,0 +1,126 @@
+"""Whom a launcher waits for after the close, whom it ends, and which exits make its verdict."""
+
+import os
+import shlex
+import signal
+import sys
+
+import psutil
+import pytest
+
+import headrace
+from headrace.core.errors import INCOMPLETE
+from tests.cli.programs import SAMPLES, simulation, training
+from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
+from tests.system.rig import PATIENCE_S, until
+
+DRIVER = """
+import itertools, time, headrace, numpy as np
+for member in range(3):
+    with headrace.Producer(member=member) as out:
+        for step in itertools.count() if member else [0]:
+            out.put(step, x=np.ones((8, 2), "f4"))
+            began = time.monotonic()
+            while time.monotonic() < began + 0.1: pass
+"""
+
+
+def under_timeout(command, then=":"):
+    """`timeout` takes the command out of the script's process group."""
+    return ["sh", "-c", f"timeout 300 {shlex.join(command)}; {then}"]
+
+
+def outcome(run):
+    seen = headrace.overview(run.directory)
+    return seen["succeeded"], seen["verdict"]["code"]
+
+
+def is_gone(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_a_busy_trainer_in_a_group_of_its_own_is_waited_for(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
+    monkeypatch.setattr("headrace.launch.reaper.IDLE_S", 2.0)
+    busy = after_loop(training(), "began = time.monotonic()\nwhile time.monotonic() < began + 8: pass")
+    train = under_timeout(busy, then=f"touch {tmp_path}/kept")
+    with headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=train) as run:
+        run.wait(PATIENCE_S)
+    assert (tmp_path / "kept").exists()
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_program_in_a_group_of_its_own_is_not_left_behind(tmp_path, is_stopped):
+    with headrace.LocalRun(tmp_path, simulation=under_timeout(ENDLESS), stagers=0) as run:
+        until(lambda: run.status().get("ranks"))
+        _, python = psutil.Process(run.pid("rank-0")).children(recursive=True)
+        if is_stopped:
+            headrace.stop(tmp_path, 0)
+            run.wait(PATIENCE_S)
+    until(lambda: is_gone(python))
+
+
+def test_a_stop_ends_a_driver_that_has_finished_only_its_first_member(tmp_path):
+    programs = {"simulation": [sys.executable, "-c", DRIVER], "training": training(batch=8)}
+    settings = {"simulation": {"ranks": 3, "ranks_per_member": 1}}
+    with headrace.LocalRun(tmp_path, **programs, settings=settings) as run:
+        until(lambda: run.status().get("version", 0) > 2)
+        headrace.stop(tmp_path)
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
+
+
+def test_a_rank_that_was_restarted_does_not_fail_a_run_that_is_stopped(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=ENDLESS, training=training(), restart_ranks=True) as run:
+        until(lambda: run.status().get("version", 0) > 0)
+        os.kill(run.pid("rank-0"), signal.SIGKILL)
+        until(lambda: run.status().get("samples", {}).get("offered") == 2 * SAMPLES)
+        headrace.stop(tmp_path)
+        run.wait(PATIENCE_S)
+        assert not run.failures()
+    assert outcome(run)[0] is True
+
+
+def test_a_launcher_that_is_interrupted_before_its_trainer_has_saved_has_failed(tmp_path):
+    train = after_loop(training(), awaiting(tmp_path / "never"))
+    run = headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=train)
+    with pytest.raises(KeyboardInterrupt), run:
+        until(lambda: run.closed)
+        raise KeyboardInterrupt
+    assert outcome(run) == (False, "launch_failed")
+
+
+def test_a_keeper_whose_copy_is_not_whole_fails_the_launch_and_is_not_started_again(tmp_path):
+    def with_gaps(name, argv):
+        script = f"echo >> {tmp_path}/starts; {shlex.join(argv)} && exit {INCOMPLETE}"
+        return ["sh", "-c", script] if name == "keeper-0" else argv
+
+    programs = {"simulation": simulation(), "training": training()}
+    with headrace.LocalRun(tmp_path / "run", **programs, wrap=with_gaps) as run:
+        run.wait(PATIENCE_S)
+        assert run.failures() == {"keeper-0": f"keeper-0 exited with {INCOMPLETE}"}
+    assert outcome(run) == (False, "launch_failed") and (tmp_path / "starts").read_text() == "\n"
+
+
+@pytest.mark.parametrize(
+    "failing",
+    [
+        ["sh", "-c", "exit 3"],
+        simulation(close="out.__exit__(ValueError, ValueError(), None)"),
+    ],
+    ids=["exits with 3", "aborts and exits with 0"],
+)
+def test_a_launch_that_sees_a_close_through_answers_for_the_members_before_it(tmp_path, failing):
+    simulate = shell(f"[ $HEADRACE_MEMBER != 0 ] || exec {shlex.join(failing)}", simulation())
+    settings = {"training": {"checkpoint_every_s": 0.5, "train_on_s": 300}}
+    programs = {"simulation": simulate, "training": training(step="trainer.step(loss), time.sleep(0.05)")}
+    with headrace.LocalRun(tmp_path, **programs, members=2, settings=settings) as run:
+        until(lambda: (seen := run.status()).get("training_on") and seen["committed"] > 0)
+    with headrace.LocalRun(tmp_path, feeders=0, stagers=0) as run:
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+    assert outcome(run) == (False, "simulation_failed")
+    assert "member" in run.exits.simulation
