@@ -13,3 +13,6 @@ A Slurm job cuts the wait for its last commit short only at its own time limit.
 **Cost.** A run that can train no more keeps its nodes until the simulation ends, or `headrace stop`; it says so. A launch that has never trained, and a mistake that all copies of a program show in their first minute, still end the simulation at once.
 
 **Test.** `test_a_trainer_that_keeps_failing_ends_neither_the_simulation_nor_the_other_trainer` and `test_with_no_trainer_left_the_simulation_finishes_before_the_launcher_gives_up` in `tests/cli/test_failures.py`.
+
+**Tried by a second tester.** Since a role that keeps failing no longer ends the launch, two new cases showed. With the only trainer's stager failing and another stager well, the run drained for ever: the launcher now stops it.
+With one feeder of two failing throughout, its ranks were never heard and the launch succeeded: it now fails. Both tests are in `tests/cli/test_last_exits.py`.

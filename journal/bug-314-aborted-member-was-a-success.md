@@ -12,3 +12,5 @@
 **Cost.** The closed commit pointer's attendance gains a last field, which says whether any rank failed. Only then does the launcher read the ledger's summary.
 
 **Test.** `test_a_member_that_aborts_and_exits_with_0_has_failed_and_is_run_again` in `tests/cli/test_failures.py`.
+
+**Tried by a second tester.** A launch that only saw another's close through missed that one's aborted member. See [bug 323](bug-323-requeue-forgot-a-failed-member.md).

@@ -12,3 +12,6 @@ A launcher that was killed between the close and the last exit is a failure. Bot
 **Cost.** `succeeded` comes later than the close, by as long as the user's programs work on. `exits.json` gains fields; an older one is read. A machine that does not share the run's directory still goes by the ledger alone.
 
 **Test.** `test_a_named_trainer_is_waited_for_and_an_open_watcher_waits_for_its_exit` in `tests/cli/test_failures.py`.
+
+**Tried by a second tester.** Ctrl-C after the close killed a trainer that was saving its results, and every view then said that the run had succeeded. That is now a failure, as a killed launcher is.
+`tests/cli/test_last_exits.py` shows it, and also the verdict after a keeper's exit with 3.

@@ -12,3 +12,6 @@ is refused with the command that mends it. Exports have mode 600 wherever they g
 **Cost.** Colleagues cannot read a run's logs. `headrace init .` makes the project's own directory private.
 
 **Test.** `tests/hostile/test_private_files.py`. `tests/hostile/test_other_user.py` used to require that logs and `run.toml` be readable, and now that nothing is.
+
+**Tried by a second tester.** The parents that were made for a run had the umask's mode, so others could rename its directory; they now have 755 at most. And a file could arrive in an empty, open directory between the look and
+the `chmod`; it now looks again. Both tests are in `tests/hostile/test_private_files.py`.

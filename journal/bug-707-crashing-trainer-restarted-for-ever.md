@@ -11,3 +11,6 @@
 **Cost.** A trainer that is killed four times in a row during the drain, each within a minute of its start, is given up. The sample that kills it is still served again, and costs the launch its training since the last commit.
 
 **Test.** `test_a_trainer_that_always_dies_is_given_up` in `tests/cli/test_failures.py`.
+
+**Tried by a second tester.** A trainer that took over a minute to reach each crash was never given up, and the run still drained for ever. Once every trainer has been restarted four times in the drain, `headrace run` now stops the run
+when no version has come for 30 s, as a Slurm job does. The test is `test_a_drain_that_no_trainer_will_see_to_is_ended` in `tests/cli/test_last_exits.py`.

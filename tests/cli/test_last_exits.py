@@ -124,3 +124,27 @@ def test_a_launch_that_sees_a_close_through_answers_for_the_members_before_it(tm
         run.wait(PATIENCE_S)
     assert outcome(run) == (False, "simulation_failed")
     assert "member" in run.exits.simulation
+
+
+def broken(victim):
+    return lambda name, argv: ["false"] if name == victim else argv
+
+
+def test_a_feeder_that_never_served_its_ranks_fails_the_launch(tmp_path):
+    rank = shell("[ $HEADRACE_RANK = 1 ] || exit 0", simulation())
+    programs = {"simulation": rank, "training": training()}
+    with headrace.LocalRun(tmp_path, **programs, ranks=2, feeders=2, wrap=broken("feeder-0")) as run:
+        run.wait(PATIENCE_S)
+    assert outcome(run) == (False, "launch_failed") and "feeder-0" in run.exits.gave_up
+
+
+@pytest.mark.parametrize("trouble", ["no stager", "dies late"])
+def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, trouble):
+    monkeypatch.setattr("headrace.launch.local.STOP_PATIENCE_S", 1.0)
+    monkeypatch.setattr("headrace.launch.supervisor.SETTLED_S", 0.0)  # as if each start lasted for minutes
+    options = {"training": ["false"]}
+    if trouble == "no stager":
+        options = {"training": ["sleep", "300"], "stagers": 2, "wrap": broken("stager-0")}
+    with headrace.LocalRun(tmp_path, simulation=simulation(), **options) as run:
+        run.wait(PATIENCE_S)
+    assert outcome(run)[0] is False

@@ -450,3 +450,21 @@ def test_a_member_that_was_given_up_fails_a_job_that_is_requeued_while_it_trains
     site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
     state, said = user.await_end(job)
     assert state == "FAILED" and "member-0 exited with 3" in said, said
+
+
+def test_a_pause_is_neither_a_failure_nor_a_success(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    heed = "import signal; signal.signal(signal.SIGUSR1, lambda *_: (out.close(), sys.exit()))"
+    polite = simulation(close=f"{heed}; open('{tmp_path}/heeds', 'w')", then="time.sleep(300)")
+    programs = "--simulation", shlex.join(polite), "--training", shlex.join(training())
+    job = user.submit(1, *programs, "--warn=USR1", "--drain-s=0")
+    until(lambda: (tmp_path / "heeds").exists() and user.status()["version"] > 0)
+    site.run("scontrol", "update", "NodeName=node1", "State=DRAIN", "Reason=test")
+    user.warn(job)
+    until(lambda: user.job(job)["JobState"] == "PENDING")
+    seen = user.status()
+    assert (seen["succeeded"], seen["verdict"]["level"], seen["verdict"]["code"]) == (
+        None,
+        "waiting",
+        "paused",
+    )

@@ -22,10 +22,10 @@ from headrace.core.run import Run, check_settled
 from headrace.launch.children import ChildFactory, command_of, hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.mistakes import shared_mistake
-from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end
+from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end, unheard_ranks
 from headrace.launch.reaper import reap
 from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run, free_keepers
-from headrace.launch.supervisor import TICK_S, Child, FirstFailure, Supervisor
+from headrace.launch.supervisor import STRIKES, TICK_S, Child, FirstFailure, Supervisor
 from headrace.ledger import client
 from headrace.ledger.close_detector import last_close, phase_on_disk
 from headrace.ledger.exits import Exits, forget_stop, is_stop_asked
@@ -125,7 +125,7 @@ class LocalRun:
         self._recording = threading.Lock()  # both the user's thread and the follower note exits
         self._only_closes = False  # it is the first part of another launch: see _finish_earlier_close
         self._gave_up, self._has_given_up = "", threading.Event()  # why; and whether it has done closing
-        self._interrupted = ""
+        self._interrupted = self._unheard = ""
 
     def __enter__(self) -> Self:
         if not self._only_closes:
@@ -440,7 +440,7 @@ class LocalRun:
         with self._recording:
             self._note_exits()
             gaps = next((how for name, how in self.failures().items() if name.startswith("keeper")), "")
-            self._launch.finish(self._gave_up or gaps or self._interrupted)
+            self._launch.finish(self._gave_up or gaps or self._unheard or self._interrupted)
 
     def _give_up(self, why: str) -> None:
         culprits = [child for child in self._supervisor.failing() if child.name.partition("-")[0] in why]
@@ -467,14 +467,16 @@ class LocalRun:
 
     def _see_to_the_close(self, run: Run) -> None:
         """End the stream once the ranks have exited, and stop the run if it does not then end by itself."""
-        stuck_since, told_of = None, set[str]()
+        stuck_since, told_of, starts = None, set[str](), dict[str, int]()
         while not self._leaving.wait(TICK_S if self._queue else 0.25) and not self._keeper_finished():
             with self._recording:
                 self._note_exits()
             why, is_simulating = self._dead_end(), not all(rank.done for rank in self._all("rank"))
             if self._launch.gives_up(why, is_simulating) and self._launch.phase is not Phase.CLOSED:
                 return self._give_up(why)
-            for child in self._supervisor.failing():
+            failing = {child.name: child for child in self._supervisor.failing()}
+            self._unheard = unheard_ranks(failing) if self._ranks else ""
+            for child in failing.values():
                 if child.name not in told_of:
                     told_of.add(child.name)
                     log.error("%s", child.complaint())
@@ -484,7 +486,13 @@ class LocalRun:
                 continue
             hold_stream(self.directory, False)
             status = self.status()
-            unattended = all(trainer.done for trainer in self._all("trainer"))
+            # Nobody will drain the stream if each trainer has gone, has no stager, or dies again and again.
+            unattended = all(
+                trainer.done
+                or trainer.env["HEADRACE_NODE"] in failing
+                or trainer.starts - starts.setdefault(trainer.name, trainer.starts) >= STRIKES
+                for trainer in self._all("trainer")
+            )
             if not status.get("live") or not (status["phase"] == "running" or unattended):
                 stuck_since = None
             elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:

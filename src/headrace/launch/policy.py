@@ -46,6 +46,12 @@ def dead_end(failing: Collection[str], counts: Mapping[str, int]) -> str:
     return ""
 
 
+def unheard_ranks(failing: Collection[str]) -> str:
+    """A feeder that is still failing at the close has lost its ranks' samples, of which no ledger knows."""
+    feeder = min((name for name in failing if name.startswith("feeder")), default="")
+    return feeder and f"{feeder} kept failing, so its ranks were not heard"
+
+
 def gist(complaint: str) -> str:
     """What went wrong, without the advice and the log that follow it."""
     return complaint.partition("\n")[0].partition(": ")[0]

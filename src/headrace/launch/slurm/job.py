@@ -27,7 +27,7 @@ from headrace.core.run import Run, check_settled
 from headrace.launch.children import hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
-from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end
+from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end, unheard_ranks
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory, free_keepers
 from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
@@ -276,7 +276,10 @@ class SlurmJob:
         """Record what this job saw, for the verdict."""
         self._note_exits(self._nodes.failure("trainer"))
         paused = not gave_up and not self.is_over
-        self._launch.finish(gave_up or ("" if paused else self._nodes.failure("keeper")), paused)
+        if not gave_up and not paused:
+            feeders = {f"feeder-{node}" for node in self._placement.simulation(self._allocation.nodes)}
+            gave_up = self._nodes.failure("keeper") or unheard_ranks(feeders.intersection(self._nodes.failed))
+        self._launch.finish(gave_up, paused)
 
     def _note_exits(self, training: str = "") -> None:
         simulation = next(filter(None, self._exits.values()), "") if self._exits else None
