@@ -94,7 +94,11 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     run("gfortran", *checks, HERE / "shapes.f90", "-o", program, *clients.flags("headrace-fortran"))
     printed = finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
     assert "Keep the fields, dtypes and shapes of the kind 'default'" in printed
-    assert "headrace: Give `tile` 1 to 8 axes" in printed and "temporary" not in printed
+    assert "headrace: Give `tile` 1 to 8 axes" in printed
+    lines = (HERE / "shapes.f90").read_text().splitlines()
+    copied = [lines[int(number) - 1] for number in re.findall(r"At line (\d+) .*\n.*temporary", printed)]
+    assert len(copied) == printed.count("temporary")
+    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)  # only components are copied
 
     tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
     plain = {
@@ -204,3 +208,50 @@ def test_the_same_tests_pass_under_the_sanitizers(tmp_path_factory, tmp_path):
         cwd=ROOT,
     )
     assert int(re.search(r"(\d+) passed", printed)[1]) > 40
+
+
+TRAPPING = """
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <fenv.h>
+#include <headrace.h>
+#include <sys/resource.h>
+static float phi[2048][2048];
+int main(int count, char **arguments) {
+    feenableexcept(FE_INVALID | FE_DIVBYZERO | FE_OVERFLOW);
+    headrace *out;
+    if (headrace_open(&out, arguments[1], 0, "node")) return 3;
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){64, 64});
+    while (open("/dev/null", O_RDONLY) >= 0) {} /* so that the count of waits cannot be read */
+    headrace_field field = {.name = "phi", .dtype = HEADRACE_FLOAT32, .data = phi, .ndim = 2};
+    field.shape[0] = field.shape[1] = 2048;
+    for (int step = 0; step < 3; step++)
+        if (headrace_put(out, step, "fields", &field, 1, 0)) return 3;
+    return headrace_close(out, HEADRACE_FINISHED);
+}
+"""
+
+
+def test_a_simulation_that_traps_invalid_operations_survives_a_kernel_with_no_count(world, clients, tmp_path):
+    (tmp_path / "trapping.c").write_text(TRAPPING)
+    flags = *clients.flags("headrace"), "-lm", f"-Wl,-rpath,{clients.library.parent}"
+    run("cc", tmp_path / "trapping.c", "-o", tmp_path / "trapping", *flags)
+    finish(world, tmp_path / "trapping", world.directory)
+
+
+@pytest.mark.parametrize("options", ["-O0", "-O3"])
+def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients, options):
+    need("gfortran", "pkg-config")
+    program = world.directory / "components"
+    run("gfortran", options, HERE / "components.f90", "-o", program, *clients.flags("headrace-fortran"))
+    finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
+    world.until(lambda: world.keeper.counts["staged"] == 8)
+    names = ("owned", "pointed", "re", "im", "section")
+    rows = {i: dict.fromkeys(names, np.float32(i).tobytes()) for i in range(3)}
+    cell = {"u": np.zeros((1, 1), "f4")}
+    assert {(row.put.kind, row.put.step): world.delivered(row.put) for row in world.keeper.of(Offered)} == {
+        ("rows", 0): rows,
+        ("rows", 1): rows,
+        ("declared", 2): as_delivered([((200, 100), cell)]),
+        ("placed", 2): as_delivered([((400, 300), cell)]),
+    }

@@ -1,7 +1,12 @@
 /* The public calls: a shell of memory, sockets and forks around rank.c. */
+#include <fcntl.h>
+#include <limits.h>
 #include <pthread.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "handover.h"
@@ -15,6 +20,7 @@
 #define MIN_CAPACITY_BYTES (64 * MB)
 #define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
 #define RETRY_S 0.01
+#define LIMIT_US 500000
 
 struct headrace {
     headrace *next;
@@ -62,9 +68,24 @@ static void spend(Rank *rank) {
     Budget *budget = &rank->budget;
     Header *header = &rank->writer.ring->header;
     budget->spent_s += hr_lap(&rank->stopwatch, &budget->excused_s);
-    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s, rank->step);
-    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s - budget->excused_s,
-                 rank->step);
+    note_longest(&header->blocked_us, &header->blocked_step, budget->spent_s + budget->excused_s, rank->step);
+    note_longest(&header->unexcused_us, &header->unexcused_step, budget->spent_s, rank->step);
+}
+
+/* As ring/overruns.py does. No failure here may stop a simulation. */
+static void note_overrun(Rank *rank) {
+    Header *header = &rank->writer.ring->header;
+    int64_t us = load(&header->unexcused_us), step = load(&header->unexcused_step);
+    char path[PATH_MAX];
+    if (us <= LIMIT_US) return;
+    int length = snprintf(path, sizeof path - 16, "%s/logs", rank->settings.directory);
+    if (length < 0 || length >= (int)sizeof path - 16) return;
+    mkdir(path, 0700);
+    strcpy(path + length, "/overruns");
+    int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+    if (file < 0) return;
+    if (lseek(file, 0, SEEK_END) < MB) dprintf(file, "\n%ld %ld %ld\n", rank->settings.rank, MAX(0, step), us);
+    close(file);
 }
 
 static headrace_status check_open(const headrace *out) {
@@ -113,6 +134,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
                                          int64_t rank, const char *node) {
     Stopwatch stopwatch = {0};
     hr_start(&stopwatch);
+    hr_may_sleep(true); /* it reads files */
     if (!opened) return hr_fail(HEADRACE_BAD_ARGUMENT, "Give the address of a `headrace *`, not NULL.");
     *opened = NULL;
     if (abi != HEADRACE_ABI)
@@ -191,7 +213,10 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
     hr_ring_doorbell(&out->handover);
     hr_note_footprint(&out->footprint, new_step, out->rank.writer.extents.top, out->rank.stopwatch.since);
     Extent idle = hr_left_s(out) > SHRINK_S ? hr_take_idle_pages(&out->footprint) : (Extent){0, 0};
-    if (idle.bytes) madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+    if (idle.bytes) {
+        hr_may_sleep(true);
+        madvise(out->rank.writer.ring->data + idle.offset, (size_t)idle.bytes, MADV_REMOVE);
+    }
     spend(&out->rank);
     return HEADRACE_OK;
 }
@@ -211,12 +236,17 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (!out) return status;
     double give_up_at = hr_start(&out->rank.stopwatch) + hr_left_s(out) - 2 * RETRY_S;
     store(&out->rank.writer.ring->header.closed, how);
-    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at)
+    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at) {
+        hr_may_sleep(false); /* so short a nap is never taken for a freeze */
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
+    }
     spend(&out->rank);
+    hr_may_sleep(true);
     /* The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);
+    spend(&out->rank);
+    note_overrun(&out->rank);
     return status;
 }
 

@@ -1,6 +1,7 @@
 """A run's durable records, as questions and answers. docs/ledger.md explains them."""
 
 import os
+import weakref
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
@@ -100,6 +101,7 @@ class Ledger:
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
+        self._overruns: list[records.Stalled] = []
         self._fates = Fates(facts, self.crashed)
         self._last_lookup: tuple[range, range, JudgedSpans] | None = None  # ranks, steps, and their puts
 
@@ -116,7 +118,7 @@ class Ledger:
     def of(source: Source, only_rank: int | None = None) -> "Ledger":
         def read_checkpoint(commit: records.Commit) -> bytes:
             found, data = source.checkpoint(commit)
-            ledger.committed = found.file.number
+            asker.committed = found.file.number
             return data
 
         archive, traces = source.archive(), source.traces()
@@ -130,7 +132,8 @@ class Ledger:
             archive=archive,
             only_rank=only_rank,
         )
-        ledger.caveats = source.caveats()
+        asker = weakref.proxy(ledger)  # a cycle would keep its database and scratch files after their use
+        ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
         return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
@@ -262,8 +265,8 @@ class Ledger:
         return skips(self.summary, self.history.relayed, self.open_ranges())
 
     def max_block_ms(self, raw: bool = True) -> float:
-        """The longest that a step blocked a rank. If not `raw`, less the rank's waits for a core."""
-        return longest_block_ms(self.history, self._survey, raw)
+        """The longest that a step blocked a rank. If not `raw`, less its freezes and waits for a core."""
+        return longest_block_ms([*self.history.stalls, *self._overruns], self._survey, raw)
 
     def used_by_lot(self) -> dict[PutId, int]:
         """How many samples of each of `lots()` were used."""
@@ -314,7 +317,7 @@ class Ledger:
 
     def audit(self) -> list[Violation]:
         """The ways in which the records break the guarantees. It is empty if there is none."""
-        violations = audit(self._facts, self.history, self._survey)
+        violations = audit(self._facts, self.history, self._survey, self._overruns)
         if self.summary.commit:
             try:
                 self._read_checkpoint(self.summary.commit)
@@ -399,7 +402,12 @@ def parts_of(
     try:
         state = snapshot.loads(data)
         state["outside"] = dict(enumerate(state.get("outside", ())))
-        return {p: snapshot.averaged_weights(state) if p == "ema" else dict(state[p] or {}) for p in parts}
+        readers: dict[str, Callable[[dict[str, Any]], Any]] = {
+            "ema": snapshot.averaged_weights,
+            "optimizer": snapshot.optimizer_state,
+            "scheduler": snapshot.scheduler_state,
+        }
+        return {p: readers[p](state) if p in readers else dict(state[p] or {}) for p in parts}
     except (ValueError, TypeError, KeyError) as error:
         raise HeadraceError(
             f"The latest checkpoint makes no sense ({error}): "

@@ -55,6 +55,7 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, ledger)
     if log_state := _recall_log_state(entries):
         status = _status_of_log_state(log_state, metrics_history)
+        status["max_block_ms"] = max([status["max_block_ms"], *(row.blocked_ms for row in source.overruns())])
         status["members"] = describe_members(run.config, log_state.attendance.ranks)
         return Reading(_status_of_pointer(pointer) | status, metrics_history, time, None)
     return _read(run, source, exact=True)
