@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 
-class Process(NamedTuple):
+class ProcessStat(NamedTuple):
     pid: int
     parent: int
     group: int
@@ -20,9 +20,9 @@ class Process(NamedTuple):
     cpu_s: float  # with that of the children that it has waited for
 
 
-def trees_of(leaders: Collection[int | None]) -> list[Process]:
+def trees_of(leaders: Collection[int | None]) -> list[ProcessStat]:
     """The processes in those leaders' groups, and all that descend from them."""
-    found, by_parent = list[Process](), defaultdict[int, list[Process]](list)
+    found, by_parent = list[ProcessStat](), defaultdict[int, list[ProcessStat]](list)
     for pid in _all_pids() if any(leaders) else ():
         if process := _read(pid):
             is_root = process.group in leaders or process.pid in leaders
@@ -32,7 +32,7 @@ def trees_of(leaders: Collection[int | None]) -> list[Process]:
     return found
 
 
-def kill(processes: Iterable[Process]) -> None:
+def kill(processes: Iterable[ProcessStat]) -> None:
     """Those that are still there."""
     for process in processes:
         if (now := _read(process.pid)) and now.started == process.started:
@@ -47,9 +47,9 @@ def _all_pids() -> list[int]:
         return []
 
 
-def _read(pid: int) -> Process | None:
+def _read(pid: int) -> ProcessStat | None:
     with contextlib.suppress(OSError):
         if fields := Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split():
             cpu_s = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
-            return Process(pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s)
+            return ProcessStat(pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s)
     return None
