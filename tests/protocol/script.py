@@ -293,6 +293,7 @@ def story(
     checkpoint_every_s: float = 600.0,
     grace_ms: float = 10.0,
     group_size: int = 8,
+    update_log_mb: float = 0.0,
     waits: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
@@ -300,7 +301,12 @@ def story(
     config = Config(
         run=RunSettings(tuple(f"{keeper}:7400" for keeper in KEEPERS), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
-        training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms, **waits or {}),
+        training=TrainingSettings(
+            checkpoint_every_s=checkpoint_every_s,
+            grace_ms=grace_ms,
+            update_log_mb=update_log_mb,
+            **waits or {},
+        ),
     )
     scenario = Scenario(config, homes=homes, stagers=stagers or max(homes) + 1, **USUAL | sizes)
     world, swap = World(seed=0, trace=True), Store.swap

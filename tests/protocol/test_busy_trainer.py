@@ -1,9 +1,9 @@
-"""A busy trainer is not a dead one: only a deadline or a long wait undoes what it holds (I20)."""
+"""A busy trainer is not a dead one: only a deadline or a long wait undoes what it holds (I18, I20)."""
 
 import pytest
 
 from headrace.core.messages import Block, Update
-from headrace.core.records import Phase
+from headrace.core.records import Phase, TrainOn
 from tests.protocol.script import KEEPERS, Run, story
 
 SPARSE = {"step_s": 1.0, "lost_after_s": 1.0}  # so that waiting costs few events
@@ -98,6 +98,18 @@ def test_a_deadline_that_only_ends_training_still_waits_for_the_last_commit():
     with story(homes=(0,), **SPARSE) as run:
         run.keep_busy("trainer-0", 10)
         run.stop(deadline_s=1.0, keeps_training=True)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+        assert run.restores == [] and run.committed == run.version
+
+
+@pytest.mark.parametrize("terms", [{"keeps_training": True}, {}])
+def test_a_stop_that_ends_training_on_does_not_inherit_the_deadline_of_its_drain(terms):
+    with story(homes=(0,), **SPARSE) as run:
+        run.stop(deadline_s=1.0, train_on=TrainOn(3000))
+        run.wait(3)
+        run.train(2)
+        run.keep_busy("trainer-0", 10)
+        run.stop(deadline_s=30.0, **terms)
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
         assert run.restores == [] and run.committed == run.version
 

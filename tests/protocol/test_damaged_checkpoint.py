@@ -1,6 +1,6 @@
 """Every copy of the latest checkpoint goes bad, and then the last replica is lost (C2, C5)."""
 
-from headrace.core.messages import FileChunk, Load
+from headrace.core.messages import Answer, FileChunk, Load
 from tests.protocol.script import Run, story
 
 
@@ -36,3 +36,16 @@ def test_a_trainer_whose_load_loses_part_of_the_state_is_stopped():
         run.loop(joiner).replica.load = lambda data: None
         run.until("it is stopped", lambda: run.errors, within_s=2.0)
         assert "changed on being loaded" in run.errors.pop()
+
+
+def test_nobody_is_turned_away_while_a_busy_trainer_has_a_later_state():
+    """It is only absent (I20), and its state makes a new checkpoint once it is back."""
+    with story(homes=(0,), stagers=2, lost_after_s=1.0, step_s=1.0) as run:
+        run.wait(2.5)  # until no stager has the snapshot that the run began with
+        flip_a_bit_in_every_copy(run)
+        run.keep_busy("trainer-0", 12)
+        newcomer = run.add_trainer(stager=1)
+        run.wait(11)
+        assert run.errors == [] and not run.seen(Answer)[-1].message.status["error"]
+        run.until("it contributes", lambda: newcomer in run.contributors(run.version), 10)
+        assert run.restores == []

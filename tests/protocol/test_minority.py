@@ -65,3 +65,37 @@ def test_half_go_on_without_the_rest(homes, paused):
     with story(homes=homes) as run:
         run.pause(*(f"trainer-{n}" for n in range(paused)))
         run.train(5, within_s=2)
+
+
+def test_one_of_two_is_back_at_full_pace_while_the_other_validates():
+    with story(homes=(0, 1), compute_s=0.02, lost_after_s=1.0) as run:
+        run.keep_busy("trainer-0", 10)
+        run.wait(1.5)
+        run.train(25, within_s=1)  # it would be 9 if each vote gave the other a moment
+
+
+def test_replicas_that_are_too_far_behind_to_vote_are_not_waited_for():
+    with story(homes=(0, 1, 2, 2), compute_s=0.01, lost_after_s=1.0, update_log_mb=1e-6) as run:
+        run.pause("trainer-0", "trainer-1")
+        run.train(60, within_s=10)
+        run.kill("trainer-2")
+        run.train(5, within_s=2)
+        run.resume("trainer-0", "trainer-1")
+        run.until("one is back", lambda: "trainer-0" in run.contributors(run.version))
+        assert run.restores == []
+
+
+def test_replicas_that_share_a_stager_keep_their_votes_through_its_restart():
+    """Until the new one has answered, it is supposed to have what the old one had."""
+    with story(homes=(0, 1, 1), lost_after_s=1.0) as run:
+        for trainer in SOUND:
+            run.loop(trainer).busy = "after", 5.0
+        run.until("both are busy", lambda: all(run.loop(trainer).is_busy for trainer in SOUND))
+        run.spoil_next_update("trainer-0")
+        run.wait(2)
+        run.kill("stager-1")
+        run.wait(0.3)
+        run.start("stager-1")
+        run.train(5, within_s=10)
+        assert run.restores == []
+        nothing_wrong_was_kept(run)

@@ -1,5 +1,6 @@
 """A Trainer in the test's own process, used in ways that the examples do not."""
 
+import contextlib
 import copy
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -57,3 +58,30 @@ def test_a_second_thread_is_refused_but_may_close_the_trainer(tmp_path):
         finally:
             trainer.close()
         assert waiting.result(60) == []
+
+
+@pytest.mark.parametrize("same_model", [True, False])
+def test_a_new_trainer_goes_on_from_those_that_its_thread_left_open(tmp_path, same_model):
+    """As when a notebook's cell is run again. They can make no call while it waits for them."""
+    settings, model, reached = {"training": {"wait_for_trainer_s": 10}}, None, 0
+    with (
+        headrace.LocalRun(tmp_path, settings=settings) as run,
+        headrace.Producer(tmp_path, rank=0, node="feeder-0") as out,
+        contextlib.ExitStack() as at_the_end,
+    ):
+        receipt = out.put(0, x=np.ones((256, 2), np.float32))
+        until(lambda: receipt.staged, "for the feeder, which may not be listening yet")
+        for steps in 3, 0, 0, 3:
+            if model is None or not same_model:
+                model = torch.nn.Linear(2, 1)
+                optimizer = torch.optim.SGD(model.parameters(), 0.01)
+            trainer = headrace.Trainer(model, optimizer, run=tmp_path, node="stager-0")
+            at_the_end.callback(trainer.close)
+            for batch in trainer.batches(4):
+                assert trainer.version >= reached and run.status()["committed"] >= reached
+                (loss := model(batch["x"]).square().mean()).backward()
+                if not steps or (trainer.step(loss).applied and trainer.version == reached + steps):
+                    break
+            reached = trainer.version
+    versions = list(headrace.Ledger.open(tmp_path).versions())
+    assert reached == 6 and all(version.survives for version in versions)

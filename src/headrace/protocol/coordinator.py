@@ -28,7 +28,7 @@ from headrace.protocol.commit_log_events import RecordDigest
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
-from headrace.protocol.quorums import CutOff, count_voters
+from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -313,7 +313,7 @@ class Coordinator:
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
         silent = membership.silent(now)
-        electorate, absent_voters = self._electorate(now)
+        electorate, missing = self._electorate(now)
         survey = Surveyed(
             [status for status in self.statuses() if status.stager not in silent],
             self.routes,
@@ -324,23 +324,26 @@ class Coordinator:
             alone=len(membership.seen) - len(self.suspected | silent) <= 1,
             rows_are_whole=not self._quarantine.lately(now),
             left_out=[s for s in electorate if s.stager in silent or s.stager in self.suspected],
-            absent_voters=absent_voters,
+            missing=missing,
         )
         return self._step_round(survey, now)
 
-    def _electorate(self, now: float) -> tuple[list[Status], int]:
+    def _electorate(self, now: float) -> tuple[list[Status], Missing]:
         """Each member's last status, however old, and how many more replicas than they show have a vote."""
         if self._commit_log.pointer.state or self.round.vote.state:
-            return [], 0
+            return [], NOBODY
         members, (restored_at, _) = self._membership.members, self._commit_log.log_state.restore
         last = [seen.status for stager, seen in self._membership.seen.items() if stager in members]
         heard = [status for status in last if status]
-        wait_s = self._config.training.wait_for_trainer_s
-        absent = sum(a.version >= restored_at and a.for_s < wait_s for s in heard for a in s.absent)
-        # Nothing is known of a stager until it answers this leader, so it is supposed to be like the rest.
-        unheard = (len(members) - len(heard)) * max(map(count_voters, heard), default=0)
+        absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
+        away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
+        # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
+        usual = max(map(count_voters, heard), default=0)
+        unheard = (len(members) - len(heard)) * usual
+        for old in self._membership.predecessors.values() if len(members) > len(heard) else ():
+            unheard += max(0, count_voters(old) + len(old.absent) - usual)
         cut_off = self._cut_off.count(self._membership.answering(now), self._membership.patience_s, now)
-        return heard, absent + unheard - cut_off
+        return heard, Missing(len(absent) + unheard - cut_off, away)
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet
@@ -353,8 +356,8 @@ class Coordinator:
         about_to_decide = self.round.phase in (RoundPhase.SUMMING, RoundPhase.DECIDING)
         if self._commit_log.pointer.state or self._digest_sent or about_to_decide:
             return []
-        statuses, absent = self._electorate(now)
-        if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, absent)):
+        statuses, missing = self._electorate(now)
+        if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, missing)):
             return []
         self._digest_sent = True
         return [RecordDigest(self.version, state)]

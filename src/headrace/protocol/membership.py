@@ -134,6 +134,8 @@ class Membership:
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
         self._succeeded: set[int] = set()  # another of the same name joined before they could be found silent
+        # By each restarted stager that has yet to answer, the last status from its node.
+        self.predecessors: dict[int, Status] = {}
         self._heartbeat_times: dict[int, float] = {}
         self._answers_s: deque[float] = deque(maxlen=256)
         self._due_at = self._heard_trainer_at = 0.0
@@ -247,6 +249,7 @@ class Membership:
             self._answers_s.append(now - sent_at)
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
+        self.predecessors.pop(status.stager, None)
         return True
 
     # Joining and dying.
@@ -271,6 +274,9 @@ class Membership:
         """A restarted stager takes the place of a silent one of the same name at once."""
         effects: list[MembershipEffect] = []
         namesakes = [old.id for old in self._members.values() if old.name == member.name]
+        for old in namesakes:
+            if last := (self.seen[old].status if old in self.seen else None) or self.predecessors.get(old):
+                self.predecessors[member.id] = last
         for old in self.silent(now).intersection(namesakes) if namesakes else ():
             # I4: a namesake does not replace a stager whose partial sum may be about to count.
             if old in needed:
@@ -301,6 +307,7 @@ class Membership:
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
         name = self._members.pop(stager).name
+        self.predecessors.pop(stager, None)
         effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {name} is lost")]
         if stager in self.seen and self.seen[stager].may_have_trainers:
             effects.append(NoteLostNode(name))

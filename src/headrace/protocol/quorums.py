@@ -4,11 +4,22 @@ from collections import Counter
 from collections.abc import Iterable
 from functools import reduce
 from operator import xor
+from typing import NamedTuple
 
 from headrace.core.layout import Routes
-from headrace.core.messages import Status
+from headrace.core.messages import Absent, Status
 
 CUT_OFF_S = 1.0
+
+
+class Missing(NamedTuple):
+    """Corrects the number of voters that the statuses show."""
+
+    voters: int = 0
+    away: int = 0  # of those, trainers that have been silent for so long that a moment more will not help
+
+
+NOBODY = Missing()
 
 
 class Vote:
@@ -25,18 +36,22 @@ class Vote:
         self.short_since: float | None = None  # something has been waiting for more votes since then
 
     def count(
-        self, statuses: list[Status], recorded: int, patience_s: float | None, now: float, absent: int = 0
+        self,
+        statuses: list[Status],
+        recorded: int,
+        patience_s: float | None,
+        now: float,
+        missing: Missing = NOBODY,
     ) -> int:
         """`recorded` is the digest that is already on record, or 0. Returns `state`.
 
         With no `patience_s`, nothing is waiting for the result yet, so only a majority settles it.
-        `absent` corrects the number of voters that these statuses show.
         """
         self.state = recorded or self.state  # I3: a digest that is on record is never voted on again
         if self.state:
             return self.state
         votes: Counter[int] = Counter()
-        voters = absent
+        voters = missing.voters
         for status in statuses:
             voters += count_voters(status)
             for state, count in status.votes.items() if status.version == self._version else ():
@@ -44,11 +59,11 @@ class Vote:
         if not votes:
             return 0
         (state, count), *rival = votes.most_common(2)
-        waited = False
+        waited = not rival and count >= voters - missing.away
         if patience_s is not None:
             self.short_since = now if self.short_since is None else self.short_since
             # Replicas that disagree prove that one is wrong, and then late votes are worth the wait.
-            waited = now - self.short_since > patience_s + (self._lost_after_s if rival else 0.0)
+            waited |= now - self.short_since > patience_s + (self._lost_after_s if rival else 0.0)
         if 2 * count < voters:  # I3: a minority's result is not taken for want of the others' votes
             waited = False
         if 2 * count > voters or votes.total() >= voters or waited:
@@ -60,6 +75,18 @@ class Vote:
 def count_voters(status: Status) -> int:
     """The active replicas that have the stager's version, or can reach it without a snapshot."""
     return max(status.replicas, status.active - status.blank)
+
+
+def absent_voters(statuses: list[Status], version: int, restored_at: int, wait_s: float) -> list[Absent]:
+    """The absent trainers that could vote if they came back.
+
+    One that lacks an update which no stager has any longer would load a snapshot, of whatever the vote chose.
+    """
+    absent = [each for status in statuses for each in status.absent if each.for_s < wait_s]
+    if not absent:
+        return []
+    logged = [min([status.log[0], *status.older]) for status in statuses if status.log[0] <= status.log[1]]
+    return [each for each in absent if each.version >= max(restored_at, min([version, *logged]) - 1)]
 
 
 class CutOff:

@@ -20,7 +20,7 @@ from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
 from headrace.protocol.pacing import Lateness, Straggler
-from headrace.protocol.quorums import Copies, Vote
+from headrace.protocol.quorums import NOBODY, Copies, Missing, Vote
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
 EXTENSION_EVERY_VERSIONS = 12
@@ -42,7 +42,7 @@ class Surveyed:
     alone: bool  # only one stager answers, so there can be no second copy
     rows_are_whole: bool  # no link between stagers is known to have been cut lately
     left_out: list[Status] = field(default_factory=list)  # the other members' last, as they vote too
-    absent_voters: int = 0  # see `Vote.count`
+    missing: Missing = NOBODY
 
 
 @dataclass(slots=True)
@@ -191,7 +191,7 @@ class Round:
         if not submissions:  # I3: the first trainer to begin may be the wrong one, so all votes are awaited
             patience_s = None
         voting = survey.statuses + survey.left_out
-        if not self.vote.count(voting, survey.recorded_state, patience_s, now, survey.absent_voters):
+        if not self.vote.count(voting, survey.recorded_state, patience_s, now, survey.missing):
             return self._drop_plan()
         candidates = self._candidates(survey)
         effects = self._drop_plan() if self._has_lost_a_partial(candidates) else []

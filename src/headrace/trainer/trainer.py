@@ -170,6 +170,7 @@ class Trainer:
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
         self._pid, self._in_use = os.getpid(), threading.RLock()
+        _trainers.add(self)
         atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
         self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
@@ -334,6 +335,7 @@ class Trainer:
             self._disconnect()
         self._has_left = True
         self._seat.release()
+        _trainers.discard(self)
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         self._replica.close()
@@ -429,11 +431,23 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
+        self._close_predecessors()
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
                 self._replica.start()
+
+    def _close_predecessors(self) -> None:
+        """One that this thread left open could make no call while this one waited for its state or vote."""
+        for other in _trainers.copy():
+            is_here = other._loop_thread is threading.current_thread() and other._pid == self._pid
+            if is_here and other is not self and other._run.secret == self._run.secret and not other._closed:
+                log.warning("Closing an earlier Trainer, which this thread left open")
+                try:
+                    other.close()
+                except HeadraceError as error:
+                    log.warning("%s", error)
 
     def _take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
@@ -697,6 +711,9 @@ class Trainer:
         if connection:
             connection.close()
         self._device.share(NOTHING)
+
+
+_trainers: set[Trainer] = set()  # of this process, until they have left
 
 
 def batch_limits(size: int, max_bytes: int | None) -> tuple[int, int]:

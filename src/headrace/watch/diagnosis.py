@@ -251,7 +251,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     since = 0.0 if run.finished else current.time - RECENT_S
     if not run.finished and (late := run.in_state("late")):
         evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
-        advice = "rounds do not wait, so look at the node only if it lasts"
+        advice = "rounds wait only if most are, so look at the node only if it lasts"
         yield Finding("late", f"{plural(len(late), 'trainer')} late", evidence, advice)
     if gone := [each.trainer.name for each in current.gone.values() if each.time > since]:
         advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
