@@ -40,3 +40,21 @@ def test_the_end_waits_for_a_busy_trainer_that_its_new_stager_has_never_heard_fr
         run.wait(PATIENCE_S)
     ledger = headrace.Ledger.open(tmp_path / "run")
     assert ledger.committed >= 5 and all(version.survives for version in ledger.versions())
+
+
+def test_a_stops_patience_does_not_cut_the_last_save_short(tmp_path):
+    """The save is far slower than any that the leader has timed, and outlasts the deadline."""
+    slow = tmp_path / "slow"
+    step = (
+        "trainer.step(loss)\n"
+        f"    if trainer.version == 5: open('{slow}', 'w').close(); naps = [7]; "
+        "model.register_state_dict_post_hook(lambda *_: time.sleep(naps.pop() if naps else 0))"
+    )
+    settings = {"run": {"lost_after_s": 2.0}}
+    with headrace.LocalRun(
+        tmp_path / "run", simulation=ENDLESS, training=training(4, step), settings=settings
+    ) as run:
+        until(slow.exists)
+        headrace.stop(run.directory, patience_s=0.1)
+    ledger = headrace.Ledger.open(tmp_path / "run")
+    assert ledger.committed >= 5 and all(version.survives for version in ledger.versions())

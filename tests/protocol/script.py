@@ -183,9 +183,11 @@ class Run:
         goal = self.version + versions
         self.until(f"version {goal} is decided", lambda: self.version >= goal, within_s)
 
-    def stop(self, drain: bool = True, **terms: Any) -> None:
+    def stop(self, drain: bool = True, patience_s: float = 30.0, **terms: Any) -> None:
         """As `headrace stop` asks the leader."""
-        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(Stop(30.0, drain, **terms))
+        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(
+            Stop(patience_s, drain, **terms)
+        )
 
     def close_and_audit(self) -> Checks:
         """Drains the run, and holds its ledger against every promise."""

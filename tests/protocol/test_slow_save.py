@@ -2,7 +2,8 @@
 
 import pytest
 
-from headrace.core.messages import Message, Save
+from headrace.core.messages import Message, Present, Save, Saved
+from headrace.core.records import Phase
 from tests.protocol.script import story
 from tests.simulator.training import TrainingLoop
 
@@ -25,3 +26,23 @@ def test_commits_keep_coming(homes, monkeypatch):
             version = run.version
             run.until("a later version is committed", lambda v=version: run.committed > v, 5 * SAVE_S)
         assert run.restores == []
+
+
+@pytest.mark.parametrize(("patience_s", "is_kept"), [(30.0, True), (0.0, False)])
+def test_a_stops_deadline_does_not_undo_the_version_that_is_being_saved(patience_s, is_kept, monkeypatch):
+    """Unless the patience is 0, which is the way past a trainer that froze in its save (I20)."""
+    handle = TrainingLoop._handle
+
+    def save_slowly(loop, message, payload):
+        if isinstance(message, Save):
+            loop._link.send(Present(is_saving=True))  # as a Trainer does
+            silence = run.hold(Saved, sender=loop._process.name)
+            run.site.world.after(SAVE_S, silence.release)
+        handle(loop, message, payload)
+
+    with story(homes=(0,), lost_after_s=1.0) as run:
+        monkeypatch.setattr(TrainingLoop, "_handle", save_slowly)
+        run.site.truth.undo_from = run.now
+        run.stop(patience_s=patience_s, deadline_s=0.0)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 3 * SAVE_S)
+        assert run.restores == ([] if is_kept else [0])

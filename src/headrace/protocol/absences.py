@@ -9,8 +9,9 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           wait is shorter: `training.wait_for_node_s`, from when it fell silent. After a
                           crash of the leader and of every stager, it is half of that.
 
-A stop's deadline ends both waits. The checkpoint schedule restores nothing while a later version may be
-held, and the shutdown's patience does not run while every trainer is absent.
+A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
+checkpoint. The checkpoint schedule restores nothing while a later version may be held, and the shutdown's
+patience does not run while every trainer is absent.
 """
 
 from typing import NamedTuple
@@ -58,12 +59,15 @@ class Absences:
         self._crashed &= nodes.keys()
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
         self.awaited = []
-        if has_replica or past_deadline:
+        if has_replica:
             return
-        for status in statuses if self.is_patient else ():
+        may_finish_saving = left_s > 0 and self._commit_log.log_state.stop_patience_s != 0
+        for status in statuses:
             for absent in status.absent:
-                self.awaited.append(Awaited(self._name(status, absent.name), absent.version, left_s, False))
-        for node, version in nodes.items():
+                if self.is_patient or (absent.is_saving and may_finish_saving):
+                    name = self._name(status, absent.name)
+                    self.awaited.append(Awaited(name, absent.version, left_s, False))
+        for node, version in () if past_deadline else nodes.items():
             wait_s = self._settings.wait_for_node_s / (2 if node in self._crashed else 1)
             if (node_s := self._silent_from[node] + wait_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))

@@ -99,6 +99,7 @@ class TrainerSession:
         # What it has not answered yet: an update's vector, or None for a Load or a Keep.
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
+        self.has_begun_save = False
         self._loading: Buffer | None = None  # a snapshot that it may be reading
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         # Its batches.
@@ -236,15 +237,15 @@ class TrainerSession:
             case Abandon(batch) if batch in self.batches:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
-                asked, self.saving = self.saving, None
+                asked, self.saving, self.has_begun_save = self.saving, None, False
                 effects = [ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message)]
             case Leave():
                 if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
                     effects = self._dismiss()
                 else:
                     self.leaving, self.wants = self.version, False
-            case Present():
-                pass
+            case Present(is_saving):
+                self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
                 return []
         return [*effects, ev.StatusChanged()]

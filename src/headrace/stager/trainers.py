@@ -90,7 +90,7 @@ class Trainers(Receiver):
             self._unattached = earlier + [(run.version, now)] * (count - len(earlier))
             self._count_at = now + COUNT_EVERY_S if count else math.inf
         silent = (
-            Absent(each.name, each.sent, now - each.heard_at)
+            Absent(each.name, each.sent, now - each.heard_at, each.has_begun_save)
             for each in self.sessions.values()
             if not (each.is_active(run, now) or each.dismissed or each.is_candidate(run))
         )

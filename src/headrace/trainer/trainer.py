@@ -35,6 +35,8 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Present,
+    Save,
     Slot,
     Trace,
     Tracing,
@@ -628,6 +630,8 @@ class Trainer:
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):
                 self._seat.release()
+            if isinstance(received[0], Save):
+                self._send(Present(is_saving=True))
             self._driver.on_message(*received)
         return received is not None
 

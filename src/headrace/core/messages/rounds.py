@@ -99,6 +99,7 @@ class Absent(Struct, array_like=True):
     name: Name  # empty if it has not attached to this stager yet
     version: int  # the latest that it may hold, or -1
     for_s: Amount
+    is_saving: bool = False
 
 
 class Status(Message):

@@ -198,7 +198,7 @@ class Probe(Message):
 
 
 class Present(Message):
-    pass
+    is_saving: bool = False  # it has read a Save, and its silence until Saved is not the loop's doing
 
 
 class Leave(Message):
