@@ -16,3 +16,11 @@ A pause of up to half of the trainers costs what it did.
 A replica whose stager is lost, or is cut off from the update, has no vote: training must go on during a long cut (`tests/simulator/test_cuts.py`, `test_bad_networks.py`).
 
 **Test.** `tests/protocol/test_minority.py`, and `takes_a_minority` in the model. In every seed of the simulator, `replicas.py` fails if a wrong state goes on record while more sound replicas live than computed it. It excuses no cut.
+
+**Tried by a second tester.** Three things broke, and each now has a story in `tests/protocol/test_minority.py`.
+
+- The wrong step still won if the two sound replicas shared a stager that was restarted, since the new one was supposed to have only as many as the others. It now stands for its predecessor's until it answers.
+- While one of two trainers validated, every vote gave it a moment, and the other made 8 versions a second in place of 38. That moment is no longer given once it has been silent for `lost_after_s`.
+- The vote waited for absent replicas that were too far behind to vote at all. They no longer count.
+
+One cost stays. A 2 s pause of a node that has more than half of the trainers costs the others all of it, where it cost 0.1 s.

@@ -66,8 +66,8 @@ def stop(
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
         patience_s: Training ends this long after the call at the latest, and what is left is dropped as
             `run_ended`. The last commit and the close come after that. It is also the deadline for a trainer
-            that is busy elsewhere: what only that one holds is then undone. Without it, training ends after
-            30 s, and the last commit waits for such a trainer.
+            that is busy elsewhere: what only that one holds is then undone. Only 0 also cuts a save short.
+            Without it, training ends after 30 s, and the last commit waits for such a trainer.
         wait: If false, return as soon as the keepers have agreed to stop.
         train_on_s: After the drain, train on replayed samples for this long; `patience_s` then bounds only
             the drain. Without this or the next, the run trains on as its settings say, but within

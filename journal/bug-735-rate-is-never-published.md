@@ -1,4 +1,4 @@
-# A new learning rate was taken and never published
+# Bug 735: a new learning rate was taken and never published
 
 **How it showed.** A crashed run was resumed with another rate, after its simulation had ended. The leader logged that it took the rate, and the trainers waited for ever.
 

@@ -1,4 +1,4 @@
-# A stop that the keepers had agreed to was forgotten
+# Bug 734: a stop that the keepers had agreed to was forgotten
 
 **How it showed.** A run was draining with no trainer. `headrace stop --no-wait` exited with 0, the leader was killed, and the run never closed.
 
