@@ -21,5 +21,5 @@ The log state has two more fields, and an older one is read as it is.
 **Test.** `tests/protocol/test_busy_trainer.py`. In the simulator, `replicas.py` holds every restore of every seed against the trainers that are alive, and seeds from 700,000 have trainers that are busy for minutes (`busy.py`).
 A story in `test_rolled_back_samples.py` needed a restore under a paused, live trainer. That trainer is now killed, and its stager still sleeps through both restores.
 
-**Tried by a second tester.** A new `Trainer` waited 30 minutes for one that its own thread had left open, as when a notebook's cell is run again, and then undid that one's training. Entering a loop now closes
-the earlier trainers of that thread and run, which commits what they hold. So one thread can no longer take turns between two trainers of a run. The test is the last in `tests/system/test_in_process.py`.
+**Tried by a second tester.** A new `Trainer` waited 30 minutes for one that its own thread had left open, as when a notebook's cell is run again, and then undid that one's training. The new one now closes
+it, which commits what it holds: at once if they train the same weights, and otherwise when the run is waiting (`trainer/left_open.py`). The test is `test_a_new_trainer_goes_on_from_those_that_its_thread_left_open` in `tests/system/test_in_process.py`.

@@ -63,7 +63,7 @@ def test_a_second_thread_is_refused_but_may_close_the_trainer(tmp_path):
 @pytest.mark.parametrize("same_model", [True, False])
 def test_a_new_trainer_goes_on_from_those_that_its_thread_left_open(tmp_path, same_model):
     """As when a notebook's cell is run again. They can make no call while it waits for them."""
-    settings, model, reached = {"training": {"wait_for_trainer_s": 10}}, None, 0
+    settings, model, reached = {"run": {"lost_after_s": 2.0}, "training": {"wait_for_trainer_s": 60}}, None, 0
     with (
         headrace.LocalRun(tmp_path, settings=settings) as run,
         headrace.Producer(tmp_path, rank=0, node="feeder-0") as out,

@@ -51,7 +51,7 @@ from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
 from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
-from headrace.trainer import ending, signals
+from headrace.trainer import ending, left_open, signals
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.driver import Evaluator, ReplicaDriver
 from headrace.trainer.evaluation import Evaluate, evaluator_for
@@ -118,6 +118,7 @@ class Trainer:
     _at_work = False  # a call is under way, at a point where `close` must not cut in
     _loop_thread: threading.Thread | None = None  # the one whose own code may be using the model
     _has_final_version = False
+    _left_open: left_open.LeftOpen | None = None
 
     def __init__(
         self,
@@ -172,7 +173,7 @@ class Trainer:
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
         self._pid, self._in_use = os.getpid(), threading.RLock()
-        _trainers.add(self)
+        left_open.trainers.add(self)
         atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
         self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
@@ -337,7 +338,7 @@ class Trainer:
             self._disconnect()
         self._has_left = True
         self._seat.release()
-        _trainers.discard(self)
+        left_open.trainers.discard(self)
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         self._replica.close()
@@ -433,23 +434,12 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
-        self._close_predecessors()
+        self._left_open = left_open.LeftOpen(self)
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
                 self._replica.start()
-
-    def _close_predecessors(self) -> None:
-        """One that this thread left open could make no call while this one waited for its state or vote."""
-        for other in _trainers.copy():
-            is_here = other._loop_thread is threading.current_thread() and other._pid == self._pid
-            if is_here and other is not self and other._run.secret == self._run.secret and not other._closed:
-                log.warning("Closing an earlier Trainer, which this thread left open")
-                try:
-                    other.close()
-                except HeadraceError as error:
-                    log.warning("%s", error)
 
     def _take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
@@ -633,6 +623,8 @@ class Trainer:
             if isinstance(received[0], Save):
                 self._send(Present(is_saving=True))
             self._driver.on_message(*received)
+        elif self._left_open and timeout_s:
+            self._left_open.close_if_awaited()
         return received is not None
 
     def _trace(self, message: Message) -> None:
@@ -715,9 +707,6 @@ class Trainer:
         if connection:
             connection.close()
         self._device.share(NOTHING)
-
-
-_trainers: set[Trainer] = set()  # of this process, until they have left
 
 
 def batch_limits(size: int, max_bytes: int | None) -> tuple[int, int]:
