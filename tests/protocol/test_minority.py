@@ -46,7 +46,9 @@ def test_and_for_those_whose_nodes_are_paused():
 
 def test_a_deadline_does_not_make_it_the_last_checkpoint():
     with story(lost_after_s=1.0) as run:
+        swap = run.catch_decision()  # or they might be paused before they have voted on the version before
         run.pause(*SOUND)
+        swap.release()
         run.spoil_next_update("trainer-0")
         run.stop(deadline_s=1.0)
         run.site.truth.undo_from = run.now + 1

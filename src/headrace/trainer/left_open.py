@@ -7,25 +7,37 @@ neither while their thread is waiting in the new one. Closing them commits what 
 import logging
 import threading
 import time
-from typing import TYPE_CHECKING
+from typing import Any, Protocol
 
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Ask
+from headrace.core.run import Run
 from headrace.ledger.client import REPLY_S
 from headrace.ledger.keepers import ask
-
-if TYPE_CHECKING:
-    from headrace.trainer.trainer import Trainer
 
 log = logging.getLogger(__name__)
 
 ASK_EVERY_S = 1.0
 
-trainers: set["Trainer"] = set()  # of this process, until they have left
+
+class OpenTrainer(Protocol):
+    """What is needed of trainer.py's."""
+
+    _run: Run
+    _pid: int
+    _optimizer: Any
+    _loop_thread: threading.Thread | None
+    _closed: bool
+    _at_work: bool
+
+    def close(self) -> None: ...
+
+
+trainers: set[OpenTrainer] = set()  # of this process, until they have left
 
 
 class LeftOpen:
-    def __init__(self, trainer: "Trainer") -> None:
+    def __init__(self, trainer: OpenTrainer) -> None:
         """As `trainer` enters its loop. Those that train the same weights are closed at once."""
         self._trainer, self._ask_at = trainer, time.monotonic() + ASK_EVERY_S
         self._others = [each for each in trainers.copy() if each._run.secret == trainer._run.secret]
@@ -42,18 +54,18 @@ class LeftOpen:
             _close(other)
         self._ask_at = time.monotonic() + ASK_EVERY_S
 
-    def _idle_here(self) -> list["Trainer"]:
+    def _idle_here(self) -> list[OpenTrainer]:
         thread, trainer = threading.current_thread(), self._trainer
         self._others = [each for each in self._others if each is not trainer and not each._closed]
         here = (each for each in self._others if each._loop_thread is thread and each._pid == trainer._pid)
         return [each for each in here if not each._at_work]
 
 
-def _weights(trainer: "Trainer") -> set[int]:
+def _weights(trainer: OpenTrainer) -> set[int]:
     return {id(weight) for group in trainer._optimizer.param_groups for weight in group["params"]}
 
 
-def _close(trainer: "Trainer") -> None:
+def _close(trainer: OpenTrainer) -> None:
     log.warning("Closing an earlier Trainer, which this thread left open")
     try:
         trainer.close()
