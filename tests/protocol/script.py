@@ -183,9 +183,11 @@ class Run:
         goal = self.version + versions
         self.until(f"version {goal} is decided", lambda: self.version >= goal, within_s)
 
-    def stop(self, drain: bool = True, **terms: Any) -> None:
+    def stop(self, drain: bool = True, patience_s: float = 30.0, **terms: Any) -> None:
         """As `headrace stop` asks the leader."""
-        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(Stop(30.0, drain, **terms))
+        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(
+            Stop(patience_s, drain, **terms)
+        )
 
     def close_and_audit(self) -> Checks:
         """Drains the run, and holds its ledger against every promise."""
@@ -293,6 +295,7 @@ def story(
     checkpoint_every_s: float = 600.0,
     grace_ms: float = 10.0,
     group_size: int = 8,
+    update_log_mb: float = 0.0,
     waits: dict[str, float] | None = None,
     **sizes: Any,
 ) -> Iterator[Run]:
@@ -300,7 +303,12 @@ def story(
     config = Config(
         run=RunSettings(tuple(f"{keeper}:7400" for keeper in KEEPERS), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
-        training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms, **waits or {}),
+        training=TrainingSettings(
+            checkpoint_every_s=checkpoint_every_s,
+            grace_ms=grace_ms,
+            update_log_mb=update_log_mb,
+            **waits or {},
+        ),
     )
     scenario = Scenario(config, homes=homes, stagers=stagers or max(homes) + 1, **USUAL | sizes)
     world, swap = World(seed=0, trace=True), Store.swap

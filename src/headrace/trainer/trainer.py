@@ -35,6 +35,8 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Present,
+    Save,
     Slot,
     Trace,
     Tracing,
@@ -49,7 +51,7 @@ from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
 from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
-from headrace.trainer import ending, signals
+from headrace.trainer import ending, left_open, signals
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.driver import Evaluator, ReplicaDriver
 from headrace.trainer.evaluation import Evaluate, evaluator_for
@@ -115,6 +117,7 @@ class Trainer:
     _failure: HeadraceError | None = None  # of leaving
     _loop_thread: threading.Thread | None = None  # the one whose own code may be using the model
     _has_final_version = False
+    _left_open: left_open.LeftOpen | None = None
 
     def __init__(
         self,
@@ -171,6 +174,7 @@ class Trainer:
         self._optimizer = optimizer
         self._pid, self._in_use = os.getpid(), threading.RLock()
         self._calls = signals.Calls()
+        left_open.trainers.add(self)
         atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
         self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
@@ -348,6 +352,7 @@ class Trainer:
             self._scaling.prepare(None)  # a later Trainer takes the scale that it finds for the usual one
         self._has_left = True
         self._seat.release()
+        left_open.trainers.discard(self)
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         self._replica.close()
@@ -446,6 +451,7 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
+        self._left_open = left_open.LeftOpen(self)
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
             if self.version >= 0 and not self._driver.dismissed:
@@ -644,7 +650,11 @@ class Trainer:
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):
                 self._seat.release()
+            if isinstance(received[0], Save):
+                self._send(Present(is_saving=True))
             self._driver.on_message(*received)
+        elif self._left_open and timeout_s:
+            self._left_open.close_if_awaited()
         return received is not None
 
     def _trace(self, message: Message) -> None:
