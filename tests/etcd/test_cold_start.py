@@ -1,14 +1,17 @@
 """Keepers that start with no quorum to join: late, on old, empty, torn or copied disks."""
 
+import json
 import os
 import random
 import shutil
 import subprocess
+import time
 from itertools import combinations
 
 import pytest
 from msgspec.structs import replace
 
+from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
 from headrace.storage.etcd import custody
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
@@ -29,6 +32,12 @@ def waits_for(cluster, index, absent):
 
 def is_current(cluster, index):
     return startup_state_on_disk(cluster.run, index).current
+
+
+def redate(note, at=None):
+    """As if its keeper had written it then, or just now."""
+    fields = json.loads(unseal_json(note.read_bytes().rstrip())) | {"noted_at": at or time.time()}
+    note.write_bytes(seal_json(json.dumps(fields).encode()))
 
 
 def lone_member_after_a_crash(new_cluster):
@@ -132,7 +141,7 @@ def test_after_a_reboot_the_operator_can_go_on_without_a_keeper_for_that_outage_
 def test_custody_is_broken_by_a_boot_by_time_by_any_damage_and_by_a_copy(new_cluster, monkeypatch):
     alone, wal = lone_member_after_a_crash(new_cluster)
     data, note = data_directory(alone.run, 0), alone.run.keeper_directory(0) / "etcd.custody"
-    note.touch()
+    redate(note)
     assert is_current(alone, 0)
     with monkeypatch.context() as patch:
         as_it_is = custody.Custody._as_it_is
@@ -145,14 +154,14 @@ def test_custody_is_broken_by_a_boot_by_time_by_any_damage_and_by_a_copy(new_clu
     with wal.open("r+b") as file:
         for content in (bytes(len(last)), last):  # rot leaves no time of change
             os.pwrite(file.fileno(), content, at)
-            note.touch()
+            redate(note)
             assert is_current(alone, 0) == (content == last)
-    os.utime(note, (0, wal.stat().st_ctime - custody.LAST_WRITES_S - 0.1))
+    redate(note, wal.stat().st_ctime - custody.LAST_WRITES_S - 0.1)
     assert not is_current(alone, 0)
     copy(data, alone.run.directory / "copy")
     shutil.rmtree(data)
     (alone.run.directory / "copy").rename(data)
-    note.touch()
+    redate(note)
     assert not is_current(alone, 0)
 
 
@@ -207,3 +216,29 @@ def test_a_lone_member_that_etcd_rejects_says_so_and_keeps_its_files(new_cluster
     alone.start(0)
     alone.until(lambda: "etcd keeps failing" in alone.members[0].error)
     assert list(frames(wal)) == before and database.exists()
+
+
+def test_a_backup_that_is_copied_over_the_files_in_place_is_not_taken_for_current(trio):
+    """Without -a, cp keeps every inode and gives the old note a new time."""
+    own, backup = trio.run.keeper_directory(2), trio.run.directory / "backup"
+    trio.until(lambda: all(is_current(trio, index) for index in range(3)))
+    copy(own, backup)
+    trio.kill(1)
+    trio.put(b"known to 0 and 2 alone")
+    trio.idle(custody.LAST_WRITES_S)
+    trio.kill(0, 2)
+    subprocess.run(["cp", "-rT", "--sparse=always", backup, own], check=True)
+    assert not is_current(trio, 2)
+    trio.start(1, 2)
+    assert waits_for(trio, 1, absent=0) and waits_for(trio, 2, absent=0)
+    trio.start(0)
+    trio.voters()
+    assert trio.pointer() == b"known to 0 and 2 alone"
+
+
+def test_a_member_starts_though_its_disk_refuses_its_certificates(new_cluster, tmp_path):
+    (tmp_path / "keeper-0").mkdir()
+    (tmp_path / "keeper-0/tls").touch()
+    alone = new_cluster(1)
+    alone.start(0)
+    alone.put(b"first")

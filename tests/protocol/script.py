@@ -124,7 +124,7 @@ class Run:
 
     @property
     def leader(self) -> str:
-        return KEEPERS[self.pointer.keeper]
+        return f"keeper-{self.pointer.keeper}"
 
     @property
     def standbys_disks(self) -> list[Platter]:
@@ -294,11 +294,12 @@ def story(
     grace_ms: float = 10.0,
     group_size: int = 8,
     waits: dict[str, float] | None = None,
+    keepers: int = 3,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager."""
     config = Config(
-        run=RunSettings(tuple(f"{keeper}:7400" for keeper in KEEPERS), lost_after_s=lost_after_s),
+        run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
         training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms, **waits or {}),
     )

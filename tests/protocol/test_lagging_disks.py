@@ -48,3 +48,18 @@ def test_a_version_whose_receipts_are_too_large_for_etcd_waits_for_their_segment
         assert run.version == version
         segments.release()
         run.train(1)
+
+
+def test_three_of_five_keepers_go_on_without_the_two_whose_disks_were_ahead():
+    with story(homes=(0,), keepers=5, checkpoint_every_s=0.5) as run:
+        behind = run.standbys_disks[1:]
+        ahead = [f"keeper-{index}" for index, disk in enumerate(run.site.platters) if disk not in behind]
+        for disk in behind:
+            disk.full = 1
+        run.wait(2.0)
+        run.kill(*ahead)
+        for disk in behind:
+            disk.full = 0
+        run.lose_every_replica()
+        run.train(3, within_s=30.0)
+        assert run.restores

@@ -10,6 +10,7 @@ import pytest
 
 import headrace
 from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled, settle
@@ -161,3 +162,25 @@ def test_an_old_close_that_a_keeper_catches_up_with_ends_nobody_beside_it(tmp_pa
             Book().turn(Phase.CLOSED).store(run.keeper_directory(1))
             until(lambda: not detector.missed_the_end())
         assert detector.missed_the_end()
+
+
+def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_whole(tmp_path):
+    def keepers(*options):
+        argv = [*HEADRACE, "keeper", tmp_path, *options]
+        started = [exits.enter_context(subprocess.Popen([*argv, f"--index={index}"])) for index in range(3)]
+        for keeper in started:
+            exits.callback(keeper.kill)
+        until(lambda: (status := headrace.status(tmp_path))["live"] and status["phase"] == "running")
+        headrace.stop(tmp_path)
+        return [keeper.wait(PATIENCE_S) for keeper in started]
+
+    own, backup = tmp_path / "keeper-0", tmp_path / "backup"
+    with free_keepers(3) as addresses, ExitStack() as exits:
+        create_run(tmp_path, {"run": {"keepers": addresses}})
+        assert keepers() == [0, 0, 0]
+        subprocess.run(["cp", "-a", "--sparse=always", own, backup], check=True)
+        assert keepers("--resume") == [0, 0, 0]
+        shutil.rmtree(own)
+        backup.rename(own)
+        alone = command("keeper", tmp_path)
+    assert alone.returncode == INCOMPLETE and "start all the keepers together" in alone.stderr

@@ -20,7 +20,7 @@ from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
 from headrace.storage.etcd.process import EtcdSupervisor
-from headrace.storage.identity import check_identity, high_water, note_high_water, record_identity
+from headrace.storage.identity import check_identity, high_water, is_outdated, note_high_water, record_identity
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
 
@@ -76,7 +76,8 @@ def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) ->
     finally:
         compactor.close()
         member.stop()
-    if keeper.incomplete:
+    # With nobody to ask, a keeper takes an earlier close on its disk for the run's end.
+    if keeper.incomplete or is_outdated(run, keeper.pointer):
         print(
             f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
             "make room on its disk or put back what this log names, and start all the keepers together.",
@@ -135,7 +136,7 @@ class HighWaterWriter:
         if pointer.serial <= self._serial or not (is_urgent or now >= self._due_at):
             return self._world.after(MARK_LOOK_EVERY_S, self._look)
         self._last, self._due_at = pointer, now + MARK_EVERY_S
-        self._world.in_thread(lambda: note_high_water(self._run, self._index, pointer.serial), self._noted)
+        self._world.in_thread(lambda: note_high_water(self._run, self._index, pointer), self._noted)
 
     def _noted(self, ok: bool) -> None:
         self._serial = self._last.serial if ok else self._serial

@@ -60,7 +60,7 @@ class _Answers:
 class Invariants:
     def __init__(self, keepers: int, elements: int) -> None:
         """`elements` is the length of a gradient."""
-        self._copies, self._elements = min(2, keepers), elements
+        self._copies, self._elements = keepers // 2 + 1, elements
         # What is durable.
         self._pointer = CommitPointer()
         self._versions: dict[int, Version] = {}

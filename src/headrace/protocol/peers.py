@@ -102,7 +102,8 @@ class Peers:
     """`now` counts only the time in which this process was running, so a pause accuses nobody."""
 
     def __init__(self, keepers: int, index: int, noted: CommitPointer) -> None:
-        self.keepers, self.index, self.copies = keepers, index, min(2, keepers)
+        # Any majority that can lead must include a keeper with each file.
+        self.keepers, self.index, self.copies = keepers, index, keepers // 2 + 1
         self.noted = noted  # the commit pointer on our disk
         self.pointer = noted  # the newest that we know to have been in etcd
         self.confirmed = False  # one has come from etcd or from a leader, and not only from a disk

@@ -15,6 +15,7 @@ import msgspec
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
+from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
@@ -35,6 +36,7 @@ class Identity(msgspec.Struct, frozen=True):
 
 class HighWaterMark(msgspec.Struct, frozen=True):
     serial: int  # of a commit pointer that has been in etcd
+    segment: int = 0  # the number of the last that it named
 
 
 def record_identity(run: Run, index: int) -> bool:
@@ -72,8 +74,8 @@ def check_keeper_count(run: Run) -> None:
             raise _other_keepers(run, known)
 
 
-def note_high_water(run: Run, index: int, serial: int) -> bool:
-    return _write(_mark_path(run, index), HighWaterMark(serial))
+def note_high_water(run: Run, index: int, pointer: CommitPointer) -> bool:
+    return _write(_mark_path(run, index), HighWaterMark(pointer.serial, _last_segment(pointer)))
 
 
 def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
@@ -82,10 +84,20 @@ def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
     return max((mark.serial for mark in marks if mark), default=0)
 
 
+def is_outdated(run: Run, pointer: CommitPointer) -> bool:
+    """Whether a keeper has noted here that the ledger goes further. Serials grow even after a close."""
+    marks = (_read(_mark_path(run, index), HighWaterMark) for index in range(MOST_KEEPERS))
+    return any(mark and mark.segment > _last_segment(pointer) for mark in marks)
+
+
 def was_founded(run: Run) -> bool:
     """Even a damaged mark shows that."""
     marks = [_mark_path(run, index) for index in range(MOST_KEEPERS)]
     return any(path.exists() for path in (*marks, run.directory / BEGUN_FILE))
+
+
+def _last_segment(pointer: CommitPointer) -> int:
+    return pointer.segment.number if pointer.segment else 0
 
 
 def _mark_path(run: Run, index: int) -> Path:

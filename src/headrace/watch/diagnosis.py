@@ -181,7 +181,7 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
         yield Finding("no_trainers", "Not training", f"no {what} is running", advice)
     still = f"no new version for {duration(current.version_age_s)}"
     if current.congested:
-        advice = "check that two keepers are up and have room on their disks"
+        advice = "check that most keepers are up and have room on their disks"
         yield Finding("disks", "Stalled", f"{still}, as the ledger cannot be written", advice)
     patience_s = max(STALLED_S, 5e-3 * median([cell["compute_ms"] for cell in run.trainers] or [0]))
     fed = run.spare_share < 0.1 and current.overall.seconds > patience_s

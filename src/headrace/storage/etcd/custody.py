@@ -13,6 +13,7 @@ The note also says whose log this is, which exposes a directory that was copied 
 """
 
 import contextlib
+import os
 import time
 from pathlib import Path
 
@@ -36,6 +37,8 @@ class CustodyNote(msgspec.Struct, frozen=True):
     inode: tuple[int, int]  # of etcd's directory, with its device
     changed_ns: int
     extent: LogExtent
+    # By the file system's clock. The file's own time will not do, as a plain `cp` makes an old note's new.
+    noted_at: float = 0.0
 
 
 class Custody:
@@ -55,9 +58,9 @@ class Custody:
         with contextlib.suppress(OSError):
             if not (note := self._read()):
                 return False
-            now, noted_at = self._as_it_is(log), self._path.stat().st_mtime
+            now = replace(self._as_it_is(log), noted_at=note.noted_at)
             changed_at = max(path.stat().st_ctime for path in (self._data, *self._data.rglob("*")))
-            is_recent = noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
+            is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
             return is_recent and now.extent >= note.extent and replace(now, extent=note.extent) == note
         return False
 
@@ -69,6 +72,8 @@ class Custody:
                 return
             # In place, so that neither a kill nor a full disk empties it.
             with self._path.open("r+b" if self._path.exists() else "wb") as file:
+                os.utime(file.fileno())
+                note = replace(note, noted_at=os.fstat(file.fileno()).st_mtime)
                 file.write(seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES))
             self._written = note
 

@@ -1,5 +1,6 @@
 """How an etcd member is configured: its addresses, its certificates and its settings."""
 
+import functools
 import ipaddress
 import json
 import os
@@ -98,19 +99,38 @@ class Credentials(NamedTuple):
 
 
 def write_credentials(run: Run, index: int, aliases: Sequence[Address] = ()) -> Credentials:
-    """Files that are right already are left alone, so this works on a full disk."""
-    directory = run.keeper_directory(index) / "tls"
+    """In memory if the disk refuses them, as the other keepers would wait for one that could not start."""
+    hosts = [address.host for address in (*peer_addresses(run), *aliases)]
+    contents = derive_certificates(run, hosts)
+    try:
+        return _credentials_on_disk(run.keeper_directory(index) / "tls", contents)
+    except OSError:
+        return Credentials(*map(_file_in_memory, contents))
+
+
+def _credentials_on_disk(directory: Path, contents: Sequence[bytes]) -> Credentials:
     for private in (directory.parent, directory):
         private.mkdir(parents=True, exist_ok=True)
         private.chmod(0o700)
     paths = Credentials(directory / "authority.pem", directory / "certificate.pem", directory / "key.pem")
-    hosts = [address.host for address in (*peer_addresses(run), *aliases)]
-    for path, content in zip(paths, derive_certificates(run, hosts), strict=True):
+    for path, content in zip(paths, contents, strict=True):
         if not path.exists() or path.read_bytes() != content:
-            with tempfile.NamedTemporaryFile(dir=directory, delete=False) as file:  # its mode is 0600
-                file.write(content)
-            Path(file.name).replace(path)
+            descriptor, draft = tempfile.mkstemp(dir=directory)  # its mode is 0600
+            try:
+                with open(descriptor, "wb") as file:
+                    file.write(content)
+                os.replace(draft, path)
+            finally:
+                Path(draft).unlink(missing_ok=True)
     return paths
+
+
+@functools.cache
+def _file_in_memory(content: bytes) -> Path:
+    """It lasts as long as this process, and only its user can open it."""
+    descriptor = os.memfd_create("etcd-credentials")
+    os.write(descriptor, content)
+    return Path(f"/proc/{os.getpid()}/fd/{descriptor}")
 
 
 # The settings file.

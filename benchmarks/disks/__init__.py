@@ -1,0 +1,1 @@
+"""A sweep of damage to the keepers' disks: see main.py."""
