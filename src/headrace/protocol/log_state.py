@@ -147,6 +147,7 @@ class LogState(Struct):
     stop_undo_at: float | None = None  # the time of day from which a stop waits for no busy trainer
     # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
     lost_nodes: dict[str, int] = field(default_factory=dict)
+    resumes: int = 0  # how often the run has closed and been opened again
 
     @property
     def closed(self) -> bool:
@@ -247,6 +248,7 @@ class LogState(Struct):
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
             case PhaseChange(phase):
+                self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase
                 if phase is Phase.RUNNING:
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
