@@ -1,7 +1,8 @@
 """The whole check of the promises, on fresh seeds, in at most 45 minutes on 32 cores.
 
 Its parts are the simulator in each series of seeds, chaos with small and layered models, a soak, the mutants,
-the hostile tests, and the tests of the plugin, the bridge and ensembles, which the observer does not drive.
+the sweep of damaged disks, the hostile tests, and the tests of the plugin, the bridge and ensembles, which
+the observer does not drive.
 It exits with 0 only if every part ran to its end and found nothing. A part that crashed, ran out of time,
 skipped a test or a fault, or did not exercise what it is there for is *incomplete*, and fails the check like
 a violation. So it needs root, for namespaces and disks, and the tools that .ci/run installs. Chaos's targets
@@ -132,6 +133,16 @@ def judge_mutants(output: Path) -> Finding:
     return Finding(result["survivors"], 0, unmet({"there was no mutant": result["mutants"]}), figures=result)
 
 
+def judge_disks(output: Path) -> Finding:
+    result = last_line(output)
+    needs = {
+        "no damaged run was resumed": result.get("resumed"),
+        f"{result.get('skipped')} cases had no file to damage": not result.get("skipped"),
+        f"the sweep does not know the files {result['unknown_files']}": not result["unknown_files"],
+    }
+    return Finding(len(result["failed"]), result["cases"], unmet(needs), figures=result)
+
+
 def judge_tests(output: Path) -> Finding:
     suite = next(ElementTree.parse(output.with_suffix(".xml")).iter("testsuite"))
     count = {key: int(suite.attrib[key]) for key in ("tests", "failures", "errors", "skipped")}
@@ -162,6 +173,8 @@ def plan(seed: int, scale: float, directory: Path) -> list[Part]:
             options += [f"--wire={wire}", *["--layered"] * layered, "--ways", *ways]
             name = f"chaos-{'layered' if layered else 'small'}-{number}"
             parts.append(observed(name, seed + len(parts), options, ways, also, 6 if layered else 4))
+    sweep = ["-m", "benchmarks", "disks", f"--seed={seed}", f"--share={min(1.0, scale):g}", "--jobs=12"]
+    parts.append(Part("disks", sweep, 4, judge_disks, range(seed, seed + 1)))
     parts.append(Part("mutants", ["-m", "benchmarks", "mutants", "--jobs=4"], 4, judge_mutants))
     parts += [
         tests("adapters", *ADAPTERS),

@@ -21,6 +21,7 @@ import tempfile
 import time
 import traceback
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -37,7 +38,9 @@ TRAINING_SHARE = 0.1
 Originals = dict[int, dict[str, Original]]  # by the number of keepers, and by how the run ended
 
 
-def every_case(seed: int, keepers: list[int], kinds: list[str], damages: list[str]) -> list[Case]:
+def every_case(
+    seed: int, keepers: list[int], kinds: Iterable[str] = KINDS, damages: Iterable[str] = DAMAGES
+) -> list[Case]:
     rng, combinations = random.Random(seed), itertools.product(keepers, ENDS, kinds, damages)
     cases = [Case(*each, seed, rng.random() < TRAINING_SHARE) for each in combinations if applies(*each[2:])]
     return rng.sample(cases, len(cases))

@@ -10,9 +10,12 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
+import msgspec
+
 import headrace
 from benchmarks.disks.damage import SHARED, full_disk, spoil
 from benchmarks.disks.originals import Original, copy
+from headrace.core.archive import Manifest
 from headrace.core.columns import checksum
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.messages import Ask
@@ -22,7 +25,7 @@ from headrace.ledger.close_detector import latest_pointer
 from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
-from headrace.storage.disk import KINDS, list_files
+from headrace.storage.disk import KINDS, list_files, read_pointer
 from tests.system.rig import ENV, HEADRACE, Rig
 
 PATIENCE_S = 60.0  # for each thing that is waited for
@@ -120,6 +123,8 @@ class Trial:
             raise Refusal(self._last_words(exited[0]))
         if error := replies.answer.status.get("error") if replies.answer else replies.error:
             raise Refusal(error)
+        if replies.waiting and self._case.keepers == 1:  # it has nobody to wait for
+            raise Refusal(replies.waiting)
         return bool(replies.answer and replies.answer.pointer.phase is Phase.RUNNING)
 
     def _have_exited(self, run: Run) -> bool:
@@ -149,7 +154,9 @@ class Trial:
     def _check_trainer(self, run: Run, commit: Commit) -> None:
         self._start("stager", "stager")
         self._launch("trainer", self._rig.command("training"))
-        loaded = self._until("a trainer to load", lambda: self._leads(run) and self._rig.notes.read("version"))
+        loaded = self._until(
+            "a trainer to load", lambda: self._leads(run) and self._rig.notes.read("version")
+        )
         if (loaded[0].how, loaded[0].whole) != ("load", self._original.states[commit.file.number]):
             raise Violation(f"a trainer began with {loaded[0]}, and not with the state of {commit}")
 
@@ -181,11 +188,9 @@ class Trial:
         return good
 
     def _check_nothing_destroyed(self, good: set[Path]) -> None:
-        """A file of the ledger may have been compacted meanwhile, which shows in that all can be read."""
-        gone = good - self._good_files()
-        if gone and {path.parent.name for path in gone} <= {"segment", "archive"}:
-            with contextlib.suppress(HeadraceError):
-                gone = gone if headrace.Ledger.open(self._directory).audit() else set()
+        """A file of the ledger may go once a whole archive on the same disk has replaced it."""
+        left = self._good_files()
+        gone = {path for path in good - left if not _is_replaced(path, left)}
         if gone:
             raise Violation(f"the run stopped, and destroyed {sorted(map(str, gone))}")
 
@@ -218,3 +223,14 @@ class Trial:
                 raise Violation(f"waited in vain for {what}, and no error was given")
             time.sleep(0.25)
         return value
+
+
+def _is_replaced(path: Path, good: set[Path]) -> bool:
+    kind, keeper = path.parent.name, path.parents[1]
+    if kind not in ("segment", "archive") or not (pointer := read_pointer(keeper)) or not pointer.archive:
+        return False
+    if (manifest := keeper / "archive" / pointer.archive.manifest.name) not in good:
+        return False
+    files = msgspec.msgpack.decode(manifest.read_bytes(), type=Manifest).files()
+    is_whole = all(keeper / "archive" / file.name in good for file in files)
+    return is_whole and (kind == "archive" or int(path.name.partition("-")[0]) < pointer.first_segment)

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
-from headrace.storage.etcd import custody
+from headrace.storage.etcd import custody, process
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
 from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import data_directory
@@ -242,3 +242,18 @@ def test_a_member_starts_though_its_disk_refuses_its_certificates(new_cluster, t
     alone = new_cluster(1)
     alone.start(0)
     alone.put(b"first")
+
+
+def test_a_lone_member_whose_log_is_far_behind_its_database_says_so(new_cluster, monkeypatch):
+    alone, wal = lone_member_after_a_crash(new_cluster)
+    at, last = list(frames(wal))[-1]
+    alone.start(0)
+    for number in range(300):
+        alone.put(b"%d" % number)
+    database = data_directory(alone.run, 0) / "member/snap/db"
+    alone.until(lambda: b"\x2a\x03299" in database.read_bytes())
+    alone.kill(0)
+    os.truncate(wal, at + len(last))
+    monkeypatch.setattr(process, "STUCK_AFTER_S", 1.0)
+    alone.start(0)
+    alone.until(lambda: "commits nothing" in alone.members[0].waiting)

@@ -32,7 +32,7 @@ class Keeper:
         host = SimpleNamespace(after=lambda delay_s, action: self.timers.append(action))
         known = CommitPointer(10 if confirmed else 0)
         peers = SimpleNamespace(index=0, others=range(1, self.count), pointer=known, confirmed=confirmed)
-        self.store = CheckedStore(host, self, peers, lambda: self.mended.append(True))
+        self.store = CheckedStore(host, self, peers, lambda: self.mended.append(True), run_id=1)
 
     def read(self, prefix, done):
         done(self.stored[self.current])
@@ -124,3 +124,10 @@ def test_a_bid_that_only_a_member_that_is_behind_has_taken_is_refused(takers):
 def test_values_from_before_there_were_checksums_are_read(members):
     old = 5, OTHERS | {POINTER_KEY: msgpack.encode({"serial": 4})}
     assert Keeper(*[old] * members).believes() == old
+
+
+@pytest.mark.parametrize("run", [1, 2])
+def test_a_sound_database_is_believed_only_if_it_is_this_runs(run):
+    pointer = msgpack.encode(CommitPointer(10, others=checksum_of_others(OTHERS), run=run))
+    keeper = Keeper((11, OTHERS | {POINTER_KEY: seal(pointer, 10)}))
+    assert (keeper.believes() is None, keeper.store.error) == ((True, DAMAGED) if run == 2 else (False, ""))

@@ -17,6 +17,7 @@ from headrace.core.run import Run, check_settled, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.keepers import ask
 from headrace.storage.identity import check_identity, record_identity
@@ -88,6 +89,25 @@ def test_two_runs_with_one_secret_and_one_address_are_two_runs(tmp_path, monkeyp
     (second / "keeper-0").rename(first / "keeper-0")
     for verb in ("keeper", "export"):
         assert "belongs to another run" in command(verb, first).stderr
+
+
+def test_one_process_reaches_each_of_two_runs_that_share_a_secret(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_SECRET", os.urandom(16).hex())
+    closed = []
+
+    class Loop:
+        def close(self):
+            closed.append(self)
+
+    with headrace.LocalRun(tmp_path / "first", feeders=0, stagers=0) as first:
+        until(lambda: first.status().get("live"))
+        close_before_stop(first.opened, (loop := Loop()).close)
+        with headrace.LocalRun(tmp_path / "second", feeders=0, stagers=0) as second:
+            until(lambda: second.status().get("live"))
+            headrace.stop(second.directory)
+        assert not closed
+        headrace.stop(first.directory)
+        assert closed == [loop]
 
 
 def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):

@@ -397,6 +397,11 @@ class CommitPointer(Struct, frozen=True):
     archive: ArchiveRef | None = None
     attendance: bytes = b""  # while the run is closed: see protocol/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/swap.py
+    run: int = 0  # its id, if it has one
+
+    def is_of(self, run_id: int) -> bool:
+        """False for one from a file that was copied from another run, whose checksum is sound."""
+        return self.run == run_id or not (self.run and run_id)
 
     @property
     def first_segment(self) -> int:

@@ -56,6 +56,11 @@ class Run:
         return hmac.digest(self.secret, purpose.encode(), "sha256")
 
     @property
+    def fingerprint(self) -> bytes:
+        """Tells runs apart within one process. The secret does not, as several runs may share it."""
+        return self.key("fingerprint")
+
+    @property
     def link_key(self) -> bytes:
         """With another seed or share, a process would misname samples or train on held-out ones.
 

@@ -66,12 +66,12 @@ class Keeper(Receiver):
         self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
-        self._peers = PeerLinks(host, disk, config.run.keepers, index)
-        self._store = CheckedStore(host, store, self._peers, mend_store)
+        self._peers = PeerLinks(host, disk, config.run.keepers, index, config.run.id)
+        self._store = CheckedStore(host, store, self._peers, mend_store, config.run.id)
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
-        self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water)
+        self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water, config.run.id)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False

@@ -28,11 +28,16 @@ MAX_BACKLOG_BYTES = 64 << 10
 class PeerLinks(Receiver):
     """It is also the `PeerView` of the blob store and of repair."""
 
-    def __init__(self, host: Host, disk: Disk, addresses: tuple[str, ...], index: int) -> None:
+    def __init__(
+        self, host: Host, disk: Disk, addresses: tuple[str, ...], index: int, run_id: int = 0
+    ) -> None:
         self._host, self._disk, self.index, self.addresses = host, disk, index, addresses
         self.others = {peer: address for peer, address in enumerate(addresses) if peer != index}
         self.clock = AwakeClock(host, 2 * HEARTBEAT_S)
-        self.machine = Peers(len(addresses), index, disk.noted() or CommitPointer())
+        noted = disk.noted()
+        self.machine = Peers(
+            len(addresses), index, noted if noted and noted.is_of(run_id) else CommitPointer()
+        )
         self.copies = self.machine.copies
         self._links: dict[int, Link] = {}  # on which we send
         self._heard_on: dict[int, Link] = {}

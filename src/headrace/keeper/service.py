@@ -20,7 +20,13 @@ from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
 from headrace.storage.etcd.move import check_not_moved
 from headrace.storage.etcd.process import EtcdSupervisor
-from headrace.storage.identity import check_identity, high_water, is_outdated, note_high_water, record_identity
+from headrace.storage.identity import (
+    check_identity,
+    high_water,
+    is_outdated,
+    note_high_water,
+    record_identity,
+)
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
 

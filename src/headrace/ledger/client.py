@@ -23,13 +23,13 @@ GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
 REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
 DRAIN_S = 30.0  # unless the user says otherwise
 
-# The `close` of each trainer whose loop has been entered: the thread that did so, and its run's secret.
+# The `close` of each trainer whose loop has been entered: the thread that did so, and its run.
 _loops: dict[WeakMethod[Callable[[], None]], tuple[int, bytes]] = {}
 
 
 def close_before_stop(run: Run, close: Callable[[], None]) -> None:
     """A trainer gives its state only inside its own calls, which it cannot make while its thread waits."""
-    _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.secret
+    _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.fingerprint
 
 
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
@@ -81,7 +81,7 @@ def stop(
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
     for loop, owner in list(_loops.items()) if wait else ():
-        if owner == (threading.get_ident(), run.secret) and (close := loop()):
+        if owner == (threading.get_ident(), run.fingerprint) and (close := loop()):
             close()
     ask_launchers_to_stop(run)
     heard: CommitPointer | None = None

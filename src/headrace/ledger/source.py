@@ -55,6 +55,8 @@ def pointers_on_disk(run: Run) -> list[CommitPointer]:
     for path in paths:
         try:
             pointer = CommitPointer.from_json(path.read_bytes())
+            if not pointer.is_of(run.config.run.id):
+                raise ValueError("it belongs to another run")
         except FileNotFoundError:
             continue
         except (OSError, ValueError) as error:

@@ -103,12 +103,13 @@ class ElectionPhase(Enum):
 
 
 class Election:
-    def __init__(self, peers: Peers, resume: bool, now: float, high_water: int = 0) -> None:
+    def __init__(self, peers: Peers, resume: bool, now: float, high_water: int = 0, run_id: int = 0) -> None:
         """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again.
 
         `high_water` is a serial that the commit pointer is known to have reached.
         """
         self._peers, self._told_to_resume, self._high_water = peers, resume, high_water
+        self._run_id = run_id
         self.phase = ElectionPhase.STANDING_BY
         self.error = ""  # why no keeper may lead until somebody steps in
         # What was known when the last read began.
@@ -215,7 +216,7 @@ class Election:
             return [Learn(pointer)]
         self.phase = ElectionPhase.SWAPPING
         self._bid = replace(pointer, serial=pointer.serial + 1, term=pointer.term + 1, keeper=peers.index)
-        self._bid = replace(self._bid, others=checksum_of_others(keys))
+        self._bid = replace(self._bid, others=checksum_of_others(keys), run=pointer.run or self._run_id)
         puts = {POINTER_KEY: msgpack.encode(self._bid)}
         self._keys = keys | puts
         return [Learn(pointer), CompareAndSwap(revision, puts, [])]

@@ -69,8 +69,8 @@ class SoundAnswer(NamedTuple):
         return self.vouched and self.serial >= least_serial
 
 
-def _check(stored: Contents, all_keys: bool = True) -> SoundAnswer | None:
-    """None if it is damaged."""
+def _check(stored: Contents, run_id: int, all_keys: bool = True) -> SoundAnswer | None:
+    """None if it is damaged, or another run's."""
     revision, keys = stored
     if POINTER_KEY not in keys:
         return None if keys else SoundAnswer(stored, 0, vouched=True)
@@ -78,6 +78,8 @@ def _check(stored: Contents, all_keys: bool = True) -> SoundAnswer | None:
         encoded, replaced = unseal(keys[POINTER_KEY])
         pointer = msgpack.decode(encoded, type=CommitPointer)
     except (ValueError, MsgspecError):
+        return None
+    if not pointer.is_of(run_id):
         return None
     if all_keys and replaced is not None and pointer.others != checksum_of_others(keys):
         return None
@@ -88,10 +90,12 @@ def _check(stored: Contents, all_keys: bool = True) -> SoundAnswer | None:
 class CheckedStore:
     """Implements interfaces.ConsensusStore."""
 
-    def __init__(self, host: Host, members: StoreMembers, peers: PeerView, mend: Callable[[], None]) -> None:
+    def __init__(
+        self, host: Host, members: StoreMembers, peers: PeerView, mend: Callable[[], None], run_id: int = 0
+    ) -> None:
         """`mend` has this keeper's member replaced by a fresh copy of the others."""
         self._host, self._members, self._peers, self._mend = host, members, peers, mend
-        self._majority = members.count // 2 + 1
+        self._majority, self._run_id = members.count // 2 + 1, run_id
         self.error = ""  # why nothing can be read until somebody steps in
         self._bidding = False  # from a read of all keys until a majority is seen to have a swap of ours
         self.own_is_sound = members.count == 1  # a lone member is checked whenever it is read
@@ -106,7 +110,7 @@ class CheckedStore:
         least_serial = self._peers.pointer.serial
 
         def answered(stored: Contents | None) -> None:
-            reading = stored and _check(stored, all_keys=not prefix)
+            reading = stored and _check(stored, self._run_id, all_keys=not prefix)
             if stored is None:
                 done(None)
             elif reading and reading.is_good(least_serial):
@@ -156,7 +160,7 @@ class CheckedStore:
                 return
             if stored is None:
                 silent.add(member)
-            elif reading := _check(stored):
+            elif reading := _check(stored, self._run_id):
                 sound[member] = reading
             else:
                 damaged.add(member)
@@ -185,7 +189,7 @@ class CheckedStore:
         others: list[SoundAnswer | None] = []
 
         def own_answered(stored: Contents | None) -> None:
-            reading = stored and _check(stored)
+            reading = stored and _check(stored, self._run_id)
             if stored is not None:
                 self.own_is_sound = reading is not None and reading.is_good(least_serial)
             if stored is None or self.own_is_sound:
@@ -196,7 +200,7 @@ class CheckedStore:
                 self._members.read_from(member, other_answered)
 
         def other_answered(stored: Contents | None) -> None:
-            others.append(stored and _check(stored))
+            others.append(stored and _check(stored, self._run_id))
             if len(others) < len(self._peers.others):
                 return
             if sum(other is not None and other.is_good(least_serial) for other in others) >= self._majority:

@@ -22,10 +22,10 @@ _made: dict[bytes, Contexts] = {}
 
 
 def contexts(run: Run) -> Contexts:
-    """The run's TLS contexts. They depend only on the secret, so a process makes them once."""
-    if run.secret not in _made:
-        _made[run.secret] = _make_contexts(run)
-    return _made[run.secret]
+    """The run's TLS contexts. They depend only on its secret and its id, so a process makes them once."""
+    if run.fingerprint not in _made:
+        _made[run.fingerprint] = _make_contexts(run)
+    return _made[run.fingerprint]
 
 
 def _make_contexts(run: Run) -> Contexts:

@@ -200,6 +200,7 @@ CROWD_DESCRIPTORS = 128  # a member of five has fewer than half as many
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
 HOPELESS_AFTER_S = 3.0
+STUCK_AFTER_S = 10.0
 HOPELESS = (
     "Most keepers have lost etcd's data, so this run cannot go on: "
     "put their keeper directories back, or start a new run."
@@ -364,6 +365,7 @@ class EtcdSupervisor:
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
+        began = time.monotonic()
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 if self._damaged.is_set():
@@ -372,6 +374,7 @@ class EtcdSupervisor:
                 self._report_crowd(child)
                 self._keep(custody)
                 votes = votes or self._become_voter()
+                self.waiting = "" if votes else self._explain_stall(time.monotonic() - began)
         finally:
             child.kill()
             self._keep(custody)
@@ -417,6 +420,17 @@ class EtcdSupervisor:
             return False
         self._learner_mark.unlink(missing_ok=True)
         return True
+
+    def _explain_stall(self, waited_s: float) -> str:
+        """etcd applies no entry until its log has passed its database. A leader would refill that log."""
+        if self._members > 1 or waited_s < STUCK_AFTER_S:
+            return ""
+        sentence = (
+            f"etcd runs but commits nothing, so its disk hangs or its log was cut short: check {self._data}, "
+            "or start a new run from what `headrace export` saves."
+        )
+        self._complain(sentence)
+        return sentence
 
     def _explain_wait(
         self,

@@ -1,0 +1,48 @@
+"""A quick part of the sweep of damaged disks, one case at a time so that it needs no namespaces."""
+
+import pytest
+
+from benchmarks.disks import originals, trial
+from benchmarks.disks.damage import unknown_files
+from benchmarks.disks.main import every_case, parse_case
+from headrace.launch.rundir import free_keepers
+
+
+@pytest.fixture(autouse=True)
+def short_delays(monkeypatch):
+    monkeypatch.setattr(trial, "DELAYS_S", (0, 0.3))
+
+
+def perform(case, runs, directory):
+    (directory := directory / case.replace(":", "-")).mkdir()
+    case = parse_case(case)
+    return trial.Trial(case, runs[case.end], directory / "no other run", directory).perform()
+
+
+def test_three_keepers_resume_whatever_befalls_one(tmp_path):
+    with free_keepers(3) as keepers:
+        runs = originals.train(tmp_path / "original", keepers, with_snapshot=False)
+        assert unknown_files(runs["crashed"].directory) == []
+        for case in ("3:crashed:directory:flipped:0:0", "3:closed:directory:old:0:0"):
+            result = perform(case, runs, tmp_path)
+            assert result["outcome"] == "resumed", result
+
+
+def test_a_lone_keeper_resumes_or_refuses_and_the_sweep_sees_one_that_goes_back(tmp_path):
+    with free_keepers(1) as keepers:
+        runs = originals.train(tmp_path / "original", keepers, with_snapshot=False)
+        for case, outcome in (
+            ("1:crashed:head:torn:0:0", "resumed"),
+            ("1:closed:directory:old:0:0", "refused"),
+        ):
+            result = perform(case, runs, tmp_path)
+            assert result["outcome"] == outcome, result
+        (runs["closed"].directory / "reached-0.json").unlink()
+        result = perform("1:closed:directory:old:1:0", runs, tmp_path)
+        assert result["outcome"] == "violation" and "went on from" in result["said"], result
+
+
+def test_the_whole_sweep_has_hundreds_of_cases_and_names_each():
+    cases = every_case(7, [1, 3])
+    assert len(set(cases)) == len(cases) >= 300
+    assert [parse_case(str(case)) for case in cases] == cases
