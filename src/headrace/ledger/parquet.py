@@ -96,6 +96,8 @@ class Engine:
                 "temp_directory": "",
                 "autoinstall_known_extensions": False,
             }
+            if int(duckdb.__version__.partition(".")[0]) >= 2:  # or it starts four for each core as well
+                settings["async_threads"] = settings["threads"]
             database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
             database.execute("SET GLOBAL enable_external_file_cache = false")
             database = self._databases.setdefault(os.getpid(), database)

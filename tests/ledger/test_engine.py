@@ -1,0 +1,19 @@
+"""What it costs a process to hold a ledger that has an archive."""
+
+import subprocess
+import sys
+
+from headrace.ledger.parquet import ENGINE_THREADS
+
+COUNT = """
+import os
+from headrace.ledger.parquet import Engine
+
+before = len(os.listdir("/proc/self/task"))
+database = Engine()._database
+print(len(os.listdir("/proc/self/task")) - before)
+"""
+
+
+def test_an_engine_has_few_threads_however_many_cores_the_machine_has():
+    assert int(subprocess.check_output([sys.executable, "-c", COUNT])) <= 2 * ENGINE_THREADS
