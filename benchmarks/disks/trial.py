@@ -199,6 +199,7 @@ class Trial:
 
     def _launch(self, name: str, argv: list[str]) -> None:
         env = os.environ | ENV | {"HEADRACE_RUN": str(self._directory), "HEADRACE_NAME": name}
+        env["HEADRACE_NODE"] = "stager-0"  # as before: a node that is gone would be waited for
         with self._directory.with_name(f"{name}.log").open("wb") as log:
             self._processes[name] = subprocess.Popen(argv, env=env, stdout=log, stderr=log, process_group=0)
 
