@@ -25,7 +25,9 @@ def copy(source: Path, target: Path) -> None:
     subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
 
 
-def train(directory: Path, keepers: list[str], with_snapshot: bool) -> dict[str, Original]:
+def train(
+    directory: Path, keepers: list[str], ends: tuple[str, ...] = ENDS, with_snapshot: bool = False
+) -> dict[str, Original]:
     """By how it ended. etcd takes some hundred swaps to make its first snapshot."""
     directory.mkdir()
     rig, originals, earlier = Rig(directory), {}, directory / "first"
@@ -34,8 +36,8 @@ def train(directory: Path, keepers: list[str], with_snapshot: bool) -> dict[str,
         "training": {"checkpoint_every_s": 0.5},
         "ledger": {"compact_after_mb": 0.004},
     }
-    for end in ("first", *ENDS):
-        with rig.launch(["--step-s=0.02"], settings=settings) as run:
+    for end in ("first", *ends):
+        with rig.launch(["--step-s=0.05"], settings=settings) as run:
             _see_commits(rig)
             until(lambda: any(rig.directory.glob("keeper-0/archive/*")), "for an archive")
             if end == "crashed":
@@ -43,12 +45,13 @@ def train(directory: Path, keepers: list[str], with_snapshot: bool) -> dict[str,
                 _crash(run)
             else:
                 rig.notes.flag("finish")
+                headrace.stop(rig.directory, 0)
                 run.wait(PATIENCE_S)
                 rig.notes.lower("finish")
         copy(rig.directory, directory / end)
         states = {note.version: note.whole for note in rig.notes.read("version")}
         originals[end], earlier = Original(directory / end, earlier, states), directory / end
-    return {end: originals[end] for end in ENDS}
+    return {end: originals[end] for end in ends}
 
 
 def _see_commits(rig: Rig) -> None:

@@ -21,18 +21,18 @@ def perform(case, runs, directory):
 
 def test_three_keepers_resume_whatever_befalls_one(tmp_path):
     with free_keepers(3) as keepers:
-        runs = originals.train(tmp_path / "original", keepers, with_snapshot=False)
+        runs = originals.train(tmp_path / "original", keepers, ends=("crashed",))
         assert unknown_files(runs["crashed"].directory) == []
-        for case in ("3:crashed:directory:flipped:0:0", "3:closed:directory:old:0:0"):
+        for case in ("3:crashed:directory:flipped:0:0", "3:crashed:directory:old:0:0"):
             result = perform(case, runs, tmp_path)
             assert result["outcome"] == "resumed", result
 
 
 def test_a_lone_keeper_resumes_or_refuses_and_the_sweep_sees_one_that_goes_back(tmp_path):
     with free_keepers(1) as keepers:
-        runs = originals.train(tmp_path / "original", keepers, with_snapshot=False)
+        runs = originals.train(tmp_path / "original", keepers, ends=("closed",))
         for case, outcome in (
-            ("1:crashed:head:torn:0:0", "resumed"),
+            ("1:closed:head:torn:0:0", "resumed"),
             ("1:closed:directory:old:0:0", "refused"),
         ):
             result = perform(case, runs, tmp_path)
