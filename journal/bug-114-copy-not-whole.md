@@ -12,3 +12,6 @@ Keepers stay while any that was heard in the last 10 s lacks something and any g
 **Cost.** Protocol: two fields in `Heartbeat`. If a keeper fell silent just before the close, the others exit up to 10 s later. If one is stuck, they wait 10 s, and 1 s more for each 10 MB of checkpoint.
 
 **Test.** `tests/protocol/test_whole_copies.py`, and the last test in `tests/system/test_damage.py`.
+
+**Tried by a second tester.** A keeper that was started alone on an old copy of a closed run exited with 0. `reached-N.json` now has the last segment's number too, and a keeper that is behind any in sight exits with 3
+(`test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_whole`). One whose machine took no part in the later launch still cannot know of it.

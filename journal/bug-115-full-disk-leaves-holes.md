@@ -11,3 +11,6 @@
 **Cost.** A keeper with a full disk fetches one file again four times a second.
 
 **Test.** `test_segments_that_a_full_disk_refused_are_fetched_again_once_it_has_room` in `tests/protocol/test_whole_copies.py`.
+
+**Tried by a second tester.** A keeper whose disk was full and lacked a certificate ended with a traceback, and the others would have waited for it. It now keeps them in memory
+(`test_a_member_starts_though_its_disk_refuses_its_certificates`).

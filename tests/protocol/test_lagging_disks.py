@@ -60,6 +60,6 @@ def test_three_of_five_keepers_go_on_without_the_two_whose_disks_were_ahead():
         run.kill(*ahead)
         for disk in behind:
             disk.full = 0
-        run.lose_every_replica()
+        run.restart("stager-0", "trainer-0")
         run.train(3, within_s=30.0)
         assert run.restores
