@@ -97,8 +97,6 @@ class Engine:
                 "temp_directory": "",
                 "autoinstall_known_extensions": False,
             }
-            if int(duckdb.__version__.partition(".")[0]) >= 2:  # or it starts four for each core as well
-                settings["async_threads"] = settings["threads"]
             database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
             database.execute("SET GLOBAL enable_external_file_cache = false")
             with suppress(duckdb.CatalogException):  # DuckDB 2 starts four more for each core of the machine
