@@ -1,6 +1,6 @@
 """The leader's disk is ahead of the other keepers' (C3, I12, I15). What is on one disk may yet be lost."""
 
-from headrace.core.messages import Committed, FileChunk, Load
+from headrace.core.messages import Committed, FileChunk, Load, Unavailable
 from tests.protocol.script import Run, story
 
 
@@ -63,3 +63,10 @@ def test_three_of_five_keepers_go_on_without_the_two_whose_disks_were_ahead():
         run.restart("stager-0", "trainer-0")
         run.train(3, within_s=30.0)
         assert run.restores
+
+
+def test_a_new_leader_that_no_disk_lets_begin_says_so():
+    with story(homes=(0,)) as run:
+        commit_that_only_the_leaders_disk_leads_to(run)
+        run.kill(run.leader)
+        run.next(Unavailable, lambda answer: "make room" in answer.waiting, within_s=20.0)

@@ -98,7 +98,7 @@ class Keeper(Receiver):
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
                     error = self._store_error() or self._store.error or self._election.error
-                    turn_away(link, message, error, self._store_waiting())
+                    turn_away(link, message, error, self._store_waiting() or self._peers.trouble)
             case _:
                 link.close()
 

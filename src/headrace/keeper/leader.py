@@ -207,7 +207,7 @@ class Leader:
 
     def on_request(self, link: Link, message: Request) -> None:
         if not self._serving:
-            return turn_away(link, message)
+            return turn_away(link, message, waiting=self._peers.trouble)
         if isinstance(message, FeederJoin):
             self._admission.children.accept(link, message)
         elif isinstance(message, WantTrace):

@@ -45,6 +45,13 @@ class PeerLinks(Receiver):
         self._tick()
 
     @property
+    def trouble(self) -> str:
+        """For `status`. A term begins only once its commit pointer is on enough disks."""
+        if not self.machine.cannot_note:
+            return ""
+        return f"Keeper {self.index} cannot write head.json: see its log, and make room on its disk."
+
+    @property
     def pointer(self) -> CommitPointer:
         return self.machine.pointer
 

@@ -41,4 +41,4 @@ class WantChunk(Message):
 
 class Unavailable(Message):
     error: Name = ""  # from a keeper, if it will stay so until somebody steps in
-    waiting: Name = ""  # from a keeper, if its etcd may not start until other keepers have come
+    waiting: Name = ""  # from a keeper, if it cannot serve until other keepers have come, or a disk works
