@@ -14,4 +14,4 @@
 
 **Tried by a second tester.** A keeper whose disk was full and lacked a certificate ended with a traceback, and the others would have waited for it. It now keeps them in memory
 (`test_a_member_starts_though_its_disk_refuses_its_certificates`).
-And a new leader that could not write `head.json` on enough disks turned everybody away with no reason. `status` now gives one (`test_a_new_leader_that_no_disk_lets_begin_says_so`).
+And a new leader that could not write its first segment or `head.json` on enough disks turned everybody away with no reason. `status` now gives one (`test_a_new_leader_that_no_disk_lets_begin_says_so`).

@@ -197,3 +197,15 @@ def test_a_note_can_be_read_whatever_the_latest_loss(loop, disk, tmp_path, loss)
 def test_a_damaged_note_is_no_note(loop, tmp_path, content):
     (tmp_path / "head.json").write_bytes(content)
     assert FileDisk(tmp_path, loop.host).noted() is None
+
+
+def test_a_disk_is_failing_from_a_refused_write_or_note_until_the_next_that_works(loop, disk, tmp_path):
+    file, data = new_file()
+    for path, write in (
+        (tmp_path / "segment" / file.name, lambda: loop.call(disk.write, file, data)),
+        (tmp_path / "head.json", lambda: loop.call(disk.note, CommitPointer())),
+    ):
+        path.mkdir()
+        assert not write() and disk.is_failing()
+        path.rmdir()
+        assert write() and not disk.is_failing()

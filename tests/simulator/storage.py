@@ -173,6 +173,9 @@ class Disk:
 
         self._queue("head", work, done)
 
+    def is_failing(self) -> bool:
+        return bool(self._platter.full)
+
     def noted(self) -> CommitPointer | None:
         return self._noted
 

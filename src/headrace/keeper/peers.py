@@ -46,10 +46,10 @@ class PeerLinks(Receiver):
 
     @property
     def trouble(self) -> str:
-        """For `status`. A term begins only once its commit pointer is on enough disks."""
-        if not self.machine.cannot_note:
+        """For `status`. A term begins only once its segment and its commit pointer are on enough disks."""
+        if not self._disk.is_failing():
             return ""
-        return f"Keeper {self.index} cannot write head.json: see its log, and make room on its disk."
+        return f"Keeper {self.index} cannot write: see its log, and make room on its disk."
 
     @property
     def pointer(self) -> CommitPointer:

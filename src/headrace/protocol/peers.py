@@ -115,7 +115,6 @@ class Peers:
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
         self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
         self._awaited: int | None = None  # the segment of the latest `CopiesWanted`, until it is answered
-        self.cannot_note = False  # our disk refused the last note
         self._noting = False  # one note is written at a time
         self._notes_s: deque[float] = deque(maxlen=9)
 
@@ -165,7 +164,7 @@ class Peers:
             case CountCopies():
                 return self._count_copies()
             case NoteWritten(pointer, ok, seconds):
-                self._noting, self.cannot_note = False, not ok
+                self._noting = False
                 if not ok:  # the next tick tries again
                     return []
                 self.noted = pointer

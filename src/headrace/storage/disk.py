@@ -109,7 +109,7 @@ class FileDisk:
         self._queues: dict[str, JobQueue] = defaultdict(lambda: JobQueue(host))
         self._queued_bytes = dict.fromkeys(KINDS, 0)
         self._next_note: tuple[CommitPointer, list[Callable[[bool], None]]] | None = None
-        self._noting = False
+        self._noting = self._failing = False
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         for kind in KINDS:
             (directory / kind).mkdir(exist_ok=True)
@@ -134,6 +134,7 @@ class FileDisk:
 
         def written(succeeded: bool) -> None:
             self._queued_bytes[file.kind] -= data.nbytes
+            self._failing = not succeeded
             if succeeded and file.kind == "checkpoint":
                 self._checkpoints[path] = file
             done(succeeded)
@@ -187,6 +188,9 @@ class FileDisk:
         self._next_note = pointer, [*waiting, done]
         self._write_note()
 
+    def is_failing(self) -> bool:
+        return self._failing
+
     def noted(self) -> CommitPointer | None:
         return self._noted
 
@@ -232,7 +236,7 @@ class FileDisk:
         content = memoryview(pointer.to_json())
 
         def written(succeeded: bool) -> None:
-            self._noting = False
+            self._noting, self._failing = False, not succeeded
             self._write_note()
             for done in waiting:
                 done(succeeded)

@@ -95,6 +95,9 @@ class Disk(Protocol):
     def note(self, pointer: CommitPointer, done: Callable[[bool], None]) -> None:
         """Replace head.json, and sync it."""
 
+    def is_failing(self) -> bool:
+        """Whether the last `write` or `note` was refused."""
+
     def noted(self) -> CommitPointer | None:
         """What head.json held when the keeper started."""
 
