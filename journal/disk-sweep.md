@@ -36,3 +36,4 @@ A copy is never [known to be current](bug-102-old-disk-outvotes.md), so each cas
 The full disk is a tmpfs, and gains room as its keeper deletes what has been compacted.
 
 By hand, closed and crashed runs from before the checksums, with one keeper and with three, were resumed and passed their audits.
+After the last mend the four failures of the second pass were tried once more, with eight other cases, seven of them with five keepers. None failed. The whole sweep has not been run since.

@@ -29,7 +29,7 @@ IN_DIRECTORY = {
 BESIDE = {"reached": "reached-K.json", "exits": "exits.json", "settings": "run.toml", "secret": "secret"}
 KINDS = IN_DIRECTORY | BESIDE
 SHARED = ("settings", "secret")  # there is one for all keepers here, so three are no better off than one
-NEVER_READ = ("lock", "etcd.log", "etcd.log.1", "*.tmp", "*.partial")
+NEVER_READ = ("lock", "etcd.log", "etcd.log.1", "*.tmp", "*.partial", "compacting/*")
 DAMAGES = ("flipped", "torn", "short", "missing", "old", "foreign", "full")
 
 
