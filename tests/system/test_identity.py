@@ -91,23 +91,26 @@ def test_two_runs_with_one_secret_and_one_address_are_two_runs(tmp_path, monkeyp
         assert "belongs to another run" in command(verb, first).stderr
 
 
+class Loop:
+    """Stands for a trainer's. If its class were freed with it, Python 3.11's WeakMethod would raise."""
+
+    closed = False
+
+    def close(self):
+        self.closed = True
+
+
 def test_one_process_reaches_each_of_two_runs_that_share_a_secret(tmp_path, monkeypatch):
     monkeypatch.setenv("HEADRACE_SECRET", os.urandom(16).hex())
-    closed = []
-
-    class Loop:
-        def close(self):
-            closed.append(self)
-
     with headrace.LocalRun(tmp_path / "first", feeders=0, stagers=0) as first:
         until(lambda: first.status().get("live"))
         close_before_stop(first.opened, (loop := Loop()).close)
         with headrace.LocalRun(tmp_path / "second", feeders=0, stagers=0) as second:
             until(lambda: second.status().get("live"))
             headrace.stop(second.directory)
-        assert not closed
+        assert not loop.closed
         headrace.stop(first.directory)
-        assert closed == [loop]
+        assert loop.closed
 
 
 def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
