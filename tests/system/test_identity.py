@@ -10,12 +10,14 @@ import pytest
 
 import headrace
 from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
 from headrace.core.run import Run, check_settled, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.keepers import ask
 from headrace.storage.identity import check_identity, record_identity
@@ -87,6 +89,28 @@ def test_two_runs_with_one_secret_and_one_address_are_two_runs(tmp_path, monkeyp
     (second / "keeper-0").rename(first / "keeper-0")
     for verb in ("keeper", "export"):
         assert "belongs to another run" in command(verb, first).stderr
+
+
+class Loop:
+    """Stands for a trainer's. If its class were freed with it, Python 3.11's WeakMethod would raise."""
+
+    closed = False
+
+    def close(self):
+        self.closed = True
+
+
+def test_one_process_reaches_each_of_two_runs_that_share_a_secret(tmp_path, monkeypatch):
+    monkeypatch.setenv("HEADRACE_SECRET", os.urandom(16).hex())
+    with headrace.LocalRun(tmp_path / "first", feeders=0, stagers=0) as first:
+        until(lambda: first.status().get("live"))
+        close_before_stop(first.opened, (loop := Loop()).close)
+        with headrace.LocalRun(tmp_path / "second", feeders=0, stagers=0) as second:
+            until(lambda: second.status().get("live"))
+            headrace.stop(second.directory)
+        assert not loop.closed
+        headrace.stop(first.directory)
+        assert loop.closed
 
 
 def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
@@ -161,3 +185,25 @@ def test_an_old_close_that_a_keeper_catches_up_with_ends_nobody_beside_it(tmp_pa
             Book().turn(Phase.CLOSED).store(run.keeper_directory(1))
             until(lambda: not detector.missed_the_end())
         assert detector.missed_the_end()
+
+
+def test_a_keeper_that_starts_alone_on_an_earlier_close_does_not_call_its_copy_whole(tmp_path):
+    def keepers(*options):
+        argv = [*HEADRACE, "keeper", tmp_path, *options]
+        started = [exits.enter_context(subprocess.Popen([*argv, f"--index={index}"])) for index in range(3)]
+        for keeper in started:
+            exits.callback(keeper.kill)
+        until(lambda: (status := headrace.status(tmp_path))["live"] and status["phase"] == "running")
+        headrace.stop(tmp_path)
+        return [keeper.wait(PATIENCE_S) for keeper in started]
+
+    own, backup = tmp_path / "keeper-0", tmp_path / "backup"
+    with free_keepers(3) as addresses, ExitStack() as exits:
+        create_run(tmp_path, {"run": {"keepers": addresses}})
+        assert keepers() == [0, 0, 0]
+        subprocess.run(["cp", "-a", "--sparse=always", own, backup], check=True)
+        assert keepers("--resume") == [0, 0, 0]
+        shutil.rmtree(own)
+        backup.rename(own)
+        alone = command("keeper", tmp_path)
+    assert alone.returncode == INCOMPLETE and "start all the keepers together" in alone.stderr
