@@ -14,3 +14,6 @@ Over 24 seeds the mean of the worst bias fell from 0.11 to 0.06.
 **Cost.** A new run's first steps wait in the rings for 0.5 to 3 s more. A stager that joins later than that starts with later steps, as before.
 
 **Test.** Seeds 200 and 240 of `test_the_shuffle_crosses_racks_and_training_outlives_one` in `tests/simulator/test_racks.py`.
+
+**Tried by a second tester.** A leader that took over before the first version withheld the layout again, so feeders hung up on their stagers, which leaves any block in flight in doubt.
+It now waits only if the log has no stager yet: `test_a_new_leader_before_the_first_version_leaves_the_feeders_their_stagers`.

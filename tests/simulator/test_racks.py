@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import pytest
 
+from headrace.feeder.sender import Sender
 from tests.simulator.site import Site
 from tests.simulator.story import _await, _undisturbed
 from tests.simulator.test_cuts import mend_and_check, two_rows_of_two
@@ -51,3 +52,24 @@ def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
             post.holds -= 1
             site.restart(post)
         mend_and_check(site, seed)
+
+
+def test_a_new_leader_before_the_first_version_leaves_the_feeders_their_stagers(monkeypatch):
+    steer, sizes = Sender.steer, []
+
+    def noting_steer(sender, layout, *arguments):
+        sizes.append(len(layout.members()))
+        steer(sender, layout, *arguments)
+
+    monkeypatch.setattr(Sender, "steer", noting_steer)
+    scenario, world = replace(two_rows_of_two(0), step_s=0.05), World(0, False)
+    site = Site(world, scenario)
+    for trainer in site.of("trainer"):
+        trainer.holds += 1
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        world.run(6)
+        term, sizes[:] = site.truth.pointer.term, []
+        for keeper in site.of("keeper"):
+            keeper.process.exit()
+            world.run(6)
+    assert site.truth.pointer.term > term and set(sizes) == {4}

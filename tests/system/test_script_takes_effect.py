@@ -71,6 +71,16 @@ def test_bad_batches_do_not_cost_good_ones_their_scale(site, depth, keeps_one):
     assert scaler.get_scale() == 2.0**9  # as after plain PyTorch has skipped the outlier
 
 
+def test_the_scale_comes_down_though_no_batch_is_tried_again(site):
+    model, scaler = nn.Linear(2, 1), torch.amp.GradScaler("cpu", init_scale=2.0**20)
+    trainer = site.trainer(model, 0.0, scaler=scaler)
+    for size in [2, 4] * 8:  # a batch that overflowed goes back to the buffer if another size is asked for
+        next(trainer.batches(size))
+        scaler.scale(model.bias.half().float().sum()).backward()
+        trainer.step(1.0)
+    assert trainer.version > 0 and scaler.get_scale() == 2.0**15
+
+
 def test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(site):
     model = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
     model.register_buffer("mean", torch.zeros(2))
@@ -85,6 +95,52 @@ def test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence(
     batch = next(trainer.batches(4))  # a step carries the change
     model.mean.copy_(batch["x"].mean(0))
     assert trainer.step(backward(model, batch)).applied and model.mean.tolist() == [1, 1]
+
+
+class Annealed(nn.Linear):
+    """The script sets its temperature, and its forward pass counts the samples."""
+
+    def __init__(self):
+        super().__init__(2, 1)
+        self.register_buffer("temperature", torch.tensor(1.0))
+        self.register_buffer("seen", torch.tensor(0.0))
+
+    def forward(self, x):
+        self.seen += len(x)
+        return super().forward(x)
+
+
+@pytest.mark.parametrize("takes_one_more", [False, True])
+def test_a_buffer_that_is_set_between_two_loops_takes_effect(site, takes_one_more):
+    trainer = site.trainer(model := Annealed())
+    for epoch in range(1, 4):
+        assert trainer.step(backward(model, next(batches := trainer.batches(4)))).applied
+        assert trainer._replica._state()["model"]["temperature"] == epoch
+        if takes_one_more:
+            next(batches)
+        model.temperature += 1
+    assert model.seen == 12
+
+
+def test_a_buffer_that_is_set_between_batches_outlasts_a_miss_and_a_skip(site):
+    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
+    trainer = site.trainer(model, scaler=scaler)
+    batches = trainer.batches(4)
+
+    def step(slope):
+        scaler.scale(model(next(batches)["x"]).mean() * slope).backward()
+        return trainer.step(1.0).status
+
+    assert step(1.0) == "applied"
+    model.temperature.fill_(0.5)
+    assert step(1e38) == "missed"
+    with torch.no_grad():  # what this does to `seen` goes with its batch
+        model(next(batches)["x"])
+    trainer.skip()
+    assert step(1.0) == "applied" and (model.temperature, model.seen) == (0.5, 8)
+
+    model.temperature.fill_(np.nan)  # or no later gradient would be finite
+    assert [step(1.0), step(1.0)] == ["refused", "applied"] and model.temperature == 0.5
 
 
 def test_extra_state_that_a_forward_pass_changes_is_refused(site):

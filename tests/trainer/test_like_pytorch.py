@@ -167,3 +167,27 @@ def test_running_moments_are_of_those_trainers_that_saw_any_values():
     norm, values = models[0][0], torch.cat(seen).double()
     assert float(norm.mean) == pytest.approx(float(values.mean()), abs=0.05)
     assert float(norm.variance) == pytest.approx(float(values.var()), rel=0.03)
+
+
+def test_a_buffer_that_the_script_has_set_waits_for_a_version_and_is_in_none_before():
+    scripts = [Script(), Script()]
+    for script in scripts:
+        script.model.register_buffer("level", torch.zeros(()))
+    (own, other), (lagging, leading) = (s.model for s in scripts), (s.replica() for s in scripts)
+    own.level += 1
+    lagging.keep_set_buffers()
+
+    def round_without_it():
+        vector = np.empty(leading.spec.elements, np.float32)
+        other(torch.ones(1, 3, 3, 3)).sum().backward()
+        assert leading.write_gradient(vector, 1)
+        for replica in (lagging, leading):
+            replica.apply(vector, 1.0)
+        assert (lagging.digest(), lagging.save()) == (leading.digest(), leading.save())
+
+    round_without_it()
+    lagging.load(leading.save())
+    assert (own.level, other.level) == (1, 0) and lagging.digest() == leading.digest()
+    other.level += 2
+    round_without_it()
+    assert own.level == 2

@@ -236,6 +236,10 @@ class ReplicaMachine:
         """The number of the batch that overflowed and is handed out next, if there is one."""
         return self._retries[0].batch if self._retries else None
 
+    def has_batch(self, batch: int | None) -> bool:
+        """Whether the loop holds it, or is to be handed it again."""
+        return batch in self._held or any(ref.batch == batch for ref in self._retries)
+
     def could_count(self, batch: int | None) -> bool:
         """False if this batch's gradient will miss whatever it is."""
         return self._suspension is not Suspension.OVERTAKEN and batch in self._held

@@ -47,6 +47,8 @@ class Buffer:
         self._senders_at = self._lanes * self._count
         self.elements = self._senders_at + (0 if self._whole else self._count)
         self._has_warned = False
+        self.is_moving = False  # whether the last update changed it
+        self._kept: tuple[bytes, Tensor] | None = None  # a settled value, and what the script made of it
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
 
@@ -86,7 +88,8 @@ class Buffer:
     def advance(self, mean: NDArray[Any]) -> None:
         """Move the settled value on by the mean change."""
         moved = np.flatnonzero(mean.reshape(-1, self._count or 1).any(axis=0))
-        if not len(moved):
+        self.is_moving = bool(len(moved))
+        if not self.is_moving:
             return
         before, change = self._wide(self.settled)[moved], self._out_of_lanes(mean, moved)
         if self._whole:
@@ -107,6 +110,28 @@ class Buffer:
 
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
+
+    def keep(self) -> None:
+        """The present value is no batch's doing. One that is not finite would have every batch refused."""
+        now, before = self._wide(self.current), self._wide(self.settled)
+        if np.isfinite(now[now != before]).all():
+            self._kept = before.tobytes(), self.current.detach().to("cpu", copy=True)
+
+    def show_kept(self) -> None:
+        """Until a version changes the buffer: other trainers have then made the same change, or a later."""
+        if self._kept and self._kept[0] != self._wide(self.settled).tobytes():
+            self._kept = None
+        if self._kept:
+            self.current.data.copy_(self._kept[1])
+
+    def drop_kept(self) -> None:
+        if self._kept:
+            self._kept = None
+            self.revert()
+
+    def _is_as_left(self) -> bool:
+        left = self._kept[1] if self._kept else self.settled
+        return self._wide(self.current).tobytes() == self._wide(left).tobytes()
 
     def _has_changed(self) -> bool:
         return self._wide(self.current).tobytes() != self._wide(self.settled).tobytes()
@@ -211,11 +236,11 @@ class Extreme(Buffer):
                 self.settled[place - self._places.start] = self._sign * value
 
 
-def set_by_hand(buffers: list[Buffer]) -> list[str]:
-    """The names of those that have changed, unless it is plain that a layer's own forward pass did that."""
-    changed = [buffer for buffer in buffers if buffer._has_changed()]
+def set_by_hand(buffers: list[Buffer]) -> list[Buffer]:
+    """Those that have changed, unless it is plain that a layer's own forward pass did that."""
+    changed = [buffer for buffer in buffers if not buffer._is_as_left()]
     have_run = {buffer._module for buffer in changed if _shows_a_forward_pass(buffer._module, buffer._key)}
-    return [buffer.name for buffer in changed if buffer._module not in have_run]
+    return [buffer for buffer in changed if buffer._module not in have_run]
 
 
 def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:

@@ -194,21 +194,40 @@ class TorchReplica:
                     "be averaged over trainers: keep that value in a buffer, or change it in a step hook."
                 )
 
-    def check_nothing_fitted(self, is_new_loop: bool = False) -> None:
-        """Raises if the script has changed buffers with no gradient to carry that to the other trainers.
+    def before_new_loop(self, holds_batches: bool) -> None:
+        """Any batches that the last loop was handed, and did not step, are about to be put back."""
+        if holds_batches and not self._has_submitted:  # a look at the data, whatever that look computed
+            if not self._has_gradient():
+                self.check_nothing_fitted()
+        elif not (holds_batches and self.is_mid_gradient()):
+            self.check_extra_state()
+            self.keep_set_buffers()
 
-        What a batch's own forward pass did goes with that batch, and is put back without a word. But a
-        loop that begins before any step follows only a look at the data, whatever that look computed.
+    def keep_set_buffers(self) -> None:
+        """Between batches: what the script has set waits for a gradient that counts, however many miss.
+
+        It is in no digest or save until then, and an update or its hooks never see it.
         """
-        after_a_look = is_new_loop and not self._has_submitted
-        if self._has_gradient() if after_a_look else self.is_mid_gradient():
-            return
+        for buffer in set_by_hand([buffer for buffer, _ in self._buffers]):
+            buffer.keep()
+
+    def drop_set_buffers(self) -> None:
+        """A gradient has carried them, or has been refused with them."""
+        for buffer, _ in self._buffers:
+            buffer.drop_kept()
+
+    def check_nothing_fitted(self) -> None:
+        """Raises if the script has changed buffers for a batch that is put back, so that this would be lost.
+
+        A buffer that moves with every version is the forward pass's own, and goes back without a word.
+        """
         self.check_extra_state()
-        if names := set_by_hand([buffer for buffer, _ in self._buffers]):
+        changed = set_by_hand([buffer for buffer, _ in self._buffers])
+        if names := [buffer.name for buffer in changed if not (buffer.is_moving and self._has_submitted)]:
             raise HeadraceError(
                 f"The buffer {names[0]} was changed with no step to share that change, so it would be lost: "
-                "set it before the first batch is taken, let a headrace.RunningNorm fit the statistics, or "
-                "update it in each forward pass, whose changes are averaged over the trainers."
+                "set it while no batch is outstanding, as after trainer.skip(), or let a RunningNorm fit "
+                "the statistics. If a forward pass changed it, call model.eval() for that pass."
             )
 
     def is_mid_gradient(self) -> bool:
@@ -251,6 +270,14 @@ class TorchReplica:
             self._ahead.close()
 
     def discard(self) -> None:
+        self._go_back_to_version()
+        self._show_set_buffers()
+
+    def _show_set_buffers(self) -> None:
+        for buffer, _ in self._buffers:
+            buffer.show_kept()
+
+    def _go_back_to_version(self) -> None:
         self._stream.discard()
         self._clear_gradients()
         for buffer, _ in self._buffers:
@@ -302,7 +329,7 @@ class TorchReplica:
             buffer.advance(vector[place])
         for extreme in self._extremes:
             extreme.take_records(decision.maxima if decision else ())
-        self.discard()
+        self._go_back_to_version()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
         with optimizing.random_numbers_from(seed), applying(decision):
@@ -319,6 +346,7 @@ class TorchReplica:
         if self._average:
             self._average.update()
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
+        self._show_set_buffers()
 
     def start(self) -> None:
         """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
@@ -352,7 +380,7 @@ class TorchReplica:
             raise ValueError("the saved state is of another model or optimizer")
         if self._ahead:
             self._ahead.void()
-        self.discard()
+        self._go_back_to_version()
         entries = self._model.state_dict()  # carries the modules' versions, which loading looks at
         entries.update(state["model"])
         self._model.load_state_dict(entries)
@@ -362,6 +390,7 @@ class TorchReplica:
         if self._average:
             self._average.load(state["average"])
         self._settle()
+        self._show_set_buffers()
 
     def _check_trained(self) -> None:
         optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)

@@ -10,6 +10,7 @@ tries or after them. One whose gradient is not finite even at `LEAST_SCALE` is r
 """
 
 import math
+from collections.abc import Callable
 from contextlib import suppress
 from types import SimpleNamespace
 from typing import Any
@@ -69,6 +70,13 @@ class Scaling:
         """Between gradients: set the scale for the batch that the loop is likely to compute next."""
         if self._is_lowered or batch in self._retries:
             self._set(self._scale_for(batch))
+
+    def give_up_retries(self, unless: Callable[[int | None], bool]) -> None:
+        """A batch that has gone before it fitted still costs its one back-off, or none might ever fit."""
+        for batch in [batch for batch in self._retries if not unless(batch)]:
+            first, _ = self._retries.pop(batch)
+            self._usual_scale = min(self._usual_scale, first * self._scaler.get_backoff_factor())
+            self._set(self._usual_scale)
 
     def drop_retries(self) -> None:
         """The batches' numbers are a stager's own, so they end with the link to it."""

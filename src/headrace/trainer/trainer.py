@@ -266,6 +266,8 @@ class Trainer:
                     self._leave()
                 else:
                     self._receive(LOOK_UP_S)
+            if outcome.status != "missed":
+                self._replica.drop_set_buffers()
             self._resume()
         self._recorder.enter("between steps")
         return outcome
@@ -275,7 +277,7 @@ class Trainer:
         """In place of `step`: clear the gradients, and have this batch's samples reported as `skipped`."""
         batch = self._resolve(batch, "skip(batch)")
         with self._starting_over_if_interrupted():
-            if not self._closed:
+            if not (self._closed or self._replica.is_mid_gradient()):
                 self._replica.check_nothing_fitted()
             self._put_down(batch, "skipped")
             self._resume()
@@ -439,8 +441,6 @@ class Trainer:
         self._check_open()
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
-            if self.version >= 0 and not self._driver.dismissed:
-                self._replica.check_nothing_fitted(is_new_loop=True)
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
                 self._replica.start()
@@ -469,6 +469,8 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
+        if self.version >= 0 and not self._handed_out():
+            self._replica.keep_set_buffers()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
@@ -599,6 +601,8 @@ class Trainer:
 
     @outside_modes
     def _return_outstanding(self) -> None:
+        if self.version >= 0 and not self._driver.dismissed:
+            self._replica.before_new_loop(holds_batches=bool(self._handed_out()))
         self._prefetched.clear()
         while self._outstanding:
             self._put_down(self._outstanding[0], "unused")
@@ -624,6 +628,7 @@ class Trainer:
         """A loop computes its batches in the order in which it got them, but for any that it keeps aside."""
         if self._scaling:
             driver = self._driver
+            self._scaling.give_up_retries(unless=driver.machine.has_batch)
             in_line = [batch for batch in self._outstanding if batch not in self._passed_over]
             self._scaling.prepare(driver.number_of(in_line[0]) if in_line else driver.machine.next_retry)
 
