@@ -114,7 +114,8 @@ class Annealed(nn.Linear):
 def test_a_buffer_that_is_set_between_two_loops_takes_effect(site, takes_one_more):
     trainer = site.trainer(model := Annealed())
     for epoch in range(1, 4):
-        assert trainer.step(backward(model, next(batches := trainer.batches(4)))).applied
+        batches = trainer.batches(4)
+        assert trainer.step(backward(model, next(batches))).applied
         assert trainer._replica._state()["model"]["temperature"] == epoch
         if takes_one_more:
             next(batches)

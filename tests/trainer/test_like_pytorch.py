@@ -191,3 +191,17 @@ def test_a_buffer_that_the_script_has_set_waits_for_a_version_and_is_in_none_bef
     other.level += 2
     round_without_it()
     assert own.level == 2
+
+
+def test_a_good_batch_that_was_computed_at_a_bad_ones_scale_is_tried_again():
+    script, scaler = Script(), torch.amp.GradScaler("cpu", init_scale=8.0)
+    scaling = Scaling(scaler, script.optimizer)
+
+    def fits(batch, slope):
+        script.model.zero_grad()
+        scaler.scale(script.model.bias.sum() * slope).backward()
+        return scaling.unscale(1.0, batch)
+
+    assert not fits(0, 1e38) and scaler.get_scale() == 4
+    assert not fits(1, 1.0) and scaler.get_scale() == 8
+    assert fits(1, 1.0)
