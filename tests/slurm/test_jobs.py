@@ -195,6 +195,8 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
 @needs_mpi
 def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(site, tmp_path):
     user = User(site, tmp_path, nodes=6)
+    # By default a stager keeps only a few steps' worth, which may fall below what a drain can take.
+    user.edit("run.toml", '# stock = "steps"', 'stock = "memory"')
     programs = user.own_programs(compute_s=0.1)
     job = user.submit(3, *programs, "--warn=USR2")
     ranks = user.await_start(restarts=0)
@@ -211,6 +213,7 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     # trainers gets through no more than the batch that it is on and three others, each with 32 fresh samples.
     most_drained = 2 * 4 * 32
     until(lambda: user.in_flight() > 1.5 * most_drained, "for the buffers to fill")
+    user.edit("run.toml", 'stock = "memory"', '# stock = "steps"')
     user.stage_little()  # for the next job: this one's stagers have read the default
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning

@@ -33,7 +33,7 @@ print(1e3 * (time.monotonic() - began))
 
 
 @each_client
-def test_every_view_has_the_time_spent_in_closing(tmp_path, tmp_path_factory, client):
+def test_every_view_has_the_time_spent_in_closing(tmp_path, tmp_path_factory, client, monkeypatch):
     library = [installed(tmp_path_factory).library] if client == "c" else []
     with headrace.LocalRun(tmp_path, env=ENV) as run:
         until(lambda: run.status().get("feeders"))
@@ -60,7 +60,10 @@ def test_every_view_has_the_time_spent_in_closing(tmp_path, tmp_path_factory, cl
     assert seen["max_block_ms"] == headrace.Ledger.open(tmp_path).max_block_ms() == live_ms
     assert seen["blocks"]["points"] == [[70, live_ms, 3]]
     assert f"worst block {live_ms:,.1f} ms" in command("status", tmp_path).stdout
-    assert f"blocked for {live_ms:.0f} ms at rank 3, step 70" in command("audit", tmp_path).stdout
+    # The audit excuses the freeze, so it names this block only under a limit that the rest of it is over.
+    monkeypatch.setattr("headrace.ledger.audit.MAX_BLOCK_MS", 50)
+    (violation,) = headrace.Ledger.open(tmp_path).audit()
+    assert f"blocked for {live_ms:.0f} ms at rank 3, step 70" in violation.sentence
 
 
 def test_a_long_drain_does_not_raise_the_average_rates(tmp_path):

@@ -40,7 +40,7 @@ class LeftOpen:
     def __init__(self, trainer: OpenTrainer) -> None:
         """As `trainer` enters its loop. Those that train the same weights are closed at once."""
         self._trainer, self._ask_at = trainer, time.monotonic() + ASK_EVERY_S
-        self._others = [each for each in trainers.copy() if each._run.secret == trainer._run.secret]
+        self._others = [each for each in trainers.copy() if each._run.fingerprint == trainer._run.fingerprint]
         for other in self._idle_here():
             if _weights(other) & _weights(trainer):
                 _close(other)
