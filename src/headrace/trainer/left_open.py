@@ -14,6 +14,7 @@ from headrace.core.messages import Ask
 from headrace.core.run import Run
 from headrace.ledger.client import REPLY_S
 from headrace.ledger.keepers import ask
+from headrace.trainer.signals import Calls
 
 log = logging.getLogger(__name__)
 
@@ -28,7 +29,7 @@ class OpenTrainer(Protocol):
     _optimizer: Any
     _loop_thread: threading.Thread | None
     _closed: bool
-    _at_work: bool
+    _calls: Calls
 
     def close(self) -> None: ...
 
@@ -58,7 +59,7 @@ class LeftOpen:
         thread, trainer = threading.current_thread(), self._trainer
         self._others = [each for each in self._others if each is not trainer and not each._closed]
         here = (each for each in self._others if each._loop_thread is thread and each._pid == trainer._pid)
-        return [each for each in here if not each._at_work]
+        return [each for each in here if not each._calls.at_work]
 
 
 def _weights(trainer: OpenTrainer) -> set[int]:
