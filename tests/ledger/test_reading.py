@@ -19,14 +19,14 @@ from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
-from headrace.core.records import EventBatch, FileRef, Phase, Segment, pack_rows, unpack_rows
+from headrace.core.records import EventBatch, FileRef, Phase, RankOpened, Segment, Started, pack_rows, unpack_rows
 from headrace.core.run import Run, create_secret
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import client
 from headrace.ledger.source import decode_segment
 from headrace.trainer.replica import TorchReplica
 from headrace.transport.host import RealHost
-from tests.ledger.book import SEED, Book, span
+from tests.ledger.book import FEEDER, SEED, Book, span
 
 
 @pytest.fixture
@@ -234,6 +234,29 @@ def test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_numb
     assert ledger.state_dict()["weight"].item() == ledger.committed == 3
 
 
+def test_a_ledger_of_a_live_run_keeps_to_the_checkpoint_that_it_has_given_out(run, keepers):
+    book = keepers[0].book.commit(weights=saved_weights(1))
+    read, unread = Ledger.open(run.directory), Ledger.open(run.directory)
+    assert read.state_dict()["weight"].item() == read.committed == 1
+    del book.files[book.committed.file]
+    book.update().commit(weights=saved_weights(2))
+    assert (read.audit(), unread.audit(), read.committed, unread.committed) == ([], [], 1, 1)
+    assert read.state_dict()["weight"].item() == read.committed == 1
+    assert unread.state_dict()["weight"].item() == unread.committed == 2
+
+
+def test_a_reader_that_cannot_reach_a_name_server_does_not_take_that_for_a_crash(run, monkeypatch):
+    def look_up(*_, **__):
+        raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
+
+    book = Book().update(span(0, 2))
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+    monkeypatch.setattr(socket, "getaddrinfo", look_up)
+    ledger = Ledger.open(run.directory)
+    assert ledger.totals()["used"] == 2 and "out of reach" in ledger.caveats[0]
+
+
 def test_a_keeper_that_is_only_silent_is_not_taken_for_a_crash(run):
     book = Book().update(span(0, 2))
     for keeper in range(3):
@@ -251,6 +274,11 @@ def test_a_keeper_that_is_only_silent_is_not_taken_for_a_crash(run):
 def test_a_sample_that_may_still_be_in_its_ring_is_open_and_not_denied(run, keepers):
     for sample in ("0:99:0", "7:0:0"):
         assert "open; if it was offered" in command("ledger", "fate", run.directory, sample)
+
+
+def test_so_is_one_of_a_rank_beyond_those_declared_if_anything_shows_that_it_runs():
+    ledger = Book().write(FEEDER, RankOpened(3, 9)).read(ranks=1, notes=[Started(4, 8)])
+    assert [ledger.may_lack(rank, 99) for rank in (3, 4, 5)] == [True, True, False]
 
 
 def test_missing_empty_and_damaged_directories_get_one_clear_error(run):

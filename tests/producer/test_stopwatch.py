@@ -208,6 +208,21 @@ def test_a_rank_that_is_frozen_in_a_put_drops_nothing_and_passes_the_audit(world
     assert (rank.returncode, complaints) == (0, []) and raw_ms > 700
 
 
+TRAPPING_RANK = """
+import ctypes, math, time
+from headrace.producer.budget import Stopwatch, work_done
+watch = Stopwatch(time.monotonic, lambda: math.nan, work_done)
+ctypes.CDLL("libm.so.6").feenableexcept(1)  # FE_INVALID
+watch.start()
+time.sleep(0.002)
+watch.lap()
+"""
+
+
+def test_a_simulation_in_python_that_traps_invalid_operations_survives_a_kernel_with_no_count():
+    subprocess.run([sys.executable, "-c", TRAPPING_RANK], check=True)
+
+
 class Lazy:
     def __array__(self, *_, **__):
         time.sleep(0.6)

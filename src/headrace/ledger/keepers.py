@@ -1,6 +1,7 @@
 """Sends a request to a run's keepers and gathers the replies. Any of them may be down or paused."""
 
 import errno
+import socket
 import threading
 import time
 from queue import Empty, SimpleQueue
@@ -11,7 +12,8 @@ from headrace.core.run import Run
 from headrace.transport.blocking import Connection
 from headrace.transport.handshake import Refused
 
-NO_ROUTE = (errno.EHOSTUNREACH, errno.ENETUNREACH)
+# A machine that is cut off loses its name server too, and so never comes to look for a route.
+NO_ROUTE = (errno.EHOSTUNREACH, errno.ENETUNREACH, socket.EAI_AGAIN)
 
 
 class Replies(NamedTuple):

@@ -59,7 +59,7 @@ class Ledger:
     Attributes:
         closed (bool): Whether the run has ended cleanly.
         committed (int): The latest checkpoint's version. If a live run has replaced that checkpoint by the
-            time that `state_dict` reads it, this becomes the version that was read.
+            time that `state_dict` first reads it, this becomes the version that was read.
         caveats (list[str]): Sentences on what could not be reached, and what was assumed in its place.
     """
 
@@ -95,12 +95,14 @@ class Ledger:
         self.summary.add_traces(traces)
         self.closed = self.summary.phase is Phase.CLOSED
         self.crashed = down and not self.closed
+        self._noted = {(note.rank, note.incarnation) for note in notes}
         if self.closed or self.crashed:  # until then, a feeder may yet take those ranks
-            self.summary.started.update((note.rank, note.incarnation) for note in notes)
+            self.summary.started.update(self._noted)
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
         self._overruns: list[records.Stalled] = []
+        self._checkpoint = b""
         self._fates = Fates(facts, self.crashed)
         self._last_lookup: tuple[range, range, JudgedSpans] | None = None  # ranks, steps, and their puts
 
@@ -221,7 +223,9 @@ class Ledger:
         named = {gap.rank for gap in ranges} | self.named_ranks()
         if any(gap.rank == (rank if rank in named else ANY_RANK) and step >= gap.from_step for gap in ranges):
             return True
-        if self.closed or self.crashed or rank < 0 or 0 < self._config.simulation.ranks <= rank:
+        has_started = rank in named or any(rank == its for its, _ in self._noted | self.summary.started)
+        is_mistaken = rank < 0 or (0 < self._config.simulation.ranks <= rank and not has_started)
+        if self.closed or self.crashed or is_mistaken:
             return False
         # While the run goes on, a put may be in the ring of a start that nobody has heard of yet.
         lives = [incarnation for its_rank, incarnation in self.summary.incarnations if its_rank == rank]
@@ -317,8 +321,10 @@ class Ledger:
         """The ways in which the records break the guarantees. It is empty if there is none."""
         violations = audit(self._facts, self.history, self._survey, self._overruns)
         if self.summary.commit:
+            committed = self.committed
             try:
                 self._read_checkpoint(self.summary.commit)
+                self.committed = committed  # it stays the version of what `state_dict` has given
             except HeadraceError as error:
                 violations.append(Violation("P4", str(error)))
         return sorted(violations, key=lambda violation: violation.promise)
@@ -329,7 +335,13 @@ class Ledger:
         `part` may also be `"ema"`, `"optimizer"`, `"scheduler"` or `"outside"`. That last has the parameters
         that the optimizer holds and the model does not, numbered from 0 in the optimizer's order.
         """
-        return parts_of(self.summary.commit, self._read_checkpoint, [part])[part]
+        return parts_of(self.summary.commit, self._one_checkpoint, [part])[part]
+
+    def _one_checkpoint(self, commit: records.Commit) -> bytes:
+        """A live run may replace it between two calls, whose parts must be of one version."""
+        data = self._checkpoint or self._read_checkpoint(commit)
+        self._checkpoint = b"" if self.closed else data
+        return data
 
     def judged(self, wanted: Callable[[int], bool] = lambda step: True) -> Iterator[JudgedSpans]:
         """Every put's fates, in batches by step and rank. Steps that are not `wanted` may be left out."""

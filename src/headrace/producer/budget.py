@@ -106,7 +106,9 @@ class Stopwatch:
             if now - self._read_at <= BRIEF_S:
                 break
         elapsed_s, self._judged_to = now - self._judged_to, now
-        waits_s = self._waited_s - waited_s if self._waited_s > waited_s else 0.0  # not if either is NaN
+        waits_s = self._waited_s - waited_s
+        # To compare a NaN would kill a simulation that traps invalid operations.
+        waits_s = 0.0 if math.isnan(waits_s) else max(0.0, waits_s)
         excused_s = max(0.0, waits_s - in_doubt_s)
         if self._work and not self._may_sleep and self._faults == faults:
             excused_s += max(0.0, elapsed_s - waits_s - (self._worked_s - worked_s) - GRACE_S)
