@@ -25,7 +25,7 @@ def watch():
         began = time.time()
         try:
             status = headrace.status(run)
-            keys = ("live", "phase", "version", "committed", "keeper", "etcd_leader", "error")
+            keys = ("live", "phase", "version", "committed", "keeper", "etcd_leader", "error", "waiting")
             record("status", asked=began, **{key: status.get(key) for key in keys})
             time.sleep(0.1 if status["live"] else 0.5)
         except Exception as error:

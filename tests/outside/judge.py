@@ -164,12 +164,10 @@ class Judge:
                     freezes[life].append([e["began"], 1e99])
                 for freeze in freezes[life] if e["signal"] == "SIGCONT" else []:
                     freeze[1] = min(freeze[1], e["t"])
-        self.frozen_in_a_put = False
         for life, e in self.events("step"):
             frozen = sum(
                 max(0, min(end, b) - max(began, a)) for began, end, _ in e["spent"] for a, b in freezes[life]
             )
-            self.frozen_in_a_put |= frozen > 0.1
             blocked = sum(end - began - waited for began, end, waited in e["spent"]) - frozen
             worst = max(worst, blocked)
             self.check("B1", blocked <= 0.5, f"{life} was blocked for {blocked:.3f} s in step {e['step']}")
@@ -637,21 +635,8 @@ class Judge:
             "F9", "error" not in claim, f"{name}: reading the ledger raised {claim.get('error')}"
         ):
             return {}
-        failed = [
-            line
-            for line in claim["audit"][1].splitlines()[-22:]
-            if claim["audit"][0] and not (self.frozen_in_a_put and "blocked" in line)
-        ]
-        self.check(
-            "L1",
-            not claim["audit"][0]
-            or (
-                self.frozen_in_a_put
-                and not any(f"P{n}" in line for line in failed for n in range(2, 6))
-                and "unaccounted for" not in str(failed)
-            ),
-            f"{name}: the audit failed: {failed[-6:]}",
-        )
+        code, text = claim["audit"]
+        self.check("L1", not code, f"{name}: the audit failed: {text.splitlines()[-6:]}")
         exits = {e["life"].split(".")[0]: e["code"] for _, e in self.events("exit") if e["t"] < claim["t"]}
         # Its scrubber may not have come round yet.
         damaged = [f"keeper-{self.mix['bad_disk']}"] * bool(self.events("repaired"))
