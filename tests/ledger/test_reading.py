@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import threading
+import weakref
 
 import msgspec
 import pytest
@@ -279,6 +280,14 @@ def test_a_sample_that_may_still_be_in_its_ring_is_open_and_not_denied(run, keep
 def test_so_is_one_of_a_rank_beyond_those_declared_if_anything_shows_that_it_runs():
     ledger = Book().write(FEEDER, RankOpened(3, 9)).read(ranks=1, notes=[Started(4, 8)])
     assert [ledger.may_lack(rank, 99) for rank in (3, 4, 5)] == [True, True, False]
+
+
+def test_a_ledger_that_is_let_go_is_freed_at_once(run):
+    """With its database's threads. A program that opens one every second would otherwise run out of them."""
+    for keeper in (0, 1):
+        Book().store(run.keeper_directory(keeper))
+    ledger = weakref.ref(Ledger.open(run.directory))
+    assert ledger() is None
 
 
 def test_missing_empty_and_damaged_directories_get_one_clear_error(run):
