@@ -247,12 +247,15 @@ def test_a_call_that_sleeps_fails_the_audit(world, monkeypatch, where):
 
 
 @each_client
-def test_a_block_that_no_feeder_hears_of_fails_the_audit(make_world):
+def test_a_block_that_no_feeder_hears_of_fails_the_audit(make_world, monkeypatch):
     world = make_world()
     with world.producer() as out:
         out.put(0, x=np.ones(4))
     assert read_overruns(world.directory) == []
-    out, path = world.producer_and_ring()
+    with monkeypatch.context() as patch:  # by a relative path, and the simulation then moves elsewhere
+        patch.chdir(world.directory.parent)
+        patch.setattr(world, "directory", Path(world.directory.name))
+        out, path = world.producer_and_ring()
     with path.open("r+b") as file, mmap.mmap(file.fileno(), ring.PAGE_BYTES) as header:
         for word, value in ((ring.UNEXCUSED_US, 900_000), (ring.UNEXCUSED_STEP, 7)):
             struct.pack_into("<q", header, 8 * word, value)

@@ -73,7 +73,8 @@ class Checks:
         named = {rank for rank, incarnation in heard if incarnation}
         # Short of a lost feeder, a rank is in doubt only if it ran past its records or had a start with none.
         lives = {*((put.rank, put.incarnation) for put in truth.puts), *self._noted_starts()}
-        doubted -= {rank for rank, incarnation in {*open_from, *lives - heard} if incarnation}
+        if not calm or self._site.scenario.ending != "finish":
+            doubted -= {rank for rank, incarnation in {*open_from, *lives - heard} if incarnation}
         if doubted and (calm or (doubted & named and not self._a_feeder_was_lost())):
             yield f"no feeder was lost, yet ranks {sorted(doubted)} may have had starts that left no record"
         for put_id, put in truth.puts.items():

@@ -242,7 +242,8 @@ headrace_status hr_read_settings(Settings *settings, const char *run, int64_t me
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Give a rank from 0 to %d, not %ld.", MAX_COUNT, rank);
     settings->rank = rank;
     if (member == HEADRACE_ANY_MEMBER) TRY(member_from_environment(&member));
-    if (!(settings->directory = strdup(run))) return hr_no_memory();
+    settings->directory = realpath(run, NULL); /* the simulation may change directory before it closes */
+    if (!settings->directory && !(settings->directory = strdup(run))) return hr_no_memory();
     TRY(read_toml(settings, run, member));
     return read_secret(settings, run, node);
 }
