@@ -12,3 +12,7 @@ The first form of this fix made a cycle of references, so each `Ledger` kept Duc
 reached 15,767. The cycle is gone, and those threads are held to the reader's own limit.
 
 **Test.** `test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number` in `tests/ledger/test_reading.py`.
+
+**Tried by a second tester.** On a live run, `state_dict()` gave version 19's weights, and `audit()` then changed `committed` to 144. A second `state_dict`, as for the optimizer, gave version 144's.
+Now the audit leaves `committed` alone, and a ledger of a run that has not closed keeps the first checkpoint that it gives out, at the cost of its memory.
+`test_a_ledger_of_a_live_run_keeps_to_the_checkpoint_that_it_has_given_out` shows it.

@@ -20,3 +20,6 @@ which is promised no range. So it is if the note cannot be written, or is lost w
 would stall it. A rank with a feeder writes nothing. The notes take 25 bytes a start, up to 1 MiB a node. The ledger has a new row, which older readers cannot read; older runs are read as before.
 
 **Test.** `tests/protocol/test_start_with_no_feeder.py`, `tests/producer/test_unheard_starts.py` (both libraries), `tests/ledger/test_unheard.py`, and the three seeds in `tests/simulator/test_seeds.py`. The simulator's excuse is gone.
+
+**Tried by a second tester.** A run of ef7119d, with archives, was read and resumed, beside a full file of notes and a rank of the old version. No fate changed, and the rank had its range.
+The simulator's check for needless ranges had come to excuse ranks that run past their records, even in a calm run whose ranks all finish. There it allows none again.

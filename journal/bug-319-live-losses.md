@@ -17,3 +17,6 @@ The ring names two of the batches that counted a put, so if three feeders in a r
 The books of a broken link are kept for 2,000 segments.
 
 **Test.** `tests/protocol/test_losses.py`, in every order of arrival, and `live_counts` in `tests/simulator/checks.py`, on every seed. `tests/watch/test_page.py` kills at full speed again, and holds the live count to the ledger's.
+
+**Tried by a second tester.** After the check from outside's runs, the leader's totals were held against the ledger's. Nothing stayed in flight, and `lost` was exact wherever no sample was `open`.
+Otherwise it can also be too high by samples that the ledger calls `open` (by 1 in seed 90005), where a stager's count of an arrival was filed, but no row that names the sample. That is left as it is.

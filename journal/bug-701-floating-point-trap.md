@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `test_a_simulation_that_traps_invalid_operations_survives_a_kernel_with_no_count` in `tests/clients/test_programs.py`.
+
+**Tried by a second tester.** The Python stopwatch compared the same NaN, and a Python rank with traps on died of SIGFPE as it opened its `Producer`. It now asks `isnan`, which does not trap.
+`test_a_simulation_in_python_that_traps_invalid_operations_survives_a_kernel_with_no_count` in `tests/producer/test_stopwatch.py` shows it.

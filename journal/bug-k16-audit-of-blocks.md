@@ -13,3 +13,6 @@
 **Cost.** One small write, by a rank that has already broken P1.
 
 **Test.** `test_a_wait_or_freeze_before_the_first_reading_is_excused_once` and `test_a_block_that_no_feeder_hears_of_fails_the_audit` in `tests/producer/test_stopwatch.py`.
+
+**Tried by a second tester.** A C rank that was given a relative run directory, and changed directory before it closed, did not write its line in the run directory, so the audit passed. The library now resolves the path as it opens.
+`test_a_block_that_no_feeder_hears_of_fails_the_audit` now changes directory too.

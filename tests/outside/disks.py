@@ -64,6 +64,34 @@ def disk_and_late_keeper(c):
     whole_again(c)
 
 
+def disk_gone_for_good(c):
+    """Everything crashes, one keeper never returns, and the others come back on copies of their disks.
+
+    The operator does as `headrace go-on` is documented: reads `status`, gives the word, and later replaces
+    the keeper with an empty one.
+    """
+    gone = bad_keeper(c)
+    with c.down([gone]):
+        with crashed(c, c.roles):
+            for keeper in c.keepers:
+                c.disk(keeper).rename(aside := c.root / "aside")
+                shutil.copytree(aside, c.disk(keeper)) if keeper is not gone else None
+                shutil.rmtree(aside)
+            c.record("disk", keeper=gone.name, how="gone for good")
+            began = time.time()
+        if not until(lambda: c.status.get("asked", 0) > began and c.status.get("waiting"), 40):
+            c.wrong("R1", f"status does not say that the keepers wait for {gone.name}: {c.status}")
+        until(lambda: all(keeper.process for keeper in c.keepers if keeper is not gone), 5)
+        time.sleep(5)
+        word = [*HEADRACE, "go-on", c.run, "--without", gone.name[-1]]
+        if (done := subprocess.run(word, capture_output=True, text=True)).returncode:
+            c.wrong("R1", f"headrace go-on failed: {done.stdout + done.stderr}")
+        if not c.advances(60, by=3):
+            c.wrong("R1", f"nothing was trained for 60 s after headrace go-on; status: {c.status}")
+            return False
+    whole_again(c)
+
+
 def flip(c, path, places):
     content = bytearray(path.read_bytes())
     if places := places(content):
@@ -225,6 +253,7 @@ def read_while_paused(c):
 DECK = {
     late_keeper: 1.5,
     disk_and_late_keeper: 1.5,
+    disk_gone_for_good: 1,
     damaged_note: 2,
     damaged_etcd_disk: 2,
     cloned_disk: 0.5,

@@ -128,9 +128,6 @@ class Judge:
                 e["code"] > 0
                 and any(0 < e["t"] - x["began"] < x["seconds"] for _, x in self.events("may refuse"))
             )
-            # True only if it slept through a close and a resume.
-            if e["code"] == 2 and "resumed after this feeder had signed off" in str(e.get("last")):
-                excused = excused or any(born[e["life"]] < end < e["t"] for _, end in ends)
             self.check(
                 "R6" if ending else "R4",
                 e["code"] == 0 or excused,
