@@ -20,7 +20,16 @@ from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
-from headrace.core.records import EventBatch, FileRef, Phase, RankOpened, Segment, Started, pack_rows, unpack_rows
+from headrace.core.records import (
+    EventBatch,
+    FileRef,
+    Phase,
+    RankOpened,
+    Segment,
+    Started,
+    pack_rows,
+    unpack_rows,
+)
 from headrace.core.run import Run, create_secret
 from headrace.launch.rundir import free_keepers
 from headrace.ledger import client
