@@ -834,7 +834,7 @@ class Judge:
                         for p in later
                     )
                     or (None in later and (self.mix["interrupts"] or key[0] in cramped)),
-                    "held_out_overlap": self.mix["held_out"] and self.mix["targets"],
+                    "held_out_overlap": self.mix["held_out"],  # `held_out` asks more of it
                 }
                 self.check(
                     "D6",
@@ -947,7 +947,8 @@ class Judge:
     def held_out(self):
         if not self.mix["held_out"] or not hasattr(self, "held_steps"):
             return
-        span = range(0, AFTER * (self.mix["targets"] or 0) + 1, AFTER)
+        # A stretch is long enough for a pair, so pairs are kept apart as windows are.
+        span = range(0, AFTER * (self.mix["targets"] or 1) + 1, AFTER)
         trained = {tuple(s[:4]) for g in self.gradients.values() for s in g["samples"]}
         windows = {(key[0], key[2] + k) for key in self.scored if key[3] != "rows" for k in span}
         for rank, _, step, kind in trained:
@@ -957,7 +958,7 @@ class Judge:
                 f"rank {rank}'s step {step} is held out, and its {kind} were in a gradient",
             )
             self.checked["H2"] += 1
-            if self.mix["targets"] and kind != "rows":
+            if kind != "rows":
                 self.check(
                     "H3",
                     not any((rank, step + k) in self.held_steps or (rank, step + k) in windows for k in span),
@@ -969,6 +970,15 @@ class Judge:
                     rank // 2 not in self.mix["settings"]["training"]["held_out_members"],
                     f"held-out member {rank // 2} was in a gradient",
                 )
+        sides = {(key[0], key[2]) for key in trained}, self.held_steps
+        for rank, step in {
+            (k[0], k[2]) for k, fate in self.fates_of.items() if fate[1] == "held_out_overlap"
+        }:
+            self.check(
+                "D6",
+                not any(all((rank, step + k) in side for k in span) for side in sides),
+                f"rank {rank}'s window from {step} is dropped as held_out_overlap, but is all on one side",
+            )
         scores = defaultdict(list)
         for _, e in self.events("score"):
             scores[e["v"]].append((len(e["samples"]), e["loss"]))
