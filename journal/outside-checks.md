@@ -1161,3 +1161,52 @@ Two violations are of no listed bug. The check was not loosened for either.
 - The keep rate recovers by only 1.25 times in 2 s (`DRY_GROWTH`), and its demand counts bytes that never fit the ring: seed 82027.
 - A trainer that joins while the run closes, or whose stager is cut off then while it waits for a batch, is dismissed with no error and a blank or old model (`RunClosed`). The fix for 303 should cover it.
 - `train_on_versions` counts versions that a restore undid.
+
+## The seventeenth round: after the fixes
+
+By a tester who wrote none of the fixes, from commit 7470901 on, while the last of them were merged. Two runs shared four cores, often with tests beside them.
+Of 20 runs, 17 were clean at once, and in the others the judge was out of date. None showed a bug.
+
+### Changed in the checker
+
+- Two excuses are gone: for the audit of a frozen rank (321), and for a feeder that exits after a resume (310).
+- `disk_gone_for_good` loses a keeper in an outage, and does what the documents say: `status` must name the wait, `headrace go-on` must end it, and an empty keeper joins later.
+  No older fault needed `go-on`, since each brings all keepers back. The new fault changes what a seed draws.
+- Since [bug 405](bug-405-held-out-pairs.md) was fixed, plain pairs beside a held-out step are dropped as `held_out_overlap`. The judge allowed that only for windows, so D6 fired in 90011, 90017 and 90018.
+  It now holds pairs to H3 as it does windows, and refuses that reason for any pair or window whose steps are all known to be on one side. The same three records, judged again, pass.
+  The tester made this change, and nobody else has read it.
+
+### Runs
+
+| Seed | Options | Faults | Violations |
+|---|---|---|---|
+| 90001 |  | all_leave, partition, everything_and_disk, cut_node, no_trainers, pause_for_long, storm, in_commit, kill_two, kill_etcd, cut_some_paths, own_doing x2, all_of_a_kind, lossy, in closing: closing (disks: empty) | none |
+| 90002 | `--faults disks` | damaged_etcd_disk, disk_and_late_keeper, damaged_note, unwritable, checkpoint_put_back (disks: etcd: log; old; head.json: empty) | none |
+| 90003 | `--faults clients` | all_leave x2, wrong_step, busy_beside_others, in closing: draining x2 | none |
+| 90004 |  | pause_many, cut_some_paths x2, terminate, in_commit, in_transfer, cut_stagers, busy_beside_others, in_compaction, damaged_note, unwritable (disks: settled.json: gone) | none |
+| 90005 | `--faults disks` | damaged_etcd_disk, export_from_stale_disk, disk_and_late_keeper, damaged_note, late_keeper, in closing: last version (disks: etcd: database; old; mark.json: empty) | none |
+| 90006 | `--faults clients` | paused_and_newcomers, busy_and_newcomers x3, all_leave x2, twin_rank, closed_in_backward, through a close and a resume, in closing: draining | none |
+| 90007 | `--mix '{"resume": true, "sleeper": 1}'` | in_transfer, own_doing, partition, kill_for_long, leave_and_join, kill_two, disk_and_late_keeper, through a close and a resume, busy at the end (disks: old; old) | none |
+| 90008 |  | in_compaction x3, cut_node x2, wrong_step, pause_many, storm, cut_stagers, lossy, own_doing, kill_etcd, kill, terminate, through a close and a resume, in closing: closing | none |
+| 90009 | `--faults disks` | cloned_disk, damaged_note, checkpoint_put_back, unwritable, disk_and_late_keeper, in closing: closing (disks: cloned; identity.json: gone; empty) | none |
+| 90011 | `--faults clients` | wrong_step, busy_and_newcomers, all_leave x2, paused_and_newcomers, in closing: closing (disks: empty) | D6: see below |
+| 90012 |  | damaged_etcd_disk x2, busy_and_newcomers, slow_saves, pause, kill, damaged_note, busy at the end, in closing: last version (disks: etcd: database; etcd: torn; settled.json: cut) | none |
+| 90013 | `--faults disks` | checkpoint_put_back, damaged_note x2, unwritable x2, in closing: closing (disks: head.json: empty; identity.json: empty) | none |
+| 90014 |  | closed_in_backward, cut_stagers, long_outage, in closing: closing | none |
+| 90015 | `--faults clients` | slow_saves, all_leave, closed_in_backward, busy_and_newcomers, paused_and_newcomers, in closing: draining, in closing: closing | none |
+| 90016 |  | pause_many x2, storm, own_doing x3, in_transfer x3, in_commit, disk_gone_for_good, in closing: draining (disks: gone for good) | none |
+| 90017 | `--faults disks` | damaged_note x2, unwritable, checkpoint_put_back, late_keeper, in closing: last version (disks: identity.json: digit; head.json: gone) | D6: see below |
+| 90018 |  | cut_stagers x2, kill_etcd, damaged_note x2, own_doing, everything_and_disk, all_leave, kill_two, terminate, cut_some_paths x2, in_compaction, disk_and_late_keeper (disks: head.json: gone; old; head.json: digit; old) | D6: see below |
+| 90020 |  | none | none |
+| 90026 | `--seconds 50 --faults disk_gone_for_good --mix '{"keepers": 3}'` | disk_gone_for_good x2, busy at the end, in closing: last version (disks: gone for good; gone for good) | none |
+| 90027 | `--seconds 60 --mix '{"held_out": true, "targets": null}'` | pause, damaged_note, through a close and a resume, in closing: closing (disks: head.json: gone; empty) | none |
+
+### Found by reading the fixes, and mended
+
+Each is in its bug's entry: `committed` and the parts of a live ledger's checkpoint (306), a reader with no name server (311), a rank beyond those declared (320),
+the trap in Python (701), and a C rank that changes directory (K16). The check reaches none of them.
+
+### Left
+
+- A keeper's closed copy is read with exit 0 and a caveat, though the run may have been resumed without it (304). In Python the caveat is only in `Ledger.caveats`.
+- The live count of lost samples can be off by samples that the ledger calls `open`, either way (319).
