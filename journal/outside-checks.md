@@ -1165,7 +1165,8 @@ Two violations are of no listed bug. The check was not loosened for either.
 ## The seventeenth round: after the fixes
 
 By a tester who wrote none of the fixes, from commit 7470901 on, while the last of them were merged. Two runs shared four cores, often with tests beside them.
-Of 20 runs, 17 were clean at once, and in the others the judge was out of date. None showed a bug.
+Of 22 runs, 19 were clean at once, and in the others the judge was out of date. None showed a bug.
+`plant.py` caught 35 of 35 planted violations in the record of seed 90007.
 
 ### Changed in the checker
 
@@ -1197,7 +1198,9 @@ Of 20 runs, 17 were clean at once, and in the others the judge was out of date. 
 | 90016 |  | pause_many x2, storm, own_doing x3, in_transfer x3, in_commit, disk_gone_for_good, in closing: draining (disks: gone for good) | none |
 | 90017 | `--faults disks` | damaged_note x2, unwritable, checkpoint_put_back, late_keeper, in closing: last version (disks: identity.json: digit; head.json: gone) | D6: see below |
 | 90018 |  | cut_stagers x2, kill_etcd, damaged_note x2, own_doing, everything_and_disk, all_leave, kill_two, terminate, cut_some_paths x2, in_compaction, disk_and_late_keeper (disks: head.json: gone; old; head.json: digit; old) | D6: see below |
+| 90019 | `--seconds 70` | no_trainers, checkpoint_put_back, kill, all_leave, close_and_resume, busy at the end x3, in closing: closing x2, in closing: draining | none |
 | 90020 |  | none | none |
+| 90021 | `--seconds 70` | own_doing, disk_gone_for_good, cut_some_paths, no_trainers x2, unwritable, busy_beside_others (disks: gone for good) | none |
 | 90026 | `--seconds 50 --faults disk_gone_for_good --mix '{"keepers": 3}'` | disk_gone_for_good x2, busy at the end, in closing: last version (disks: gone for good; gone for good) | none |
 | 90027 | `--seconds 60 --mix '{"held_out": true, "targets": null}'` | pause, damaged_note, through a close and a resume, in closing: closing (disks: head.json: gone; empty) | none |
 
