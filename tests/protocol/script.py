@@ -124,7 +124,7 @@ class Run:
 
     @property
     def leader(self) -> str:
-        return KEEPERS[self.pointer.keeper]
+        return f"keeper-{self.pointer.keeper}"
 
     @property
     def standbys_disks(self) -> list[Platter]:
@@ -183,9 +183,11 @@ class Run:
         goal = self.version + versions
         self.until(f"version {goal} is decided", lambda: self.version >= goal, within_s)
 
-    def stop(self, drain: bool = True, **terms: Any) -> None:
+    def stop(self, drain: bool = True, patience_s: float = 30.0, **terms: Any) -> None:
         """As `headrace stop` asks the leader."""
-        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(Stop(30.0, drain, **terms))
+        self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(
+            Stop(patience_s, drain, **terms)
+        )
 
     def close_and_audit(self) -> Checks:
         """Drains the run, and holds its ledger against every promise."""
@@ -293,14 +295,21 @@ def story(
     checkpoint_every_s: float = 600.0,
     grace_ms: float = 10.0,
     group_size: int = 8,
+    update_log_mb: float = 0.0,
     waits: dict[str, float] | None = None,
+    keepers: int = 3,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager."""
     config = Config(
-        run=RunSettings(tuple(f"{keeper}:7400" for keeper in KEEPERS), lost_after_s=lost_after_s),
+        run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
-        training=TrainingSettings(checkpoint_every_s=checkpoint_every_s, grace_ms=grace_ms, **waits or {}),
+        training=TrainingSettings(
+            checkpoint_every_s=checkpoint_every_s,
+            grace_ms=grace_ms,
+            update_log_mb=update_log_mb,
+            **waits or {},
+        ),
     )
     scenario = Scenario(config, homes=homes, stagers=stagers or max(homes) + 1, **USUAL | sizes)
     world, swap = World(seed=0, trace=True), Store.swap

@@ -195,6 +195,8 @@ def test_with_no_spare_a_failed_node_means_a_commit_and_a_requeue_up_to_the_limi
 @needs_mpi
 def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(site, tmp_path):
     user = User(site, tmp_path, nodes=6)
+    # By default a stager keeps only a few steps' worth, which may fall below what a drain can take.
+    user.edit("run.toml", '# stock = "steps"', 'stock = "memory"')
     programs = user.own_programs(compute_s=0.1)
     job = user.submit(3, *programs, "--warn=USR2")
     ranks = user.await_start(restarts=0)
@@ -211,6 +213,7 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     # trainers gets through no more than the batch that it is on and three others, each with 32 fresh samples.
     most_drained = 2 * 4 * 32
     until(lambda: user.in_flight() > 1.5 * most_drained, "for the buffers to fill")
+    user.edit("run.toml", 'stock = "memory"', '# stock = "steps"')
     user.stage_little()  # for the next job: this one's stagers have read the default
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
@@ -417,3 +420,54 @@ def test_a_trainer_that_fails_after_its_loop_fails_the_job(site, tmp_path):
     state, said = user.await_end(user.submit(1, *programs))
     assert state == "FAILED" and "ZeroDivisionError" in said
     assert user.status()["verdict"]["code"] == "trainer_failed"
+
+
+def test_training_on_outlasts_an_idle_node_and_is_joined_by_a_second_job(site, tmp_path):
+    user = User(site, tmp_path, nodes=3)
+    user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
+    slow = training(step="trainer.step(loss), time.sleep(0.05)")
+    programs = "--simulation", shlex.join(simulation()), "--training", shlex.join(slow), "--drain-s=0"
+    job = user.submit(2, *programs)
+    until(lambda: user.status().get("training_on"))
+    user.fail("node2")
+    until(lambda: "Slurm has given up on node2" in user.output(job))
+    extra = user.submit(1, *programs, "--join")
+    until(lambda: user.status().get("trainers") == 2 or "no spare" in user.output(job), "for the second job")
+    assert user.status().get("training_on") and "no spare" not in user.output(job)
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    assert user.await_end(job)[0] == user.await_end(extra)[0] == "COMPLETED"
+
+
+def test_a_member_that_was_given_up_fails_a_job_that_is_requeued_while_it_trains_on(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# ranks_per_member = 0", "ranks_per_member = 1")
+    user.edit("run.toml", "# train_on_s = 0.0", "train_on_s = 3000")
+    user.edit("run.toml", "# checkpoint_every_s = 30.0", "checkpoint_every_s = 1")
+    rank = ["sh", "-c", f"[ $HEADRACE_MEMBER != 0 ] || exit 3; exec {shlex.join(simulation())}"]
+    slow = training(step="trainer.step(loss), time.sleep(0.05)")
+    programs = "--simulation", shlex.join(rank), "--training", shlex.join(slow)
+    job = user.submit(1, *programs, "--members=2", "--restarts=0")
+    until(lambda: (seen := user.status()).get("training_on") and seen["committed"] > 0)
+    site.run("scontrol", "requeue", job)
+    until(lambda: "After 1 requeue(s)" in user.output(job) and user.status()["live"])
+    site.run(*HEADRACE, "stop", user.directory, "--train-on-s=0")
+    state, said = user.await_end(job)
+    assert state == "FAILED" and "member-0 exited with 3" in said, said
+
+
+def test_a_pause_is_neither_a_failure_nor_a_success(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    heed = "import signal; signal.signal(signal.SIGUSR1, lambda *_: (out.close(), sys.exit()))"
+    polite = simulation(close=f"{heed}; open('{tmp_path}/heeds', 'w')", then="time.sleep(300)")
+    programs = "--simulation", shlex.join(polite), "--training", shlex.join(training())
+    job = user.submit(1, *programs, "--warn=USR1", "--drain-s=0")
+    until(lambda: (tmp_path / "heeds").exists() and user.status()["version"] > 0)
+    site.run("scontrol", "update", "NodeName=node1", "State=DRAIN", "Reason=test")
+    user.warn(job)
+    until(lambda: user.job(job)["JobState"] == "PENDING")
+    seen = user.status()
+    assert (seen["succeeded"], seen["verdict"]["level"], seen["verdict"]["code"]) == (
+        None,
+        "waiting",
+        "paused",
+    )

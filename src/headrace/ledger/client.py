@@ -23,13 +23,20 @@ GIVE_UP_S = 15.0  # with no keeper in charge; enough for one to be restarted
 REOPEN_S = 120.0  # for a launcher that has begun to get its keepers going
 DRAIN_S = 30.0  # unless the user says otherwise
 
-# The `close` of each trainer whose loop has been entered: the thread that did so, and its run's secret.
+# The `close` of each trainer whose loop has been entered: the thread that did so, and its run.
 _loops: dict[WeakMethod[Callable[[], None]], tuple[int, bytes]] = {}
 
 
 def close_before_stop(run: Run, close: Callable[[], None]) -> None:
     """A trainer gives its state only inside its own calls, which it cannot make while its thread waits."""
-    _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.secret
+    _loops[WeakMethod(close, lambda gone: _loops.pop(gone, None))] = threading.get_ident(), run.fingerprint
+
+
+def close_own_trainers(run: Run) -> None:
+    """Those of this run whose loop is on the calling thread."""
+    for loop, owner in list(_loops.items()):
+        if owner == (threading.get_ident(), run.fingerprint) and (close := loop()):
+            close()
 
 
 def status(run_dir: str | os.PathLike[str] | None = None, *, exact: bool = False) -> dict[str, Any]:
@@ -66,8 +73,8 @@ def stop(
         run_dir: The run's directory. The default is `HEADRACE_RUN`.
         patience_s: Training ends this long after the call at the latest, and what is left is dropped as
             `run_ended`. The last commit and the close come after that. It is also the deadline for a trainer
-            that is busy elsewhere: what only that one holds is then undone. Without it, training ends after
-            30 s, and the last commit waits for such a trainer.
+            that is busy elsewhere: what only that one holds is then undone. Only 0 also cuts a save short.
+            Without it, training ends after 30 s, and the last commit waits for such a trainer.
         wait: If false, return as soon as the keepers have agreed to stop.
         train_on_s: After the drain, train on replayed samples for this long; `patience_s` then bounds only
             the drain. Without this or the next, the run trains on as its settings say, but within
@@ -80,9 +87,8 @@ def stop(
         raise ValueError("Pass a patience_s of 0 or more.")
     run = Run.open(run_dir)
     train_on = _train_on(run, train_on_s, train_on_versions)
-    for loop, owner in list(_loops.items()) if wait else ():
-        if owner == (threading.get_ident(), run.secret) and (close := loop()):
-            close()
+    if wait:
+        close_own_trainers(run)
     ask_launchers_to_stop(run)
     heard: CommitPointer | None = None
     told_in_term: int | None = None

@@ -35,6 +35,8 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Present,
+    Save,
     Slot,
     Trace,
     Tracing,
@@ -49,7 +51,7 @@ from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
 from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
-from headrace.trainer import ending, signals
+from headrace.trainer import ending, left_open, signals
 from headrace.trainer.batch import Batch, Placement
 from headrace.trainer.driver import Evaluator, ReplicaDriver
 from headrace.trainer.evaluation import Evaluate, evaluator_for
@@ -113,9 +115,9 @@ class Trainer:
     _closed = False  # `close` has been called, and may have left the rest to a call that was under way
     _has_left = False
     _failure: HeadraceError | None = None  # of leaving
-    _at_work = False  # a call is under way, at a point where `close` must not cut in
     _loop_thread: threading.Thread | None = None  # the one whose own code may be using the model
     _has_final_version = False
+    _left_open: left_open.LeftOpen | None = None
 
     def __init__(
         self,
@@ -171,6 +173,8 @@ class Trainer:
         self._prefetched: dict[Batch, futures.Future[Any]] = {}
         self._optimizer = optimizer
         self._pid, self._in_use = os.getpid(), threading.RLock()
+        self._calls = signals.Calls()
+        left_open.trainers.add(self)
         atexit.register(self._close_at_exit)
         # A process that `multiprocessing` forked runs only these as it ends.
         self._finalizer = multiprocessing.util.Finalize(None, self._close_at_exit, exitpriority=0)
@@ -266,7 +270,11 @@ class Trainer:
                     self._leave()
                 else:
                     self._receive(LOOK_UP_S)
+            if outcome.status != "missed":
+                self._replica.drop_set_buffers()
             self._resume()
+        if self._failure:  # a step hook's `close` could not raise it, and the loop may end here
+            raise self._failure
         self._recorder.enter("between steps")
         return outcome
 
@@ -275,7 +283,7 @@ class Trainer:
         """In place of `step`: clear the gradients, and have this batch's samples reported as `skipped`."""
         batch = self._resolve(batch, "skip(batch)")
         with self._starting_over_if_interrupted():
-            if not self._closed:
+            if not (self._closed or self._replica.is_mid_gradient()):
                 self._replica.check_nothing_fitted()
             self._put_down(batch, "skipped")
             self._resume()
@@ -300,7 +308,7 @@ class Trainer:
         if not self._in_use.acquire(blocking=False):
             self._await_other_thread()
         try:
-            if not self._at_work:  # or this is a step hook, whose call leaves once the update is whole
+            if not self._calls.at_work:  # or this is a step hook, whose call leaves once the update is whole
                 with self._working():
                     self._leave()
         finally:
@@ -323,6 +331,7 @@ class Trainer:
             while not self._has_left and os.getpid() == self._pid:
                 with contextlib.suppress(SystemExit):  # a signal handler asks for what is being done already
                     self.close()
+                    self._calls.forget()  # if it has not left, an exception left a call without ending it
         except BaseException as error:
             log.error("Leaving the run failed: %s", error, exc_info=not isinstance(error, HeadraceError))
             ending.fail_at_exit()
@@ -333,7 +342,10 @@ class Trainer:
             return
         try:
             if self._driver.machine.is_leaving or not self._driver.dismissed:
-                self._await_commit()
+                # A signal handler may have called `close` in a pass, which goes on when that returns.
+                is_in_pass = bool(self._handed_out()) and not self._is_model_in_use()
+                with self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext():
+                    self._await_commit()
         except HeadraceError as error:
             self._failure = error
         finally:
@@ -342,6 +354,7 @@ class Trainer:
             self._scaling.prepare(None)  # a later Trainer takes the scale that it finds for the usual one
         self._has_left = True
         self._seat.release()
+        left_open.trainers.discard(self)
         atexit.unregister(self._close_at_exit)
         self._finalizer.cancel()
         self._replica.close()
@@ -359,7 +372,10 @@ class Trainer:
         driver.leave()
         try:
             while not (machine.may_leave or self._has_left or why):
-                driver.hands_off = self._is_model_in_use()
+                # A thread that holds no batch may never be back, and this may be the last replica.
+                driver.hands_off = self._is_model_in_use() and bool(
+                    self._outstanding or not wait.is_half_over
+                )
                 if self._connection:
                     self._receive_while_leaving()
                 elif not self._dial():
@@ -437,10 +453,9 @@ class Trainer:
     def _enter_loop(self) -> None:
         """This, `_take` and `_prefetched` are also for a `Loader`."""
         self._check_open()
+        self._left_open = left_open.LeftOpen(self)
         close_before_stop(self._run, self.close)
         with self._starting_over_if_interrupted():
-            if self.version >= 0 and not self._driver.dismissed:
-                self._replica.check_nothing_fitted(is_new_loop=True)
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
                 self._replica.start()
@@ -469,6 +484,8 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
+        if self.version >= 0 and not self._handed_out():
+            self._replica.keep_set_buffers()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
@@ -573,8 +590,7 @@ class Trainer:
 
         Nothing of that is repaired. The link is dropped, and the next call attaches as if to a new stager.
         """
-        with signals.held():
-            was_at_work, self._at_work = self._at_work, True
+        with signals.held(), self._calls.working():
             try:
                 yield
             except BaseException:
@@ -584,21 +600,17 @@ class Trainer:
                     if self._scaling:
                         self._scaling.forget()
                 raise
-            finally:
-                self._at_work = was_at_work
 
     @contextlib.contextmanager
     def _giving_way(self) -> Iterator[None]:
         """Nothing is half done here, so signal handlers and the user's code may run, and may call `close`."""
-        was_at_work, self._at_work = self._at_work, False
-        try:
-            with signals.let_through():
-                yield
-        finally:
-            self._at_work = was_at_work
+        with self._calls.giving_way(), signals.let_through():
+            yield
 
     @outside_modes
     def _return_outstanding(self) -> None:
+        if self.version >= 0 and not self._driver.dismissed:
+            self._replica.before_new_loop(holds_batches=bool(self._handed_out()))
         self._prefetched.clear()
         while self._outstanding:
             self._put_down(self._outstanding[0], "unused")
@@ -624,6 +636,7 @@ class Trainer:
         """A loop computes its batches in the order in which it got them, but for any that it keeps aside."""
         if self._scaling:
             driver = self._driver
+            self._scaling.give_up_retries(unless=driver.machine.has_batch)
             in_line = [batch for batch in self._outstanding if batch not in self._passed_over]
             self._scaling.prepare(driver.number_of(in_line[0]) if in_line else driver.machine.next_retry)
 
@@ -642,7 +655,11 @@ class Trainer:
                 futures.wait(self._prefetched.values())
             if isinstance(received[0], Dismiss):
                 self._seat.release()
+            if isinstance(received[0], Save):
+                self._send(Present(is_saving=True))
             self._driver.on_message(*received)
+        elif self._left_open and timeout_s:
+            self._left_open.close_if_awaited()
         return received is not None
 
     def _trace(self, message: Message) -> None:

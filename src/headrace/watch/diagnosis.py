@@ -181,7 +181,7 @@ def _stoppages(run: Situation) -> Iterator[Finding]:
         yield Finding("no_trainers", "Not training", f"no {what} is running", advice)
     still = f"no new version for {duration(current.version_age_s)}"
     if current.congested:
-        advice = "check that two keepers are up and have room on their disks"
+        advice = "check that most keepers are up and have room on their disks"
         yield Finding("disks", "Stalled", f"{still}, as the ledger cannot be written", advice)
     patience_s = max(STALLED_S, 5e-3 * median([cell["compute_ms"] for cell in run.trainers] or [0]))
     fed = run.spare_share < 0.1 and current.overall.seconds > patience_s
@@ -251,7 +251,7 @@ def _incidents(run: Situation) -> Iterator[Finding]:
     since = 0.0 if run.finished else current.time - RECENT_S
     if not run.finished and (late := run.in_state("late")):
         evidence = few([f"{cell['name']} ({cell['why']})" for cell in late])
-        advice = "rounds do not wait, so look at the node only if it lasts"
+        advice = "rounds wait only if most are, so look at the node only if it lasts"
         yield Finding("late", f"{plural(len(late), 'trainer')} late", evidence, advice)
     if gone := [each.trainer.name for each in current.gone.values() if each.time > since]:
         advice = "see the logs" if run.finished else "a trainer that is started again rejoins by itself"
