@@ -128,9 +128,6 @@ class Judge:
                 e["code"] > 0
                 and any(0 < e["t"] - x["began"] < x["seconds"] for _, x in self.events("may refuse"))
             )
-            # True only if it slept through a close and a resume.
-            if e["code"] == 2 and "resumed after this feeder had signed off" in str(e.get("last")):
-                excused = excused or any(born[e["life"]] < end < e["t"] for _, end in ends)
             self.check(
                 "R6" if ending else "R4",
                 e["code"] == 0 or excused,
@@ -164,12 +161,10 @@ class Judge:
                     freezes[life].append([e["began"], 1e99])
                 for freeze in freezes[life] if e["signal"] == "SIGCONT" else []:
                     freeze[1] = min(freeze[1], e["t"])
-        self.frozen_in_a_put = False
         for life, e in self.events("step"):
             frozen = sum(
                 max(0, min(end, b) - max(began, a)) for began, end, _ in e["spent"] for a, b in freezes[life]
             )
-            self.frozen_in_a_put |= frozen > 0.1
             blocked = sum(end - began - waited for began, end, waited in e["spent"]) - frozen
             worst = max(worst, blocked)
             self.check("B1", blocked <= 0.5, f"{life} was blocked for {blocked:.3f} s in step {e['step']}")
@@ -637,21 +632,8 @@ class Judge:
             "F9", "error" not in claim, f"{name}: reading the ledger raised {claim.get('error')}"
         ):
             return {}
-        failed = [
-            line
-            for line in claim["audit"][1].splitlines()[-22:]
-            if claim["audit"][0] and not (self.frozen_in_a_put and "blocked" in line)
-        ]
-        self.check(
-            "L1",
-            not claim["audit"][0]
-            or (
-                self.frozen_in_a_put
-                and not any(f"P{n}" in line for line in failed for n in range(2, 6))
-                and "unaccounted for" not in str(failed)
-            ),
-            f"{name}: the audit failed: {failed[-6:]}",
-        )
+        code, text = claim["audit"]
+        self.check("L1", not code, f"{name}: the audit failed: {text.splitlines()[-6:]}")
         exits = {e["life"].split(".")[0]: e["code"] for _, e in self.events("exit") if e["t"] < claim["t"]}
         # Its scrubber may not have come round yet.
         damaged = [f"keeper-{self.mix['bad_disk']}"] * bool(self.events("repaired"))
@@ -852,7 +834,7 @@ class Judge:
                         for p in later
                     )
                     or (None in later and (self.mix["interrupts"] or key[0] in cramped)),
-                    "held_out_overlap": self.mix["held_out"] and self.mix["targets"],
+                    "held_out_overlap": self.mix["held_out"],  # `held_out` asks more of it
                 }
                 self.check(
                     "D6",
@@ -965,7 +947,8 @@ class Judge:
     def held_out(self):
         if not self.mix["held_out"] or not hasattr(self, "held_steps"):
             return
-        span = range(0, AFTER * (self.mix["targets"] or 0) + 1, AFTER)
+        # A stretch is long enough for a pair, so pairs are kept apart as windows are.
+        span = range(0, AFTER * (self.mix["targets"] or 1) + 1, AFTER)
         trained = {tuple(s[:4]) for g in self.gradients.values() for s in g["samples"]}
         windows = {(key[0], key[2] + k) for key in self.scored if key[3] != "rows" for k in span}
         for rank, _, step, kind in trained:
@@ -975,7 +958,7 @@ class Judge:
                 f"rank {rank}'s step {step} is held out, and its {kind} were in a gradient",
             )
             self.checked["H2"] += 1
-            if self.mix["targets"] and kind != "rows":
+            if kind != "rows":
                 self.check(
                     "H3",
                     not any((rank, step + k) in self.held_steps or (rank, step + k) in windows for k in span),
@@ -987,6 +970,15 @@ class Judge:
                     rank // 2 not in self.mix["settings"]["training"]["held_out_members"],
                     f"held-out member {rank // 2} was in a gradient",
                 )
+        sides = {(key[0], key[2]) for key in trained}, self.held_steps
+        for rank, step in {
+            (k[0], k[2]) for k, fate in self.fates_of.items() if fate[1] == "held_out_overlap"
+        }:
+            self.check(
+                "D6",
+                not any(all((rank, step + k) in side for k in span) for side in sides),
+                f"rank {rank}'s window from {step} is dropped as held_out_overlap, but is all on one side",
+            )
         scores = defaultdict(list)
         for _, e in self.events("score"):
             scores[e["v"]].append((len(e["samples"]), e["loss"]))
