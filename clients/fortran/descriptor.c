@@ -5,6 +5,7 @@
  * A temporary is gone once the constructor returns, so it is copied here, and kept for one step.
  */
 #include <stdbool.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <string.h>
@@ -48,6 +49,20 @@ static size_t temporary_bytes(const CFI_cdesc_t *array) {
 #endif
 }
 
+#ifdef PASSES_TEMPORARIES
+/* How gfortran's own descriptor has begun since version 8. Strides count in spans, which are whole records. */
+typedef struct {
+    void *data;
+    size_t offset, element_bytes;
+    int32_t version, rank_and_type;
+    ptrdiff_t span;
+} OwnDescriptor;
+
+void headrace_check_span_(const OwnDescriptor *array, int *is_unsure) {
+    *is_unsure = array->span > (ptrdiff_t)array->element_bytes;
+}
+#endif
+
 static bool keep_copy(Field *field, size_t bytes) {
     Copy *copy = malloc(sizeof *copy + bytes);
     if (!copy) return false;
@@ -73,7 +88,9 @@ static void free_copies_but(const int64_t *step) {
 void headrace_free_copies(void) { free_copies_but(NULL); }
 
 bool headrace_copies_are_fresh(const Field *fields, int count, int64_t step) {
-    free_copies_but(&step);
+    static _Thread_local int64_t latest_step = -1; /* a step may have thousands of puts, and of copies */
+    if (step != latest_step) free_copies_but(&step);
+    latest_step = step;
     for (Copy *copy = copies; copy && !copy->has_step; copy = copy->next) {
         copy->has_step = true;
         copy->step = step;

@@ -21,12 +21,14 @@ module headrace_fields
 
     integer, parameter :: max_name = 255, max_rank = 15
     integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4, no_memory = 5
-    character(*), parameter :: fixes(none:no_memory) = [character(80) :: "", &
+    integer, parameter :: unsure_address = 6
+    character(*), parameter :: fixes(none:unsure_address) = [character(110) :: "", &
         "Give each field an array that exists: allocate it, or associate its pointer.", &
         "Give `component_axes` as 0 or more, and fewer than the array has.", &
         "Give `offsets` as a contiguous array, with one more entry than samples.", &
         "Give a scalar as a real, complex, logical or integer value of 4 or 8 bytes.", &
-        "Put smaller parts of a component: there is no memory for its copy."]
+        "Put smaller parts of a component: there is no memory for its copy.", &
+        "Give a pointer to a component in parentheses, as `(x(2:))`: gfortran may pass a wrong address for it."]
 
     type, bind(c) :: headrace_field
         private
@@ -52,6 +54,12 @@ module headrace_fields
             integer(c_int), value :: count
             integer(c_int64_t), value :: step
         end function
+
+        !> Without BIND(C), so that it gets gfortran's own descriptor.
+        subroutine headrace_check_span(array, is_unsure)
+            type(*), intent(in) :: array(..)
+            integer, intent(out) :: is_unsure
+        end subroutine
 
         subroutine free_copies() bind(c, name="headrace_free_copies")
         end subroutine
@@ -123,12 +131,26 @@ module headrace_fields
 
 contains
 
+    !> gfortran passes no temporary for a pointer to a component if another procedure associated it. A section of it
+    !> then has a wrong address, and cannot be told from the whole.
+    subroutine check_address(field, array)
+        type(headrace_field), intent(inout) :: field
+        type(*), intent(in) :: array(..)
+#ifdef PASSES_TEMPORARIES
+        integer :: is_unsure
+        if (field%mistake /= none .or. rank(array) == 0) return
+        call headrace_check_span(array, is_unsure)
+        if (is_unsure /= 0 .and. all(field%shape(:field%ndim) > 0)) field%mistake = unsure_address
+#endif
+    end subroutine
+
     type(headrace_field) function of_real32(name, array, offsets, component_axes) result(field)
         character(*), intent(in) :: name
         real(c_float), ARRAY_ATTRIBUTE, intent(in) :: array(..)
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_real32(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_real64(name, array, offsets, component_axes) result(field)
@@ -137,6 +159,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_real64(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_complex32(name, array, offsets, component_axes) result(field)
@@ -145,6 +168,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_complex32(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_complex64(name, array, offsets, component_axes) result(field)
@@ -153,6 +177,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_complex64(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_int8(name, array, offsets, component_axes) result(field)
@@ -161,6 +186,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_int8(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_int16(name, array, offsets, component_axes) result(field)
@@ -169,6 +195,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_int16(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_int32(name, array, offsets, component_axes) result(field)
@@ -177,6 +204,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_int32(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     type(headrace_field) function of_int64(name, array, offsets, component_axes) result(field)
@@ -185,6 +213,7 @@ contains
         integer(c_int64_t), pointer, intent(in), optional :: offsets(:)
         integer, intent(in), optional :: component_axes
         field = headrace_field_of_int64(name, array, offsets, component_axes)
+        call check_address(field, array)
     end function
 
     !> One number, such as the time, to arrive with each sample of a put. It is copied, so it may be an expression.

@@ -47,6 +47,8 @@ program components
     call out%put(2, [kept], "stale", stat=stat)
     if (stat /= HEADRACE_BAD_ARGUMENT) error stop "stale"
 
+    call put_tail(x)
+
     call out%declare("declared", tile=axis%cells, origin=axis%first)
     call out%put(2, [headrace_field("u", u)], "declared")
     call out%declare("placed", tile=axis%cells)
@@ -54,4 +56,14 @@ program components
     do while (.not. out%staged(receipt))
     end do
     call out%close()
+
+contains
+
+    !> Here the compiler does not know that the pointer is to a component.
+    subroutine put_tail(column)
+        real, pointer, intent(in) :: column(:)
+        call out%put(2, [headrace_field("tail", column(2:))], "tail", stat=stat)
+        if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a wrong address was taken"
+        call out%put(2, [headrace_field("tail", (column(2:)))], "tail")
+    end subroutine
 end program
