@@ -13,3 +13,5 @@
 **Test.** `test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on` in `tests/windows/test_windows.py`. The simulator and the observer check the same. The observer's test of fairness now leaves out the pairs that touch a held-out step, as it did the steps themselves, and it checks that no other pair is dropped for that reason.
 
 **Still open.** Each rank has its own draw, so a halo that is read from `ghosts`, or from another bridge's rows, can show the edge of a neighbour's held-out step. A fix needs one draw for all of a member's ranks, which changes what older runs hold out. And with stretches shorter than two pairs, another kind can show a held-out pair's target.
+
+**Tried by a second tester.** The simulator's check for leaks had been narrowed to one kind, after it showed the case that is still open. It now judges across kinds again, and excuses only that case: the second step of a pair that is longer than half a stretch. The check from outside judged only windows, and now judges pairs by the same rule.

@@ -11,3 +11,5 @@
 **Cost.** One pass over the mask. A simulation whose first masked cell comes late meets the error late.
 
 **Test.** `test_masked_cells_are_refused_wherever_they_lie` in `tests/producer/test_lists.py`.
+
+**Tried by a second tester.** An object that gives a masked array when it is read, as a netCDF4 variable does, still lost its mask, and so did the rows of a `deque`. Both are refused now, in the same test. Such an object still loses it two lists deep.

@@ -17,3 +17,5 @@
 **Cost.** A component is copied twice before the put, outside the deadline, and with `-Ofast` once on the stack. Its field holds the values of when it was made, and is refused in a second step. gfortran no longer refuses an argument without `target`: an expression is copied safely, but an allocatable function result looks like a variable, and is freed before the put. `psi%im` stops gfortran 12 with an internal error, and `aimag(psi)` must stand for it. Programs must be compiled again. The test of shapes allowed no temporary at all, and now allows them for components only.
 
 **Test.** `test_fortran_components_arrive_and_their_arrays_are_unharmed` in `tests/clients/test_programs.py`.
+
+**Tried by a second tester.** Of 24 ways to declare the argument (pointer or target, each intent, volatile, asynchronous, assumed rank or shape, with and without `bind(c)`), none is free of both the corruption and these costs. `intent(inout)` refuses a function's result, but also every `intent(in)` array. Assumed shape compiles `psi%im`, but its temporary looks like a variable. K9 was only half fixed: gfortran passes no temporary for a pointer that another procedure associated, so `x(2:)` still put other bytes. `put` now refuses such a pointer, which it knows by the span in gfortran's descriptor, and says to write `(x(2:))`. That also refuses the whole `x`, which used to arrive rightly, since the two cannot be told apart. The same test shows it. Each put also walked all of its step's copies, and now only a new step does.

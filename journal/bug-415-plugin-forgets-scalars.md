@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_scalar_holds_in_the_next_file` in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** A file that was closed without `EndStep`, and in which this rank had only scalars or nothing, was not counted as a step. The rank's later steps then had lower numbers than in BP5 and than its neighbours', and steps two apart were paired. `Close` now counts as BP5 does, so a file of parameters alone moves the numbers on by one. Seed 32 of `tests/plugin/test_against_bp5.py` shows it.

@@ -66,7 +66,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     void EndStep() override {
         attempt([&] { put_frames(); });
         std::lock_guard lock(process.mutex);
-        was_begun = false;
+        was_begun = has_put = false;
         forget_frames();
         ended_early.clear();
         single_values.erase(settings.step);
@@ -74,9 +74,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         process.steps++;
     }
 
-    // A program need not use steps, or end its last one.
+    // A program need not use steps, or end its last one. That step counts as in ADIOS2's files, even if this
+    // rank has no array in it: else the rank's later steps would have other numbers than its neighbours'.
     void DoClose(int) override {
-        if (!iterations.empty()) EndStep();
+        if (is_writer() && (was_begun || has_put || !adios2_step)) EndStep();
     }
 
 #define PUT(T)                                                                                               \
@@ -181,6 +182,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     template <class T> void put(const adios2::Variable<T> &variable, const T *data, bool is_deferred) {
         end_iterations_before(variable.Name());
         attempt([&] {
+            has_put = true;
             std::string name = variable.Name();
             adios2::ShapeID shape = variable.ShapeID();
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
@@ -198,6 +200,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // The simulation writes to a span whatever has become of the producer, so it always gets its memory.
     template <class T> void put_span(const adios2::Variable<T> &variable, const T *value) {
         auto work = [&] {
+            has_put = true;
             if (!can_lend) return;
             size_t size = variable.SelectionSize();
             char *memory = blocks.buffers.take(static_cast<int64_t>(size * sizeof(T)));
@@ -239,6 +242,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::map<std::string, Scalar> single_values;
     bool was_begun = false; // whether this step has had its BeginStep
+    bool has_put = false;   // or any Put
     size_t adios2_step = 0;
     size_t step_id = ++step_ids; // unlike adios2_step, it differs between the engines that an IO has had
     double spent_s = 0;          // in this engine's calls of this step

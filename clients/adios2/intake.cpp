@@ -112,8 +112,8 @@ int64_t global_identity(const Box &box) {
     return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
 }
 
-// Matches the arrays' blocks: by where they start if all the arrays are global, and else in the order of
-// their Puts.
+// Matches the arrays' blocks: by their starts and sizes if all the arrays are global, and else in the order
+// of their Puts.
 std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes,
                               std::map<std::string, std::vector<Block>> &arrays) {
     const auto &[first_name, first_blocks] = *arrays.begin();
@@ -128,7 +128,8 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         Numbers axes = cut_axes(kind, tile_axes, name, blocks[0]);
         if (all_global)
             std::stable_sort(blocks.begin(), blocks.end(), [&](const Block &one, const Block &other) {
-                return along(axes, one.start) < along(axes, other.start);
+                return std::pair(along(axes, one.start), along(axes, one.count)) <
+                       std::pair(along(axes, other.start), along(axes, other.count));
             });
         for (size_t at = 0; at < boxes.size(); at++) {
             const Block &block = boxes[at].fields[name] = blocks[at];

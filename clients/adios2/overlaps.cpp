@@ -62,7 +62,7 @@ bool each_run(const Block &one, const Block &other, const char *at, const char *
 
 // Blocks that share their edge nodes mostly agree, and then nothing is copied.
 void overwrite(Block &earlier, const Block &later, bool &is_own_copy, Blocks &blocks) {
-    auto in_time = [&] { return !(earlier.is_late |= later.is_late || now_s() >= blocks.stop_at); };
+    auto in_time = [&] { return !(earlier.is_late |= later.is_late || hr_own_now_s() >= blocks.stop_at); };
     int64_t runs = 0;
     auto go_on = [&](size_t bytes) { return (bytes < 4096 && ++runs % 1024) || in_time(); };
     auto is_same = [&](const char *at, const char *from, size_t bytes) {

@@ -98,7 +98,9 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     lines = (HERE / "shapes.f90").read_text().splitlines()
     copied = [lines[int(number) - 1] for number in re.findall(r"At line (\d+) .*\n.*temporary", printed)]
     assert len(copied) == printed.count("temporary")
-    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)  # only components are copied
+    components = [line for line in lines for _ in re.findall(r'headrace_field\("[^"]*", [\w(:)-]+%', line)]
+    assert len(copied) <= len(components), printed  # only components are copied
+    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)
 
     tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
     plain = {

@@ -852,7 +852,7 @@ class Judge:
                         for p in later
                     )
                     or (None in later and (self.mix["interrupts"] or key[0] in cramped)),
-                    "held_out_overlap": self.mix["held_out"] and self.mix["targets"],
+                    "held_out_overlap": self.mix["held_out"],
                 }
                 self.check(
                     "D6",
@@ -965,7 +965,7 @@ class Judge:
     def held_out(self):
         if not self.mix["held_out"] or not hasattr(self, "held_steps"):
             return
-        span = range(0, AFTER * (self.mix["targets"] or 0) + 1, AFTER)
+        span = range(0, AFTER * (self.mix["targets"] or 1) + 1, AFTER)
         trained = {tuple(s[:4]) for g in self.gradients.values() for s in g["samples"]}
         windows = {(key[0], key[2] + k) for key in self.scored if key[3] != "rows" for k in span}
         for rank, _, step, kind in trained:
@@ -975,7 +975,7 @@ class Judge:
                 f"rank {rank}'s step {step} is held out, and its {kind} were in a gradient",
             )
             self.checked["H2"] += 1
-            if self.mix["targets"] and kind != "rows":
+            if kind != "rows":
                 self.check(
                     "H3",
                     not any((rank, step + k) in self.held_steps or (rank, step + k) in windows for k in span),
@@ -1085,9 +1085,7 @@ class Judge:
             self.by_step[put["rank"], put["inc"], put["step"] + AFTER * k, put["kind"]]
             for k in range(1, (self.mix["targets"] or 1) + 1)
         ]
-        held = self.mix["targets"] and any(
-            (put["rank"], put["step"] + AFTER * k) in self.held_steps for k in range(self.mix["targets"] + 1)
-        )
+        held = any((put["rank"], put["step"] + AFTER * k) in self.held_steps for k in range(len(later) + 1))
         return put["kind"] == "rows" or (
             not held and all(any(p["box"] == put["box"] for p in puts) for puts in later)
         )

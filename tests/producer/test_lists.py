@@ -1,5 +1,6 @@
 """Samples given as long Python lists, which NumPy would read in one call however long that took."""
 
+from collections import deque
 from itertools import count
 from random import Random
 
@@ -114,8 +115,18 @@ def test_a_feeder_records_the_drop_of_an_unread_list_and_sends_a_read_one(world)
 def test_masked_cells_are_refused_wherever_they_lie():
     masked, whole = np.ma.masked_equal([[1.0, 9.0]], 9), np.ma.masked_equal([[1.0, 2.0]], 9)
     cut = declare(tile=(1, 1)).cut
+
+    class Variable:
+        """As netCDF4's."""
+
+        def __array__(self, dtype=None, copy=None):
+            return masked
+
     for value in (
         masked,
+        Variable(),
+        [Variable()],
+        deque([masked[0]]),
         [masked],
         [[masked[0]]],
         [[masked[0]] * LONG],

@@ -146,7 +146,7 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
-            if put.paired and not self._site.scenario.targets:  # a pair gives way to a held-out neighbour
+            if put.paired and self._pairs_outlast_a_stretch():  # so they give way to held-out neighbours
                 holdout, after = Holdout(self._config), self._site.scenario.target_after
                 around = [PutId(put_id.rank, 0, put_id.step + by, put_id.kind, 0) for by in (-after, after)]
                 return put_id not in holdout and any(other in holdout for other in around)
@@ -165,10 +165,17 @@ class Checks:
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)
 
+    def _pairs_outlast_a_stretch(self) -> bool:
+        scenario = self._site.scenario
+        return not scenario.targets and self._config.training.held_out_steps < 2 * (
+            scenario.target_after or 0
+        )
+
     def _sides(self, put_id: PutId) -> set[bool]:
-        """Whether each step of a window is held out. A pair counts only its first."""
+        """Whether each step of a window is held out. A pair that outlasts a stretch counts only its first."""
         scenario, holdout = self._site.scenario, Holdout(self._config)
-        steps = [put_id.step + later * (scenario.target_after or 0) for later in range(scenario.targets + 1)]
+        targets = 0 if self._pairs_outlast_a_stretch() else scenario.targets or 1
+        steps = [put_id.step + later * (scenario.target_after or 0) for later in range(targets + 1)]
         return {PutId(put_id.rank, put_id.incarnation, step, put_id.kind, 0) in holdout for step in steps}
 
     def _states(self, puts: set[PutId]) -> set[tuple[int, int, str]]:
@@ -307,8 +314,12 @@ class Checks:
             if truth.puts[put_id].paired and len(self._sides(put_id)) == 2:
                 yield f"the window of {put_id} is partly held out, yet reached a trainer"
         in_training = self._states(trained)
-        for rank, step, kind in sorted(self._states(evaluated | reported) & in_training):
-            yield f"step {step} of rank {rank} is both in held-out {kind!r} samples and in trained ones"
+        steps_in_training = {state[:2] for state in in_training}
+        for rank, step, kind in sorted(self._states(evaluated | reported)):
+            # A known issue: another kind may train on the target of a held-out pair that outlasts a stretch.
+            is_known = self._pairs_outlast_a_stretch() and (rank, step) not in aside
+            if (rank, step, kind) in in_training or ((rank, step) in steps_in_training and not is_known):
+                yield f"step {step} of rank {rank} is both in held-out {kind!r} samples and in trained ones"
         for put_id in evaluated | reported:
             if put_id not in holdout:
                 yield f"{put_id} was held out, against the settings"

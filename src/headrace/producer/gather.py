@@ -354,10 +354,12 @@ def _values_in(value: Any) -> int:
 
 def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
     try:
-        array = np.asarray(value.detach() if hasattr(value, "detach") else value)
+        read = np.asanyarray(value.detach() if hasattr(value, "detach") else value)
     except (TypeError, ValueError, RuntimeError) as error:
         raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
-    if array is not value and not array.dtype.hasobject and _has_masked_cells(value, array.ndim):
+    array = np.asarray(read)
+    given = value if array is read else read  # a netCDF variable has no mask until it is read
+    if array is not value and not array.dtype.hasobject and _has_masked_cells(given, array.ndim):
         raise ValueError(
             f"Fill the masked cells of `{name}`, as `.filled(np.nan)` does, and put the mask as a field if "
             "training needs it: what lies under a mask would arrive as data."
@@ -371,7 +373,7 @@ def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
 
 def _has_masked_cells(value: Any, ndim: int) -> bool:
     """NumPy drops a mask without a word, also that of a row in a list."""
-    if isinstance(value, list | tuple):
+    if isinstance(value, Sequence):
         return ndim > 1 and any(_has_masked_cells(row, ndim - 1) for row in value)
     mask = getattr(value, "mask", None) if isinstance(value, np.ndarray) else None
     return isinstance(mask, np.ndarray | np.generic) and bool(np.count_nonzero(mask))
