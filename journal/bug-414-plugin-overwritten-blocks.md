@@ -12,4 +12,4 @@
 
 **Test.** `test_the_value_that_was_put_last_arrives` in `tests/plugin/test_calls.py`.
 
-**Tried by a second tester.** `tests/plugin/test_against_bp5.py` runs drawn programs under BP5 and under the plugin. It found that two arrays were refused if they had blocks of one start and different sizes in different orders (seeds 61 and 110): blocks are now matched by size too. Settling overlaps also compared the wall clock with a limit on the thread's own clock, so a rank that had once waited for a core would have had them dropped as `deadline`. BP5 itself has two faults that the test steps around: a span's `size()` can be that of an earlier step, and in C++ it reads a column-major IO's memory selection as row-major.
+**Tried by a second tester.** `tests/plugin/test_against_bp5.py` runs drawn programs under BP5 and under the plugin. It found that two arrays were refused if they had blocks of one start and different sizes in different orders (seeds 61 and 110): blocks are now matched by size too. Settling overlaps also compared the wall clock with a limit on the thread's own clock, so a rank that had once waited for a core would have had them dropped as `deadline`. BP5 itself has faults that the test steps around: a span can have the size of an earlier step's, or the engine of an earlier file, and in C++ it reads a column-major IO's memory selection as row-major.

@@ -53,6 +53,11 @@ template <class T> void run(adios2::IO io, const std::string &prefix) {
         if (call == "flush") engine.Flush();
         if (call == "reopen") {
             engine.Close();
+            // BP5 would reuse a variable's spans, which still point to the engine that is gone.
+            if (io.EngineType() == "BP5") {
+                io.RemoveAllVariables();
+                scalar = io.DefineVariable<double>("time");
+            }
             engine = open();
         }
         if (call == "fill") {

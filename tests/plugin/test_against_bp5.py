@@ -95,7 +95,7 @@ def test_the_trainer_gets_what_bp5_stored(rig, first):
     """Each program is a rank of one run. They take turns, so that only a busy machine makes one late."""
     programs = [Program(seed) for seed in SEEDS[first : first + AT_ONCE]]
     training = [sys.executable, "-m", "tests.plugin.digests", str(rig.notes.directory)]
-    settings = {"simulation": {"ranks": len(programs)}}
+    settings = {"simulation": {"ranks": len(programs), "ring_mb": 1024}}  # room for a whole program
     running = rig.enter_context(
         headrace.LocalRun(rig.directory, training=training, env=ENV, settings=settings)
     )
@@ -106,7 +106,7 @@ def test_the_trainer_gets_what_bp5_stored(rig, first):
         print(*program.calls, file=writer.process.stdin)
         assert writer.close() == "", program.kind
     late = drops(rig.finish(running))
-    assert all(reasons == {"deadline"} for reasons in late.values()) and len(late) < len(programs) / 2
+    assert set().union(*late.values()) <= {"deadline"} and len(late) < len(programs) / 2, late
 
     had = defaultdict(lambda: defaultdict(list))  # a tile that two blocks share arrives with each
     for sample in rig.notes.read("sample"):
