@@ -3,6 +3,7 @@
 //   drawn XML PREFIX TYPE ORDER
 //
 //   begin, end, perform (PerformPuts), write (PerformDataWrite), flush, reopen (the next file)
+//   close (answer, and exit when the input ends)
 //   fill BUFFER BYTES SALT, spans SALT (fill those that are open), scalar MODE VALUE
 //   put NAME MODE BUFFER, then the shape, start, count, and the memory's start and count, each after its length
 #include <adios2.h>
@@ -45,7 +46,7 @@ template <class T> void run(adios2::IO io, const std::string &prefix) {
     double time;
     int buffer;
     size_t bytes, salt;
-    for (std::string call; std::cin >> call;) {
+    for (std::string call; std::cin >> call && call != "close";) {
         if (call == "begin") engine.BeginStep();
         if (call == "end") engine.EndStep();
         if (call == "perform") engine.PerformPuts();
@@ -87,6 +88,8 @@ template <class T> void run(adios2::IO io, const std::string &prefix) {
         else engine.Put(variable, reinterpret_cast<const T *>(buffers[buffer].data()), launch());
     }
     engine.Close();
+    std::cout << 0 << std::endl;
+    while (std::cin >> name) {}
 }
 
 int main(int, char **argv) {

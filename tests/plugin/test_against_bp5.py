@@ -5,7 +5,6 @@ HEADRACE_TEST_PROGRAMS=0:500 pytest tests/plugin/test_against_bp5.py
 
 import os
 import shutil
-import subprocess
 import sys
 from collections import defaultdict
 
@@ -14,10 +13,11 @@ import pytest
 from adios2 import bindings
 
 import headrace
+from tests.clients.build import run
 from tests.plugin.digests import digest
 from tests.plugin.programs import Program
 from tests.plugin.rig import drops
-from tests.system.rig import ENV, PATIENCE_S, until
+from tests.system.rig import ENV, until
 
 AT_ONCE = 20
 SEEDS = [*range(17), 32, 61, 110]  # the last ones once failed
@@ -57,7 +57,7 @@ def stored_by_bp5(rig, program):
         '<adios-config><io name="output"><engine type="BP5"/></io></adios-config>'
     )
     calls = "\n".join(program.calls)
-    subprocess.run(command(rig, program, xml), input=calls, text=True, check=True, timeout=PATIENCE_S)
+    run(*command(rig, program, xml), input=calls)
     stored, step, time, adios = defaultdict(dict), 0, np.zeros(1), bindings.ADIOS()
     for path in sorted(files.glob("*.bp")):
         io = adios.DeclareIO(path.name)
@@ -95,15 +95,20 @@ def test_the_trainer_gets_what_bp5_stored(rig, first):
     """Each program is a rank of one run. They take turns, so that only a busy machine makes one late."""
     programs = [Program(seed) for seed in SEEDS[first : first + AT_ONCE]]
     training = [sys.executable, "-m", "tests.plugin.digests", str(rig.notes.directory)]
-    settings = {"simulation": {"ranks": len(programs), "ring_mb": 1024}}  # room for a whole program
+    settings = {  # with room for all that is written, however slow the trainer is
+        "simulation": {"ranks": len(programs), "ring_mb": 1024},
+        "staging": {"stock": "memory", "unseen_mb": 2048},
+    }
     running = rig.enter_context(
         headrace.LocalRun(rig.directory, training=training, env=ENV, settings=settings)
     )
     stored = {program.kind: stored_by_bp5(rig, program) for program in programs}
     until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
+    writers = []  # they all stay, since a feeder bounds the rings that ranks leave behind
     for rank, program in enumerate(programs):
-        writer = rig.rank(rank, *command(rig, program, rig.xml(rank, output=program.parameters)))
-        print(*program.calls, file=writer.process.stdin)
+        writers.append(rig.rank(rank, *command(rig, program, rig.xml(rank, output=program.parameters))))
+        writers[-1].write(line=" ".join([*program.calls, "close"]))
+    for writer, program in zip(writers, programs, strict=True):
         assert writer.close() == "", program.kind
     late = drops(rig.finish(running))
     assert set().union(*late.values()) <= {"deadline"} and len(late) < len(programs) / 2, late
