@@ -98,7 +98,9 @@ def test_fortran_arrays_arrive_exact_with_their_axes_reversed(world, clients):
     lines = (HERE / "shapes.f90").read_text().splitlines()
     copied = [lines[int(number) - 1] for number in re.findall(r"At line (\d+) .*\n.*temporary", printed)]
     assert len(copied) == printed.count("temporary")
-    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)  # only components are copied
+    components = [line for line in lines for _ in re.findall(r'headrace_field\("[^"]*", [\w(:)-]+%', line)]
+    assert len(copied) <= len(components), printed  # only components are copied
+    assert all(re.search(r"(dust|cells)(\(.*\))?%", line) for line in copied)
 
     tiles, five, pairs = counting("f4", 5, 3, 4), np.arange(5), counting("i4", 7, 2)
     plain = {
@@ -245,13 +247,14 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
     program = world.directory / "components"
     run("gfortran", options, HERE / "components.f90", "-o", program, *clients.flags("headrace-fortran"))
     finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
-    world.until(lambda: world.keeper.counts["staged"] == 8)
+    world.until(lambda: world.keeper.counts["staged"] == 11)
     names = ("owned", "pointed", "re", "im", "section")
     rows = {i: dict.fromkeys(names, np.float32(i).tobytes()) for i in range(3)}
     cell = {"u": np.zeros((1, 1), "f4")}
     assert {(row.put.kind, row.put.step): world.delivered(row.put) for row in world.keeper.of(Offered)} == {
         ("rows", 0): rows,
         ("rows", 1): rows,
+        ("tail", 2): {i: {"tail": np.float32(i).tobytes()} for i in range(3)},
         ("declared", 2): as_delivered([((200, 100), cell)]),
         ("placed", 2): as_delivered([((400, 300), cell)]),
     }
