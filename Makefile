@@ -15,7 +15,7 @@ test: setup docs
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
-	$(BIN)/pytest -n $(WORKERS) --ignore tests/known
+	$(BIN)/pytest -n $(WORKERS) --dist worksteal --ignore tests/known  # or one worker ends with all of tests/slurm
 	$(BIN)/pytest -n $$(( $(WORKERS) * 3 / 2 )) tests/known  # they mostly wait
 
 demo: .venv/.installed-demo
