@@ -4,6 +4,8 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
+import time
 from contextlib import ExitStack
 
 import psutil
@@ -49,6 +51,38 @@ def test_a_majority_starts_the_run_only_when_told_to_and_the_rest_come_late(new_
     cluster.start(*range(size // 2))
     assert len(cluster.voters()) == size
     cluster.kill(*range(size // 2 + 1, size))
+    assert cluster.pointer() == b"first"
+
+
+def test_two_that_join_without_data_at_the_same_moment_both_vote(new_cluster, monkeypatch):
+    """Each asks member 0 first, which is paused until both have opened their ports."""
+    cluster, late, launch = new_cluster(5), {3, 4}, process.EtcdProcess
+    cluster.start(0, 1, 2)
+    cluster.until(lambda: all("go-on" in member.waiting for member in cluster.members.values()))
+    go_on_without(cluster.run, late)
+    cluster.put(b"first")
+    both_admitted = threading.Barrier(2, lambda: cluster.signal(0, signal.SIGSTOP), timeout=60)
+    both_listening = threading.Barrier(2, lambda: cluster.signal(0, signal.SIGCONT), timeout=60)
+
+    def listens(index):
+        with socket.socket() as caller:
+            return caller.connect_ex(peer_addresses(cluster.run)[index]) == 0
+
+    def launch_in_step(binary, run, index, joining):
+        if index not in late:
+            return launch(binary, run, index, joining)
+        late.remove(index)
+        both_admitted.wait()
+        child = launch(binary, run, index, joining)
+        while child.process.poll() is None and not listens(index):
+            time.sleep(0.01)
+        both_listening.wait()
+        return child
+
+    monkeypatch.setattr(process, "EtcdProcess", launch_in_step)
+    cluster.start(3, 4)
+    assert len(cluster.voters()) == 5
+    cluster.kill(0, 1)
     assert cluster.pointer() == b"first"
 
 

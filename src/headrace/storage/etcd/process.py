@@ -195,6 +195,7 @@ def _would_mislead(variable: str) -> bool:
 POLL_S = 0.05
 WAIT_FOR_ALL_S = 2.0  # even where fewer would do
 WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which more start, if that is safe: one may be damaged
+GIVE_WAY_AFTER_S = 1.0  # a joiner that nobody holds up has a log sooner
 MOST_REJECTIONS = 3  # in a row, before that is called an error
 CROWD_DESCRIPTORS = 128  # a member of five has fewer than half as many
 COMPLAIN_EVERY_S = 10.0
@@ -267,7 +268,7 @@ class EtcdSupervisor:
                 with contextlib.closing(roll_call):
                     joining = self._await_turn(roll_call)
                     if not self._stopping.is_set():
-                        self._live(joining)
+                        self._live(joining, roll_call)
             except OSError as error:
                 self._complain(f"Cannot run etcd ({error}): check this keeper's disk and ports.")
             pause_s = min(2 * pause_s, 1.0) if time.monotonic() - began < 5 else POLL_S
@@ -354,7 +355,7 @@ class EtcdSupervisor:
             peer.add_learner(self._url)
         return [other.peer_url for other in peer.members()]
 
-    def _live(self, joining: list[str] | None) -> None:
+    def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
         custody = Custody(self._run, self._index)
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
@@ -369,6 +370,9 @@ class EtcdSupervisor:
         try:
             while child.process.poll() is None and not self._stopping.wait(4 * POLL_S if votes else POLL_S):
                 if self._damaged.is_set():
+                    break
+                if joining and not votes and self._must_give_way(roll_call, time.monotonic() - began):
+                    log.warning("Another keeper's etcd is joining too: this one starts again, to let it pass")
                     break
                 child.trim_log()
                 self._report_crowd(child)
@@ -385,6 +389,20 @@ class EtcdSupervisor:
             why = child.hindrance() or f"status {child.process.returncode}"
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
+
+    def _must_give_way(self, roll_call: RollCall, waited_s: float) -> bool:
+        """Whether this member and one of a lower index may be waiting for each other.
+
+        An etcd with no log opens its ports, asks every member for its version with no deadline, and only then
+        makes its log and answers. Two at once would wait for ever. Ending one fails the other's question, so
+        that the other goes on. With no log, the one that ends has neither voted nor acknowledged anything.
+        """
+        wal = self._data / "member" / "wal"
+        if waited_s < GIVE_WAY_AFTER_S or wal.exists():
+            return False
+        ahead = [state for index, state in roll_call.ask().items() if index < self._index]
+        # The roll call takes time, in which the log may have been made.
+        return any(state.running and not state.log for state in ahead) and not wal.exists()
 
     def _keep(self, custody: Custody) -> None:
         if self._current and (own := self._state().log):
