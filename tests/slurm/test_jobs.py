@@ -214,7 +214,7 @@ def test_a_job_gains_trainers_meets_its_time_limit_and_resumes_on_other_hosts(si
     most_drained = 2 * 4 * 32
     until(lambda: user.in_flight() > 1.5 * most_drained, "for the buffers to fill")
     user.edit("run.toml", 'stock = "memory"', '# stock = "steps"')
-    user.stage_little()  # for the next job: this one's stagers have read the default
+    user.stage_little()  # both for the next job: this one's processes have read run.toml
     site.run("scontrol", "update", "NodeName=node[1-3]", "State=DRAIN", "Reason=test")
     site.run("scontrol", "update", f"JobId={job}", "TimeLimit=5")  # so that Slurm sends the warning
     # Not before the simulation stops, or the stagers would thin their stock to suit the slower trainers.

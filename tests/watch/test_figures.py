@@ -8,8 +8,10 @@ import time
 
 import numpy as np
 import pytest
+from typer.testing import CliRunner
 
 import headrace
+from headrace.cli.main import app
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import Decision, PartialSum, Phase, PhaseChange, Version
 from headrace.watch import panels
@@ -62,8 +64,10 @@ def test_every_view_has_the_time_spent_in_closing(tmp_path, tmp_path_factory, cl
     assert f"worst block {live_ms:,.1f} ms" in command("status", tmp_path).stdout
     # The audit excuses the freeze, so it names this block only under a limit that the rest of it is over.
     monkeypatch.setattr("headrace.ledger.audit.MAX_BLOCK_MS", 50)
-    (violation,) = headrace.Ledger.open(tmp_path).audit()
-    assert f"blocked for {live_ms:.0f} ms at rank 3, step 70" in violation.sentence
+    monkeypatch.setattr("headrace.ledger.facts.collect_garbage_rarely", lambda: None)  # not in this process
+    audit = CliRunner().invoke(app, ["audit", str(tmp_path)], catch_exceptions=False)
+    assert f"blocked for {live_ms:.0f} ms at rank 3, step 70" in audit.stdout
+    assert audit.exit_code == 1 and "with 1 violation(s)" in audit.stdout
 
 
 def test_a_long_drain_does_not_raise_the_average_rates(tmp_path):
