@@ -1165,7 +1165,7 @@ Two violations are of no listed bug. The check was not loosened for either.
 ## The seventeenth round: after the fixes
 
 By a tester who wrote none of the fixes, from commit 7470901 on, while the last of them were merged. Two runs shared four cores, often with tests beside them.
-Of 22 runs, 19 were clean at once, and in the others the judge was out of date. None showed a bug.
+Of 24 runs, 21 were clean at once, and in the others the judge was out of date. None showed a bug.
 `plant.py` caught 35 of 35 planted violations in the record of seed 90007.
 
 ### Changed in the checker
@@ -1201,6 +1201,8 @@ Of 22 runs, 19 were clean at once, and in the others the judge was out of date. 
 | 90019 | `--seconds 70` | no_trainers, checkpoint_put_back, kill, all_leave, close_and_resume, busy at the end x3, in closing: closing x2, in closing: draining | none |
 | 90020 |  | none | none |
 | 90021 | `--seconds 70` | own_doing, disk_gone_for_good, cut_some_paths, no_trainers x2, unwritable, busy_beside_others (disks: gone for good) | none |
+| 90022 | `--seconds 50` | damaged_etcd_disk, in_transfer, kill_etcd, wrong_step, rewinds_in_outage, checkpoint_put_back, busy at the end x2, in closing: draining (disks: etcd: database; old) | none |
+| 90023 | `--seconds 50 --faults disks` | damaged_note x3, read_while_paused, in closing: draining (disks: head.json: empty; settled.json: digit; identity.json: empty) | none |
 | 90026 | `--seconds 50 --faults disk_gone_for_good --mix '{"keepers": 3}'` | disk_gone_for_good x2, busy at the end, in closing: last version (disks: gone for good; gone for good) | none |
 | 90027 | `--seconds 60 --mix '{"held_out": true, "targets": null}'` | pause, damaged_note, through a close and a resume, in closing: closing (disks: head.json: gone; empty) | none |
 
