@@ -1,15 +1,17 @@
-# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank
+# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank (partly fixed)
 
 **How it showed.** With two equal ranks, a trainer's mix over the first ten seconds was outside 0.35 to 0.65 for one simulator seed in eight. The test's own two seeds passed by luck, and one failed
 once another fix had changed the order of events.
 
 **Who found it.** Independent review and testing.
 
-**Cause.** The first steps were sent to whichever stagers had joined, each from one feeder, and their trainers then replayed those samples. Less so, a batch's parts were rounded in the order in which
-blocks had come, so that one rank's could all be rounded down.
+**Cause.** The first steps were sent to whichever stagers had joined, each from one feeder, and their trainers then replayed those samples.
 
-**Fix.** Before a run's first version, the leader gives the feeders the layout only once it has stood still for half a second, or three seconds after its first stager. A batch's parts are rounded in order of rank.
-Over 24 seeds the mean of the worst bias fell from 0.11 to 0.06.
+**Fix.** Before a run's first version, the leader gives the feeders the layout only once it has stood still for half a second, or three seconds after its first stager.
+Over 24 seeds the mean of the worst bias fell from 0.11 to 0.07.
+
+**What is left.** One seed of 40 is still over the bound: replays repeat the chance of a trainer's first few samples. Rounding a batch's parts in order of rank ended that, but small blocks then got
+less of their share under a greatest age (0.87 against 0.90 over 16 seeds, and its test failed), so that was undone.
 
 **Cost.** A new run's first steps wait in the rings for 0.5 to 3 s more. A stager that joins later than that starts with later steps, as before.
 

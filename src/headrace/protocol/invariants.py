@@ -235,7 +235,7 @@ class Invariants:
         newest_saved = max(old.commit.file.number, self._restored_at) if old.commit else -1
         # A checkpoint that was lost may be saved again, as another file with the same state.
         if old.commit and old.commit.state == new.commit.state and old.commit.file != file:
-            newest_saved -= 1
+            newest_saved -= old.commit.file.number == file.number
         require("C4", newest_saved < file.number <= new.decision.version, "a commit is old, or was undone")
         require("C1", self._states.get(file.number) == new.commit.state, "a commit's state is not on record")
 

@@ -155,7 +155,8 @@ class TrainerSession:
             return True
         is_too_late = self._start_by[0] == version and node_time > self._start_by[1]
         is_ready = not self.is_computing and self.supplied and self.version >= max(0, version - 1)
-        return is_ready and not self.speed.misses and not is_too_late
+        # I11: after one miss it is told that it may begin, so the round must not close before it can.
+        return is_ready and self.speed.misses <= 1 and not is_too_late
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""

@@ -400,8 +400,6 @@ class ReplayBuffer:
             if not sizes:
                 break
             self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
-            # Neighbours make up for each other's rounding, so in this order each rank gets its part.
-            sizes.sort(key=lambda each: each[0].span.put.rank)
             asked, total = wanted, sum(size for _, size in sizes)
             owed = self._random.randrange(total)  # rounds each part up or down at the right odds
             for block, size in sizes:

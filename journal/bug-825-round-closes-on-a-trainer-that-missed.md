@@ -1,0 +1,13 @@
+# Bug 825: a trainer that had just missed was told to begin, and then left out
+
+**How it showed.** After a pause of its node, a trainer was back in a version only after four rounds, where three are promised: one simulator seed in 40, before and after the other fixes.
+
+**Who found it.** `tests/simulator/test_lockout.py`, once the fix for bug 808 had changed the order of events in its seed.
+
+**Cause.** A stager did not count a trainer that had missed as one to wait for. So the leader, which had promised time to begin, closed the round as soon as the others had submitted, with that trainer's first message on its way.
+
+**Fix.** A trainer that is ready is awaited after one miss too. None of the 40 seeds fails.
+
+**Cost.** After a straggler's first miss, one round may wait for it as for any trainer that has not begun.
+
+**Test.** `test_a_trainer_is_soon_back_after_one_pause`, for a node that is shared, with an exchange longer than the compute.
