@@ -19,7 +19,7 @@ The figures in 1, 2, 4 and 6 were measured before the design. Each entry gives i
 
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 "Measured before the design" marks figures from short studies made in January 2027 on a 32-core EPYC virtual machine,
-before any of this code; trust their ratios only. [bugs.md](bugs.md) lists each bug and what found it, and [words.md](words.md) translates the older entries' names.
+before any of this code; trust their ratios only. [bugs.md](bugs.md) lists the earlier bugs and what found them, each later one has its own `bug-NUMBER-name.md`, and [words.md](words.md) translates the older entries' names.
 
 | About | Entries |
 |---|---|
@@ -28,7 +28,7 @@ before any of this code; trust their ratios only. [bugs.md](bugs.md) lists each 
 | What is durable | [durable-state](durable-state.md), [streamed-checkpoints](streamed-checkpoints.md), [etcd](etcd.md), [slow-syncs](slow-syncs.md), [ledger](ledger.md), [open-ranges](open-ranges.md), [ledger-rate](ledger-rate.md), [export](export.md), [compaction](compaction.md) |
 | Watching | [watching](watching.md), [tracing](tracing.md), [planning](planning.md) |
 | Plumbing | [wire](wire.md), [relay-and-tls](relay-and-tls.md), [arena](arena.md), [memory-setting](memory-setting.md), [launcher](launcher.md), [honest-success](honest-success.md), [slurm](slurm.md), [keeper-machines](keeper-machines.md) |
-| Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md) |
-| Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [performance-history](performance-history.md) |
+| Finding bugs | [simulator](simulator.md), [model-checking](model-checking.md), [mutants](mutants.md), [observer](observer.md), [promises](promises.md), [outside-checks](outside-checks.md), [high-water-marks](high-water-marks.md), [hostile-input](hostile-input.md), [disk-sweep](disk-sweep.md), [steady-tests](steady-tests.md) |
+| Speed | [measuring-goodput](measuring-goodput.md), [measuring-the-step](measuring-the-step.md), [goodput](goodput.md), [sst-peer](sst-peer.md), [handoff](handoff.md), [stream-speed](stream-speed.md), [allreduce-speed](allreduce-speed.md), [stragglers](stragglers.md), [overload](overload.md), [uneven](uneven.md), [first-seconds](first-seconds.md), [topology](topology.md), [scaling](scaling.md), [full-size](full-size.md), [cost-of-credit](cost-of-credit.md), [cost-of-fixes](cost-of-fixes.md), [performance-history](performance-history.md) |
 
 `patches/` keeps the code of the designs that lost; each entry says which commit its patch applies to.

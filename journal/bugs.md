@@ -1,5 +1,8 @@
 # Bugs, and what found them
 
+The README's [known issues](../README.md#known-issues) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bug-NUMBER-name.md`.
+In those entries, K and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
+
 What is still wrong comes first. [promises.md](promises.md#the-present-state) has what the outside checks left open, and
 [guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) the limits that are meant. When you fix a bug, move it down to the part for what found it.
 
@@ -9,13 +12,9 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **At [full size](full-size.md), a stager that stands in for a missing one can have more than 128 sockets:** 135 with 1 M parameters, and up to 166 with 10 M.
 - **An overloaded run's first steps are all kept, until the trainers' pace is known.** With slow rounds that takes 5 to 25 s. The longest gaps fall in that flood,
   ranks drop 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters on 512 nodes.
-- With `--also habits`, the observer compares the scheduler's count at each update and not at a load, so it would miss a count that every trainer loses on a resume.
-  Only runs that change the learning rate need that leniency, but all such runs do change it.
 - The scaling benchmark's keepers take two minutes or more to list every fate of a full-size window, through `Ledger.fates`.
 - In `protocol/`, some words still have two meanings (share, state, donor, update), and some things two words (slice and piece, row and group).
 - **Blocks of up to 609 ms [when the host suspended the virtual machine](outside-checks.md#seeds-12008-and-12009-failed).** Probably the host's doing; not proved.
-- **The audit can fail a rank for P1 that only waited for a core,** if it lost the core in a call's first microseconds, before it had read the kernel's count. Such a wait is in doubt, and is not excused.
-  It [happened once](full-size.md#found-on-the-way), with 128 processes starting on 3 cores.
 - **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
 - **The ADIOS2 plugin [depends on the layout of ADIOS2 2.12's objects](adios2-plugin.md#what-adios2s-interface-for-plugins-leaves-out).** When it runs out of time, it is always a step's last blocks that are dropped.
 - A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
@@ -27,19 +26,11 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
   [Lists no longer do](#long-lists).
 - A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
   Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
-- A second process with a living rank's number has no open range if it dies unheard: see [open-ranges.md](open-ranges.md#what-is-left).
-- A rank that was heard of, and then ran on a node whose feeder never reached a keeper, has no open range for that start unless the reader can see
-  [that feeder's trace](open-ranges.md#a-feeder-with-no-successor).
-- **P1: after a resume, a rank that starts, puts and dies before it meets its node's new feeder has no open range.** Simulator seeds 2050021, 2050264 and 2050429 fail on it.
-  The feeder before had signed off, so the ledger sees no blind spell, and the keepers get the same messages as in a resume with no fault. It is [the gap before a node's first feeder](open-ranges.md#what-is-left) again,
-  but the simulator excuses that only in a run's first start. The one known cure is a range for every rank of every resumed run.
-- A step hook that is not reproducible is not refused at the start. It is outvoted, or stops the run after five or more even splits over 15 s. A burst of passing faults that splits the replicas for that long, with no commit, is refused too.
+- A step hook that is reproducible at the first update, and not later, is outvoted, or stops the run after five or more even splits over 15 s. A burst of passing faults that splits the replicas for that long, with no commit, is refused too.
 - **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
   A slow link that never quite stalls sets everybody's pace, and 5% loss on all links [costs nine tenths of the goodput](slow-networks.md). See [bad-links.md](bad-links.md#what-is-left).
 - **On an overloaded machine such a cut stopped training for all of its 16 s:** see [chaos seed 14001](outside-checks.md#chaos-with-a-layered-model).
-- **In a run's first seconds, a trainer can get most of its samples from one rank.** See [the fourteenth round](outside-checks.md#a-trainers-mix-is-uneven-as-a-run-starts).
-- Three tests have failed on a machine with a load of 75 or more, and passed otherwise. Under qemu, a put in `test_aarch64.py` met its deadline. `tests/system/test_memory.py` was not traced.
-  In `tests/meshes/test_running.py` a killed feeder left rank 0 an open range, probably because it died before its first page.
+- **In a run's first seconds, a trainer can still get most of its samples from one rank.** See [bug 808](bug-808-first-seconds-mix.md).
 - Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
 - With 512 trainers on 32 stagers and 24 shared cores, the dashboard's count of trainers answering fell by up to two thirds for a second or two, a few times a minute, with no fault.
   In one of the two runs the keep rate also went back to 100% for about 4 s. Neither was traced.

@@ -1,4 +1,4 @@
-# With five keepers, a commit was on only two
+# Bug 122: with five keepers, a commit was on only two
 
 **How it showed.** Three of five keepers were up, and nothing trained: the only copies of the latest checkpoint were on the other two.
 

@@ -1,4 +1,4 @@
-# K11: a failed simulation can count as finished
+# Bug 326: a failed simulation can count as finished
 
 **How it showed.** A writer that closes its SST stream as it fails leaves its bridge, and so the launcher, with exit status 0. Under Slurm, a task could fail and `srun` give up before its status came; that has never been seen.
 

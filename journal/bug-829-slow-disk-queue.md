@@ -1,4 +1,4 @@
-# A slow disk's queue of segments had no bound
+# Bug 829: a slow disk's queue of segments had no bound
 
 **How it showed.** In the simulator's seed 1000024, a keeper whose disk had been slow for three seconds could not refill it, or exit, for 17 s more.
 

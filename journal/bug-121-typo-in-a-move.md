@@ -1,4 +1,4 @@
-# A typo in a keeper's address ended the run for good
+# Bug 121: a typo in a keeper's address ended the run for good
 
 **How it showed.** `headrace move` was given a host with a space in it, or a Slurm job `--address '{nodes}-ib0'`. No later move or resume worked.
 

@@ -1,4 +1,4 @@
-# A flipped bit in `settled.json` stopped every keeper
+# Bug 740: a flipped bit in `settled.json` stopped every keeper
 
 **How it showed.** One bit flipped in one keeper's note of the seed. The run could be neither resumed, exported nor audited, and the message advised a wrong seed.
 

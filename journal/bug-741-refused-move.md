@@ -1,4 +1,4 @@
-# A refused move kept a keeper from starting
+# Bug 741: a refused move kept a keeper from starting
 
 **How it showed.** `headrace move` was run on one machine, before the other keepers' directories had been gathered there. It was refused, and that machine's keeper then said that a move had been cut short.
 
