@@ -19,8 +19,6 @@ What is still wrong comes first. [promises.md](promises.md#the-present-state) ha
 - **The ADIOS2 plugin [depends on the layout of ADIOS2 2.12's objects](adios2-plugin.md#what-adios2s-interface-for-plugins-leaves-out).** When it runs out of time, it is always a step's last blocks that are dropped.
 - A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
-- **With five keepers, two that join without data at the same moment can take up to 29 s to vote:** 7 times in 88 starts. The other three serve meanwhile.
-  Probably each etcd asks the other for the list of members while neither yet answers.
 - **A start that is starved of cores can still be biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. And its bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
 - **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU. An object that NumPy is slow to convert does too: a `deque` of 30 million floats took 1.0 to 1.5 s.
   [Lists no longer do](#long-lists).
