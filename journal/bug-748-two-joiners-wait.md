@@ -11,3 +11,5 @@
 **Cost.** When two collide, one starts its etcd again, a second or two later. On a machine so slow that etcd needs over 1 s to make its log, it may do so needlessly, until the other has a log. No format or message changes.
 
 **Test.** `test_two_that_join_without_data_at_the_same_moment_both_vote`, in `tests/etcd/test_member.py`. It pauses the member that both ask first until both have opened their ports, so they always collide.
+
+**Tried by a second tester.** A joiner that needed over 1 s to make its log gave way for ever to a keeper whose etcd hung before opening its ports: 13 starts in 25 s and no log, where without the fix it had one in 3 s. The wait now doubles each time it gives way, and is 1 s again once it votes. So a slow joiner loses a few starts, and a repeated collision lasts longer. `test_a_slow_joiner_does_not_give_way_for_ever_to_one_that_hangs` shows it. Five founders that each took 3 s to start were each started once, and two such slow keepers that lost their disks both voted again. A move does not use this code.

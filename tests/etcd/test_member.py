@@ -86,6 +86,29 @@ def test_two_that_join_without_data_at_the_same_moment_both_vote(new_cluster, mo
     assert cluster.pointer() == b"first"
 
 
+def test_a_slow_joiner_does_not_give_way_for_ever_to_one_that_hangs(new_cluster, monkeypatch, tmp_path):
+    cluster, launch = new_cluster(5), process.EtcdProcess
+    delays = {3: "exec sleep 600", 4: f"sleep {3 * process.GIVE_WAY_AFTER_S}"}
+
+    def launch_late(binary, run, index, joining):
+        script = tmp_path / f"etcd-{index}"
+        script.write_text(f'#!/bin/sh\n{delays.get(index, "")}\nexec "{binary}" "$@"\n')
+        script.chmod(0o700)
+        return launch(script if index in delays else binary, run, index, joining)
+
+    monkeypatch.setattr(process, "EtcdProcess", launch_late)
+    cluster.start(0, 1, 2)
+    cluster.until(lambda: all("go-on" in member.waiting for member in cluster.members.values()))
+    go_on_without(cluster.run, {3, 4})
+    cluster.put(b"first")
+    cluster.start(3)
+    cluster.until(lambda: cluster.members[3].pid)
+    cluster.start(4)
+    cluster.until(lambda: read_log(data_directory(cluster.run, 4)))
+    cluster.kill(0)
+    assert cluster.pointer() == b"first"
+
+
 def test_killed_members_are_restarted_as_themselves(trio):
     before = trio.voters()
     for victims in ([0], [1, 2], [0, 1, 2]):

@@ -225,7 +225,7 @@ class EtcdSupervisor:
         self._running = self._rejected = self._current = self._owner = self._hopeless = False
         self._has_history, self._rejections = was_founded(run), 0
         self._gone: frozenset[int] = frozenset()
-        self._timeout_s = MIN_TIMEOUT_S
+        self._timeout_s, self._give_way_after_s = MIN_TIMEOUT_S, GIVE_WAY_AFTER_S
         self._complained_at = -COMPLAIN_EVERY_S
         self._stopping, self._damaged = threading.Event(), threading.Event()
         self._thread = threading.Thread(target=self._supervise, name="etcd-member", daemon=True)
@@ -373,6 +373,7 @@ class EtcdSupervisor:
                     break
                 if joining and not votes and self._must_give_way(roll_call, time.monotonic() - began):
                     log.warning("Another keeper's etcd is joining too: this one starts again, to let it pass")
+                    self._give_way_after_s *= 2  # this one may only be slow, and the other stuck for good
                     break
                 child.trim_log()
                 self._report_crowd(child)
@@ -398,7 +399,7 @@ class EtcdSupervisor:
         that the other goes on. With no log, the one that ends has neither voted nor acknowledged anything.
         """
         wal = self._data / "member" / "wal"
-        if waited_s < GIVE_WAY_AFTER_S or wal.exists():
+        if waited_s < self._give_way_after_s or wal.exists():
             return False
         ahead = [state for index, state in roll_call.ask().items() if index < self._index]
         # The roll call takes time, in which the log may have been made.
@@ -437,6 +438,7 @@ class EtcdSupervisor:
         except NoAnswer:
             return False
         self._learner_mark.unlink(missing_ok=True)
+        self._give_way_after_s = GIVE_WAY_AFTER_S
         return True
 
     def _explain_stall(self, waited_s: float) -> str:
