@@ -26,4 +26,10 @@ REVERSALS = [
         fixed="statuses[s].fill < HUNGRY_FILL",
         before="statuses[s].demand_weight > HUNGRY_FILL",
     ),
+    Reversal(
+        "I11",
+        "a trainer that is ready is awaited after one miss, though it has not begun",
+        fixed="is_ready and self.speed.misses <= 1",
+        before="is_ready and not self.speed.misses",
+    ),
 ]

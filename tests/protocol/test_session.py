@@ -76,9 +76,12 @@ class Node:
                     rest.append(effect)
         return rest
 
-    def submit(self, written: int = MODEL.elements) -> list[Any]:
+    def serve(self, number: int) -> None:
         parts = [Part(Span(PutId(0, 1, 0, "x", 8), 0, 8), True, [(0, 32)])]
-        self.step(ev.BatchServed(1, ev.ServedBatch(parts, "draws", 8, 32, 0.0), {}, 1.0, 0.0))
+        self.step(ev.BatchServed(number, ev.ServedBatch(parts, "draws", 8, 32, 0.0), {}, 1.0, 0.0))
+
+    def submit(self, written: int = MODEL.elements) -> list[Any]:
+        self.serve(1)
         self.step(Begin(0, 1, STATE))
         self.step(Written(1, 8, [(0, written)]))
         return self.step(Gradient(1, 1, 0, STATE, 0.5, 0.1, draft=1))
@@ -103,6 +106,18 @@ def test_a_gradient_that_was_not_wholly_written_misses_at_once():
     node = Node()
     assert node.submit(written=99)[-2:] == [Verdict(1, 0, 0), ev.ReturnSamples("draws")]
     assert node.submissions.partials == []
+
+
+def test_after_one_miss_a_trainer_that_is_ready_is_awaited_until_it_is_too_late_to_begin():
+    """I11. Otherwise the round closes once the others have submitted, with its Begin on the way."""
+    node = Node()
+    node.submit()
+    node.serve(2)
+    assert Verdict(1, 0, 1) in node.assign(run_at(1, closes_in_s=1.0))
+    (start_by,) = node.step(ev.Reassigned(0.0))
+    assert node.session.is_awaited(1, start_by.time)
+    assert not node.session.is_awaited(1, start_by.time + 0.01)
+    assert not node.session.is_awaited(2, 0.0)  # it has fallen behind, as a paused one does
 
 
 def test_a_paused_trainer_is_sent_a_bounded_run_of_updates_and_is_then_not_counted():

@@ -155,7 +155,7 @@ class TrainerSession:
             return True
         is_too_late = self._start_by[0] == version and node_time > self._start_by[1]
         is_ready = not self.is_computing and self.supplied and self.version >= max(0, version - 1)
-        # I11: after one miss it is told that it may begin, so the round must not close before it can.
+        # After one miss it is told that it may begin, so the round must not close before it can (I11).
         return is_ready and self.speed.misses <= 1 and not is_too_late
 
     def is_hungry(self, run: RunFacts, now: float) -> bool:
