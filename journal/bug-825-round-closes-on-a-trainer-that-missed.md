@@ -11,3 +11,6 @@
 **Cost.** After a straggler's first miss, one round may wait for it as for any trainer that has not begun.
 
 **Test.** `test_a_trainer_is_soon_back_after_one_pause`, for a node that is shared, with an exchange longer than the compute.
+
+**Tried by a second tester.** In the simulator, a trainer or its node was paused, or the trainer killed or slowed, just after a miss. Only the paused trainer cost the others more than before, and only where it was
+one of two: the longest extra wait rose from 0.13 to 0.24 s at a compute of 0.1 s. `tests/protocol/test_session.py` now shows the fix without a seed, and a mutant puts the bug back.

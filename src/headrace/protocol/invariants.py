@@ -233,9 +233,10 @@ class Invariants:
         file = new.commit.file
         require("C3", len(self._synced[file]) >= self._copies, "a checkpoint was named with too few copies")
         newest_saved = max(old.commit.file.number, self._restored_at) if old.commit else -1
-        # A checkpoint that was lost may be saved again, as another file with the same state.
+        # A checkpoint that was lost may be saved again, as another file with the same state. After a restore
+        # that file has the number of the version that restored it, which is the one that trainers hold.
         if old.commit and old.commit.state == new.commit.state and old.commit.file != file:
-            newest_saved -= old.commit.file.number == file.number
+            newest_saved -= 1
         require("C4", newest_saved < file.number <= new.decision.version, "a commit is old, or was undone")
         require("C1", self._states.get(file.number) == new.commit.state, "a commit's state is not on record")
 
