@@ -14,3 +14,6 @@
 
 **Tried by a second tester.** In the simulator, a trainer or its node was paused, or the trainer killed or slowed, just after a miss. Only the paused trainer cost the others more than before, and only where it was
 one of two: the longest extra wait rose from 0.13 to 0.24 s at a compute of 0.1 s. `tests/protocol/test_session.py` now shows the fix without a seed, and a mutant puts the bug back.
+
+**What is left.** A trainer that is still applying updates is not awaited, though it has been told that it may begin. If it then begins in time, the round can close with that news on its way, and it misses a third
+time in a row, against I11. It is in the next version. `lock_outs(0.02, HOMES["a node each"], "node", 91000)` in `tests/simulator/test_lockout.py` shows it. Awaiting a ready trainer after two misses does not cure it.
