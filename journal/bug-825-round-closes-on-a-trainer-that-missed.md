@@ -1,4 +1,4 @@
-# Bug 825: a trainer that had just missed was told to begin, and then left out
+# Bug 825: a trainer that had just missed was told to begin, and then left out (partly fixed)
 
 **How it showed.** After a pause of its node, a trainer was back in a version only after four rounds, where three are promised: one simulator seed in 40, before and after the other fixes.
 
