@@ -1215,3 +1215,7 @@ the trap in Python (701), and a C rank that changes directory (K16). The check r
 
 - A keeper's closed copy is read with exit 0 and a caveat, though the run may have been resumed without it (304). In Python the caveat is only in `Ledger.caveats`.
 - The live count of lost samples can be off by samples that the ledger calls `open`, either way (319).
+
+### Again, after the second testers' mends
+
+Seeds 92001 to 92006 with their drawn faults, and the calm 92020, ran on 068df4c beside other load. None had a violation, and each put 224 to 247 of the promises to the test.
