@@ -7,3 +7,10 @@ All three faults were the tests' own, and were found by independent review. No l
 | `tests/producer/test_aarch64.py` | qemu takes 8 ms to map each GB. On a machine of 125 GB a ring may grow to 28 GB, so opening a `Producer` used up the first step's 400 ms. Natively it takes 1 ms. | The emulated ranks are told that 64 share the node, which shrinks their rings. |
 | `tests/meshes/test_running.py`, particles | It waited for the restarted feeder's pid, and not for its work, so the ranks could end before it had their rings. | It waits until a later step has been trained on, as the test beside it did. |
 | `tests/system/test_memory.py` | It wanted 12 MiB more than it first read, and a trainer that had once fallen behind had already raised that level for good. | Both levels are fixed: 40 MiB to rise above, and at most 32 to fall below. |
+
+## A trainer in the test's own process stalled
+
+`test_lightning_refuses_what_a_hook_changes_during_the_fit` failed once in a full run, and never in 96 tries of its first case alone. The run's log and ledger show that the test's process
+said nothing for ten seconds while it held its first batch. Its stager took the batch back, as it must (I13), so the first gradient missed and the count of steps was 0.
+What stalled the process is not known. A sleep of 8 s in the first step fails the test in the same way. The tests in that file strike no faults and count steps, so their run now has a `lost_after_s` of 120 s.
+Their assertions are unchanged.
