@@ -11,6 +11,6 @@ All three faults were the tests' own, and were found by independent review. No l
 ## A trainer in the test's own process stalled
 
 `test_lightning_refuses_what_a_hook_changes_during_the_fit` failed once in a full run, and never in 96 tries of its first case alone. The run's log and ledger show that the test's process
-said nothing for ten seconds while it held its first batch. Its stager took the batch back, as it must (I13), so the first gradient missed and the count of steps was 0.
+said nothing for ten seconds, in a drain. We infer that its stager took its first batch back, as it must (I18), so that the gradient missed (I13) and the count of steps was 0.
 What stalled the process is not known. A sleep of 8 s in the first step fails the test in the same way. The tests in that file strike no faults and count steps, so their run now has a `lost_after_s` of 120 s.
-Their assertions are unchanged.
+Their assertions are unchanged. A second reader agreed, and found no wait in Headrace that could explain the stall.

@@ -27,7 +27,7 @@ def site(tmp_path, monkeypatch):
     """A run whose whole stream is staged: `BATCHES` batches of 4."""
     monkeypatch.setattr(rank_zero_only, "rank", 0)
     directory, settings = tmp_path / "run", {"simulation": {"ranks": 1}, "training": {"replay_share": 0.0}}
-    # These tests count steps. A stall of this process must not cost the trainer its batches (I13).
+    # These tests count steps. A stall of this process must not cost the trainer its batches (I13, I18).
     settings["run"] = {"lost_after_s": 120.0}
     with headrace.LocalRun(directory, settings=settings) as run:
         with headrace.Producer(directory, rank=0, node="feeder-0") as out:
