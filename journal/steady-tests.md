@@ -14,3 +14,13 @@ All three faults were the tests' own, and were found by independent review. No l
 said nothing for ten seconds, in a drain. We infer that its stager took its first batch back, as it must (I18), so that the gradient missed (I13) and the count of steps was 0.
 What stalled the process is not known. A sleep of 8 s in the first step fails the test in the same way. The tests in that file strike no faults and count steps, so their run now has a `lost_after_s` of 120 s.
 Their assertions are unchanged. A second reader agreed, and found no wait in Headrace that could explain the stall.
+
+## A stager that was killed had nothing to lose
+
+`test_the_page_follows_a_run_...` once waited in vain for `dropped: lost`. The page was right: the ledger has no sample lost with that stager. Its run now has `stock = "memory"`,
+and its assertions are unchanged. In eight runs of each, the stager lost 28 to 144 samples, against 8 to 57 with the default. That is a wider margin, and no proof.
+
+## Two tests saw long blocks in the same minute
+
+In one full run, `test_every_view_agrees_with_the_ledger` and the observer's fault run both failed on P1. In the first, all three ranks were blocked for 1.7 to 1.8 s in one step, of which
+255 ms were not excused. In the second, one rank was blocked for 520 ms. The host probably stalled the machine; that is not proved. Neither test was changed.
