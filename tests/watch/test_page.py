@@ -6,9 +6,7 @@ import signal
 import headrace
 from tests.watch.rig import dashboard, finish, launch
 
-# The stager that is killed must have samples to lose, and the default stock can run out between two steps.
-STAGING = {"unseen_mb": 0.25, "stock": "memory"}
-SETTINGS = {"staging": STAGING, "training": {"held_out_share": 0.2, "evaluate_every": 5}}
+SETTINGS = {"staging": {"unseen_mb": 0.25}, "training": {"held_out_share": 0.2, "evaluate_every": 5}}
 
 
 def cell(name, state):
