@@ -14,6 +14,10 @@ set_target_properties(headrace_fortran PROPERTIES Fortran_MODULE_DIRECTORY ${mod
 set_source_files_properties(fields.f90 PROPERTIES Fortran_PREPROCESS ON)
 if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   target_compile_definitions(headrace_fortran PRIVATE PASSES_TEMPORARIES)  # fields.f90 says why
+  target_sources(headrace_fortran PRIVATE freed.c)
+  set(link_options -Wl,--wrap=free)  # freed.c says why
+  target_link_options(headrace_fortran PUBLIC ${link_options})
+  target_link_libraries(headrace_fortran PRIVATE ${CMAKE_DL_LIBS})
 endif()
 target_compile_definitions(headrace_fortran PRIVATE $<$<COMPILE_LANGUAGE:C>:BINDING_HEADER="${FORTRAN_BINDING_HEADER}">)
 target_include_directories(headrace_fortran PUBLIC $<BUILD_INTERFACE:${modules}>)

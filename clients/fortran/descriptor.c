@@ -11,6 +11,8 @@
 #include <string.h>
 #include BINDING_HEADER
 
+#include "freed.h"
+
 /* These are as in fields.f90. */
 enum { MAX_NAME = 255, MAX_RANK = 15 };
 enum { NONE, NO_ARRAY, BAD_COMPONENTS, BAD_OFFSETS, BAD_SCALAR, NO_MEMORY };
@@ -18,7 +20,8 @@ typedef struct {
     char name[MAX_NAME + 2], dtype[5];
     int mistake;
     const void *data, *offsets;
-    int64_t ndim, shape[MAX_RANK], strides[MAX_RANK], samples, copy;
+    int64_t ndim, shape[MAX_RANK], strides[MAX_RANK], samples;
+    int64_t number; /* above 0 if it has a copy, and negated if its array is watched instead */
     int8_t scalar[16];
 } Field;
 
@@ -30,9 +33,10 @@ typedef struct Copy {
 } Copy;
 
 static _Thread_local Copy *copies;
-static _Atomic int64_t last_copy;
+static _Atomic int64_t last_number;
 
-/* gfortran counts a temporary's elements from 0, and those of any variable that it passes from 1. */
+/* gfortran counts a temporary's elements from 0, and those of any variable that it passes from 1.
+ * Nothing tells a single number's expression from a variable, so both count as temporaries. */
 static size_t temporary_bytes(const CFI_cdesc_t *array) {
 #ifdef PASSES_TEMPORARIES
     size_t bytes = array->elem_len;
@@ -66,10 +70,10 @@ void headrace_check_span_(const OwnDescriptor *array, int *is_unsure) {
 static bool keep_copy(Field *field, size_t bytes) {
     Copy *copy = malloc(sizeof *copy + bytes);
     if (!copy) return false;
-    *copy = (Copy){.next = copies, .number = ++last_copy};
+    *copy = (Copy){.next = copies, .number = ++last_number};
     copies = copy;
     field->data = memcpy(copy->values, field->data, bytes);
-    field->copy = copy->number;
+    field->number = copy->number;
     return true;
 }
 
@@ -97,9 +101,18 @@ bool headrace_copies_are_fresh(const Field *fields, int count, int64_t step) {
     }
     for (const Field *field = fields; field < fields + count; field++) {
         const Copy *copy = copies;
-        while (field->copy && copy && copy->number != field->copy) copy = copy->next;
-        if (field->copy && !copy) return false;
+        while (field->number > 0 && copy && copy->number != field->number) copy = copy->next;
+        if (field->number > 0 && !copy) return false;
     }
+    return true;
+}
+
+bool headrace_arrays_exist(const Field *fields, int count) {
+#ifdef PASSES_TEMPORARIES
+    hr_stop_watching();
+    for (const Field *field = fields; field < fields + count; field++)
+        if (field->number < 0 && hr_was_freed(-field->number)) return false;
+#endif
     return true;
 }
 
@@ -114,8 +127,11 @@ static int describe(Field *field, const CFI_cdesc_t *array, const CFI_cdesc_t *o
         field->shape[axis] = own->extent < 0 ? 0 : own->extent; /* as that of `x(5:2)` is */
         field->strides[axis] = own->sm;
     }
-    size_t bytes = axes ? temporary_bytes(array) : 0;
+    size_t bytes = temporary_bytes(array);
     if (bytes && !keep_copy(field, bytes)) return NO_MEMORY;
+#ifdef PASSES_TEMPORARIES
+    if (!bytes) field->number = -++last_number, hr_watch_array(field->data, -field->number);
+#endif
     if (!offsets) return NONE;
     if (!offsets->base_addr) return BAD_OFFSETS;
     field->offsets = offsets->base_addr;

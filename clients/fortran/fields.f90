@@ -7,6 +7,7 @@
 !> gfortran 12 cannot pass `particles%x` so. To a Fortran procedure it gives the address of `particles`, and for a
 !> BIND(C) one it moves the simulation's own `particles` on to `x`, for good. It is right only where it passes a
 !> temporary, which descriptor.c then keeps until the put. journal/bug-410-fortran-components.md has what was tried.
+!> That form also takes a function's result, which freed.c sees go.
 #ifdef PASSES_TEMPORARIES
 #define ARRAY_ATTRIBUTE target
 #else
@@ -17,7 +18,7 @@ module headrace_fields
     use headrace_binding, only: c_field, max_axes
     implicit none
     private
-    public :: headrace_field, headrace_scalar, to_c, mistake_in, copies_are_fresh, free_copies
+    public :: headrace_field, headrace_scalar, to_c, mistake_in, arrays_exist, copies_are_fresh, free_copies
 
     integer, parameter :: max_name = 255, max_rank = 15
     integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4, no_memory = 5
@@ -36,7 +37,7 @@ module headrace_fields
         character(kind=c_char) :: dtype(5) = c_null_char
         integer(c_int) :: mistake = no_array
         type(c_ptr) :: data = c_null_ptr, offsets = c_null_ptr
-        integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0, copy = 0
+        integer(c_int64_t) :: ndim = 0, shape(max_rank) = 0, strides(max_rank) = 0, samples = 0, number = 0
         integer(c_int8_t) :: scalar(16) = 0  ! its bytes, if `data` is null
     end type
 
@@ -47,6 +48,13 @@ module headrace_fields
     end interface
 
     interface
+        !> False if one of them was freed after its field was made, as a function's allocatable result is.
+        logical(c_bool) function arrays_exist(fields, count) bind(c, name="headrace_arrays_exist")
+            import
+            type(headrace_field), intent(in) :: fields(*)
+            integer(c_int), value :: count
+        end function
+
         !> Frees the copies that an earlier step had. False if one of these fields needed such a copy.
         logical(c_bool) function copies_are_fresh(fields, count, step) bind(c, name="headrace_copies_are_fresh")
             import

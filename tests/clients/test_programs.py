@@ -258,3 +258,22 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
         ("declared", 2): as_delivered([((200, 100), cell)]),
         ("placed", 2): as_delivered([((400, 300), cell)]),
     }
+
+
+@pytest.mark.parametrize("how", ["as the guide says", "by hand", "with another allocator"])
+def test_a_fortran_function_result_is_refused_and_an_expression_arrives(world, clients, how):
+    need("gfortran", "pkg-config")
+    program, flags = world.directory / "results", clients.flags("headrace-fortran")
+    if how == "by hand":
+        flags = [flag for flag in flags if "--wrap" not in flag]
+    if how == "with another allocator":
+        flags.append("-fsanitize=address")
+    run("gfortran", "-O2", HERE / "results.f90", "-o", program, *flags)
+    variables = {"HEADRACE_RUN": str(world.directory), "HEADRACE_NODE": "node"}
+    assert finish(world, program, ASAN_OPTIONS="detect_leaks=0", **variables) == ""
+    world.until(lambda: world.keeper.counts["staged"] == 4)
+    added = {"u": 0, "brief": 0, "e": 0, "half": 0.5, "next": 1}
+    samples = [{name: np.float32(step + more).tobytes() for name, more in added.items()} for step in (0, 1)]
+    assert {row.put.step: world.delivered(row.put) for row in world.keeper.of(Offered)} == {
+        step: {0: sample, 1: sample} for step, sample in enumerate(samples)
+    }

@@ -1,0 +1,33 @@
+# Bug 416: in Fortran, a field of a function's result sent freed memory
+
+**How it showed.** `headrace_field("e", energies())` compiled, and the trainer got what the allocator had left there. Trying other
+things that have no variable showed that a single number's expression, as in `headrace_field("t", step*dt)`, sent a dead part of the stack under `-O2`.
+
+**Who found it.** Independent review and testing. The project's own developers found the single number.
+
+**Cause.** The cure of [bug 410](bug-410-fortran-components.md). gfortran 12 passes `particles%x` rightly only to a `target` argument, which takes any expression.
+An allocatable result's descriptor is a variable's, bit for bit. The caller frees it once the field is made.
+
+**Fix.** That `free` is the only difference, so the module looks for it (`clients/fortran/freed.c`). A thread watches the arrays of its latest 16 fields until its next put, and
+a field whose array was freed is refused, with a sentence that says to write `(f())`. So is one whose array the program itself deallocated in that time.
+The calls come by `--wrap=free`, which CMake and pkg-config add, with any allocator; and for a program that is linked by hand, by a `free` that the library exports.
+Both pass every call on. A single number is copied as its field is made.
+
+**What else was considered.**
+
+| Way | Why not |
+|---|---|
+| A pointer argument, which refuses a result when compiling | `particles%x` then has the address of `particles`, and would have to be refused |
+| One specific procedure for variables, and one for results | They are ambiguous, unless one takes a pointer and the other an allocatable; then none is left for components |
+| Copy every array that could be a result | That is every contiguous array: twice the memory, outside the deadline, and old values in a field that is made once |
+| Compare the first bytes at the put | A field that is made once changes too, and a second result may fill the same memory |
+| Clear the address in the caller's descriptor | Nothing then says whether the array is ours to free |
+
+**Cost.** With gfortran, each `free` in the process passes through the library, and is compared with up to 16 addresses between a field and its put.
+A field of a single number holds the value of when it was made, and is refused in a second step. The library remembers 1,024 freed fields; beyond that, it also
+refuses any other field that was made among those it forgot.
+
+**What is left.** A program that is linked by hand without `--wrap=free`, and whose `free` comes from another allocator ahead of this library, is not seen.
+Nor is a result that outlives the making of 16 later fields, as when 17 are arguments of one function of the user's.
+
+**Test.** `test_a_fortran_function_result_is_refused_and_an_expression_arrives` in `tests/clients/test_programs.py`.

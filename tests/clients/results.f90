@@ -1,0 +1,49 @@
+!> Puts what has no variable, and so is gone by the time of the put.
+program results
+    use headrace
+    implicit none
+
+    type(headrace_producer) :: out
+    type(headrace_receipt) :: receipt
+    type(headrace_field) :: lasting, many(2000)
+    real, allocatable, target :: u(:), brief(:)
+    character(200) :: message
+    integer :: step, i, stat
+
+    allocate (u(2), source=-1.0)
+    lasting = headrace_field("u", u)
+    call out%open()
+
+    call out%put(0, [headrace_field("e", filled(2, 7.0)), headrace_field("u", u)], "freed", stat=stat, errmsg=message)
+    if (stat /= HEADRACE_BAD_ARGUMENT .or. index(message, "`(f())`") == 0) error stop "a small result was taken"
+    call out%put(0, [headrace_field("e", filled(2**24, 7.0))], "freed", stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "a large result was taken"
+    do i = 1, size(many)
+        many(i) = headrace_field("e", filled(2, 7.0))
+    end do
+    do i = 1, size(many)
+        call out%put(0, many(i:i), "freed", stat=stat)
+        if (stat /= HEADRACE_BAD_ARGUMENT) error stop "one of many results was taken"
+    end do
+
+    do step = 0, 1
+        allocate (brief(2), source=1.0*step)  ! perhaps where a result was
+        u = step
+        call out%put(step, [lasting, headrace_field("brief", brief), headrace_field("e", (filled(2, 1.0*step))), &
+                            headrace_field("half", step + 0.5), headrace_field("next", step + 1.0)], receipt=receipt)
+        deallocate (brief)
+    end do
+    do while (.not. out%staged(receipt))
+    end do
+    call out%close()
+    deallocate (u)
+
+contains
+
+    function filled(count, value)
+        integer, intent(in) :: count
+        real, intent(in) :: value
+        real, allocatable :: filled(:)
+        allocate (filled(count), source=value)
+    end function
+end program
