@@ -1,3 +1,11 @@
+import ctypes
+import mmap
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
 from headrace.producer.room import Footprint
 
 MB = 1 << 20
@@ -23,3 +31,20 @@ def test_a_rank_that_was_heavy_gives_back_all_but_its_reserve():
 def test_a_load_that_comes_back_every_few_steps_or_seconds_keeps_its_memory():
     assert play(Footprint(), [200, 8, 8, 8, 8, 8] * 20, step_s=20) == []
     assert play(Footprint(), ([200] + [8] * 300) * 5, step_s=0.01) == []
+
+
+def test_a_put_goes_on_if_the_kernel_will_not_take_memory_back(world, monkeypatch):
+    out = world.producer()
+    page = out._rank.writer.data[MB : MB + mmap.PAGESIZE]
+    assert ctypes.CDLL(None).mlock(ctypes.c_void_p(page.ctypes.data), ctypes.c_size_t(len(page))) == 0
+    with pytest.raises(OSError, match="Invalid argument"):
+        out._memory.madvise(mmap.MADV_REMOVE, out._data_at + MB, MB)
+    monkeypatch.setattr(Footprint, "give_back", lambda _: range(MB, 2 * MB))
+    assert out.put(0, x=np.ones(3)).kept == 3
+
+
+@pytest.mark.parametrize("role", ["feeder", "stager"])
+def test_a_role_whose_heap_holds_samples_would_dump_no_memory(world, role):
+    command = ["headrace", role, str(world.directory), "--host", "127.0.0.1"]
+    process = world.spawn(f"import os; os.execv({sys.executable!r}, [{sys.executable!r}, '-m', *{command}])")
+    world.until(lambda: int(Path(f"/proc/{process.pid}/coredump_filter").read_text(), 16) == 0, timeout_s=30)

@@ -1,8 +1,10 @@
 """A rank at the end of its time, its slots or its memory, and one that no feeder will have."""
 
 import mmap
+import re
 import time
 from itertools import count
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -191,3 +193,25 @@ def test_kinds_that_come_together_only_now_and_then_share_the_deadline_too(make_
         if step % 3 == 0:
             kept.append([out.put(step, kind, x=SLOW).kept for kind in "ab"][-1])
     assert any(kept[2:])  # once their period is known
+
+
+def test_under_a_limit_on_address_space_the_simulation_keeps_most_of_it(world):
+    rank = world.spawn_rank(
+        "import resource, sys, numpy as np\n"
+        "used = int(open('/proc/self/statm').read().split()[0]) * resource.getpagesize()\n"
+        "resource.setrlimit(resource.RLIMIT_AS, (used + (400 << 20),) * 2)\n"
+        "out = Producer(sys.argv[1], rank=0, node='node')\n"
+        "state = np.empty(300 << 20, 'u1')\n"
+        "assert out.put(0, x=np.ones((4, 1 << 17))).kept == 4"
+    )
+    assert rank.wait(60) == 0
+
+
+def test_no_core_dump_would_have_a_ring(world):
+    out, path = world.producer_and_ring()
+    world.feeder()
+    receipt = out.put(0, x=np.ones(1))
+    world.until(lambda: receipt.staged)
+    mappings = rf" {path.stat().st_ino} +/memfd:headrace-ring.*?VmFlags:([^\n]*)"
+    flags = re.findall(mappings, Path("/proc/self/smaps").read_text(), re.DOTALL)
+    assert ["dd" in each.split() for each in flags] == [True, True]  # the rank's, and the feeder's

@@ -1,6 +1,7 @@
 """Samples given as long Python lists, which NumPy would read in one call however long that took."""
 
-from collections import deque
+import array
+from collections import UserList, deque
 from itertools import count
 from random import Random
 
@@ -42,12 +43,16 @@ LONG = 10_000
         [np.ones(LONG, ">f4")] * 2,
         [np.ones(LONG, np.dtype([("a", "u1"), ("b", "f8")], align=True))] * 2,
         [[]] * LONG,
+        deque(range(LONG)),
+        deque([1, *[0.5] * LONG, "a"]),
+        [deque(range(LONG)), UserList([0.5] * LONG)],
+        [array.array("h", range(LONG)), bytearray(LONG)],
     ],
     ids=lambda _: "",
 )
 def test_a_list_that_is_read_in_parts_is_what_numpy_makes_of_it(value):
-    array, expected = array_in_time("x", value, lambda: False), np.asarray(value)
-    assert array.dtype == expected.dtype and np.array_equal(array, expected)
+    read, expected = array_in_time("x", value, lambda: False), np.asarray(value)
+    assert read.dtype == expected.dtype and np.array_equal(read, expected)
 
 
 @pytest.mark.parametrize(
@@ -63,6 +68,9 @@ def test_and_what_numpy_refuses_is_refused(value):
     [
         lambda numbers: [numbers, np.ones(1)],
         lambda numbers: [np.ones(1), numbers],
+        deque,
+        lambda numbers: [UserList(numbers)],
+        lambda numbers: Ragged(deque(numbers), [0, len(numbers)]),
         lambda numbers: [[numbers], [numbers]],
         lambda numbers: Ragged(numbers, [0, 1, len(numbers)]),
         lambda numbers: [np.ones(1), *[numbers[:4000]] * 300],
@@ -126,6 +134,12 @@ def test_masked_cells_are_refused_wherever_they_lie():
         masked,
         Variable(),
         [Variable()],
+        [[Variable()]],
+        [[[whole, Variable()]]],
+        [[Variable()] * LONG],
+        [[1, np.ma.masked_equal(9, 9)]],
+        UserList([[Variable()]]),
+        Ragged([Variable()], [0, 1]),
         deque([masked[0]]),
         [masked],
         [[masked[0]]],
@@ -138,3 +152,10 @@ def test_masked_cells_are_refused_wherever_they_lie():
     with pytest.raises(ValueError, match="Fill the masked cells of `x`"):
         Whole(cut, (0, 0), {"x": masked})
     assert Whole(cut, (0, 0), {"x": whole}).count == 2
+
+
+def test_what_could_not_be_read_in_time_is_refused_at_once():
+    with pytest.raises(TypeError, match="at most 4096 letters"):
+        Fields({"x": [["a" * 5000, "b"]]}, lambda: False)
+    with pytest.raises(TypeError, match="one whole array"):
+        Whole(declare(bunch=1).cut, (0,), {"x": deque([0.5])})

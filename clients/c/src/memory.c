@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #define FEEDER_BYTES (64 * MB)
@@ -48,12 +49,25 @@ static int64_t machine_bytes(int64_t bytes) {
     return bytes;
 }
 
+/* As mappable_ring_bytes in core/memory_budget.py. */
+static int64_t within_address_space(int64_t bytes, const Settings *settings) {
+    struct rlimit limit;
+    long long pages = 0;
+    if (getrlimit(RLIMIT_AS, &limit) || limit.rlim_cur > INT64_MAX) return bytes;
+    FILE *file = fopen("/proc/self/statm", "re");
+    if (file && fscanf(file, "%lld", &pages) != 1) pages = 0;
+    if (file) fclose(file);
+    int64_t left = (int64_t)limit.rlim_cur - pages * sysconf(_SC_PAGESIZE);
+    return MIN(bytes, MAX(MB, left / (settings->has_ring_mb ? 2 : 8)));
+}
+
 int64_t hr_ring_bytes(const Settings *settings, int64_t tables_bytes) {
     static const char *const nodes[] = {"HEADRACE_LOCAL_NODES", NULL};
     static const char *const ranks[] = {"HEADRACE_LOCAL_RANKS", "OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS",
                                         "PALS_LOCAL_SIZE",      "SLURM_STEP_TASKS_PER_NODE",  NULL};
     int64_t ram_bytes = sysconf(_SC_PAGESIZE) * sysconf(_SC_PHYS_PAGES), total = settings->memory_bytes;
     int64_t most = settings->has_ring_mb ? MIN(settings->ring_bytes, ram_bytes) : ram_bytes;
+    most = within_address_space(most, settings);
     if (settings->has_ring_mb && !total) return most;
     if (!total) total = machine_bytes(ram_bytes) / count_in(nodes) / 4;
     int64_t share = (total - MAX(FEEDER_BYTES, total / 8)) / count_in(ranks) - tables_bytes;

@@ -427,8 +427,10 @@ def go_on(
 def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
     from headrace.feeder.service import run_feeder
+    from headrace.transport.machine import dump_no_memory
 
     _allow_descriptors()
+    dump_no_memory()
     run_feeder(Run.open(run_dir), node, host)
 
 
@@ -436,8 +438,10 @@ def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
 def stager(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Hold samples, and sum gradients, for this node's trainers."""
     from headrace.stager.service import run_stager
+    from headrace.transport.machine import dump_no_memory
 
     _allow_descriptors()
+    dump_no_memory()
     run_stager(Run.open(run_dir), node, host)
 
 
@@ -452,7 +456,9 @@ def bridge(
 ) -> None:
     """Be a rank that reads an ADIOS2 SST stream, or an openPMD series over SST."""
     from headrace.bridge.service import run_bridge
+    from headrace.transport.machine import dump_no_memory
 
+    dump_no_memory()
     run_bridge(stream, file, run_dir, rank, ranks, node)
 
 

@@ -96,6 +96,11 @@ def ring_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int 
     return min(share, int(simulation.ring_mb * MB) or share)
 
 
+def mappable_ring_bytes(config: Config, address_space_left: int) -> int:
+    """Under `ulimit -v` a ring's untouched pages count too, and the simulation may not have allocated yet."""
+    return max(LEAST_RING_BYTES, address_space_left // (2 if config.simulation.ring_mb else 8))
+
+
 def _too_large(config: Config, least: float, limit: float, models: Models) -> str:
     need = (
         f"With this model and {models.trainers} trainer(s), Headrace needs at least "

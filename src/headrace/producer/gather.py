@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import lru_cache
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -25,6 +26,7 @@ NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more 
 LIST_BATCH = 1 << 14
 CHECKED_AT_ONCE, CONVERTED_AT_ONCE = 256, 8  # samples of a list: one that is not yet an array is slow
 LISTED_VALUES, MAX_AXES = 4096, 64  # NumPy reads about so many values of a Python list in 0.2 ms
+MAX_LETTERS = 4096  # of a string in a list, since NumPy makes every other as long
 FEW_VALUES = 32  # a list of no more is read, and so checked, however late it is
 
 Array = NDArray[Any]
@@ -32,10 +34,16 @@ Indices = NDArray[np.int64]
 Late = Callable[[], bool]
 SEQUENCES = (list, tuple, range)
 NUMBERS = (int, float, complex)
+TEXTS = (str, bytes)
+SINGLE = (*NUMBERS, np.generic, *TEXTS)
 
 
 class TooLate(Exception):
     """The deadline came while a long Python list was being read."""
+
+
+class _Masked(Exception):
+    """An array has a masked cell."""
 
 
 class Items:
@@ -106,7 +114,7 @@ class Offsets:
         self.offsets = offsets = array_in_time(name, value.offsets, late)
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
-        values = value.values if isinstance(value.values, SEQUENCES) else as_array(name, value.values)
+        values = value.values if is_list(value.values) else as_array(name, value.values)
         if offsets[0] < 0 or offsets[-1] > len(values) or (offsets[1:] < offsets[:-1]).any():
             raise ValueError(f"Give `{name}` offsets that never fall, within its {len(values)} rows.")
         self.items = items = Items(array_in_time(name, values, late))
@@ -284,21 +292,19 @@ def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unre
 
 def array_in_time(name: str, value: Any, late: Late) -> Array:
     """As `as_array`, but a long Python list is read in parts, with a look at the clock before each."""
-    if not isinstance(value, SEQUENCES) or (values := _values_in(value)) <= FEW_VALUES:
+    if not is_list(value) or (values := _values_in(value)) <= FEW_VALUES:
         return as_array(name, value)
     if late():
         raise TooLate
     if values <= LISTED_VALUES:
         return as_array(name, value)
     at_once, parts = LISTED_VALUES * len(value) // values, []
-    for at in range(0, len(value), at_once or 1):
-        if late():
-            raise TooLate
-        part = as_array(name, value[at : at + at_once]) if at_once else array_in_time(name, value[at], late)
+    for run in _slices(value, at_once or 1, late):
+        part = as_array(name, run) if at_once else array_in_time(name, run[0], late)
         parts.append(part if at_once else part[None])
     if len({part.shape[1:] for part in parts}) > 1:
         raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU (its rows differ in shape).")
-    if len({part.dtype for part in parts}) > 1 and isinstance(value, list | tuple):
+    if len({part.dtype for part in parts}) > 1 and not isinstance(value, range):
         return _promoted(name, value, (len(value), *parts[0].shape[1:]), late)
     dtype = as_array(name, [np.empty(0, part.dtype) for part in parts]).dtype  # as NumPy would promote them
     whole, at = np.empty((len(value), *parts[0].shape[1:]), dtype), 0
@@ -328,15 +334,40 @@ def _promoted(name: str, value: Sequence[Any], shape: tuple[int, ...], late: Lat
 
 def _runs(value: Any, shape: tuple[int, ...], late: Late) -> Iterator[tuple[tuple[int | slice, ...], Any]]:
     """A nested list in parts that are quick to read, each with its place."""
-    value = value if isinstance(value, SEQUENCES) else np.asarray(value)
+    value = value if is_list(value) else np.asarray(value)
     at_once = LISTED_VALUES // max(1, math.prod(shape[1:]))
-    for at in range(0, shape[0], at_once or 1):
+    for at, rows in enumerate(_slices(value, at_once or 1, late)):
+        if at_once:
+            yield (slice(at * at_once, (at + 1) * at_once),), rows
+        else:
+            yield from (((at, *where), run) for where, run in _runs(rows[0], shape[1:], late))
+
+
+def _slices(value: Any, length: int, late: Late) -> Iterator[Any]:
+    """With a look at the clock before each. A deque, for one, cannot be sliced."""
+    rows = None if isinstance(value, (*SEQUENCES, np.ndarray)) else iter(value)
+    for at in range(0, len(value), length):
         if late():
             raise TooLate
-        if at_once:
-            yield (slice(at, at + at_once),), value[at : at + at_once]
-        else:
-            yield from (((at, *where), run) for where, run in _runs(value[at], shape[1:], late))
+        yield value[at : at + length] if rows is None else list(islice(rows, length))
+
+
+def is_list(value: Any) -> bool:
+    """Whether NumPy would read it item by item, as it does a list."""
+    kind = type(value)
+    if kind is np.ndarray or kind in SEQUENCES:
+        return kind is not np.ndarray
+    if isinstance(value, (*SINGLE, Mapping)) or not (
+        hasattr(kind, "__len__") and hasattr(kind, "__getitem__")
+    ):
+        return False
+    if any(hasattr(value, name) for name in ("__array__", "__array_interface__", "__array_struct__")):
+        return False
+    try:
+        memoryview(value).release()
+    except (TypeError, ValueError, BufferError):
+        return True
+    return False
 
 
 def _values_in(value: Any) -> int:
@@ -346,24 +377,22 @@ def _values_in(value: Any) -> int:
     """
     values = 1
     for _ in range(MAX_AXES):
-        if not isinstance(value, SEQUENCES) or not value:
+        if not is_list(value) or not len(value):
             return values * max(1, math.prod(getattr(value, "shape", ())))
-        values, value = values * len(value), value[0]
+        values, value = values * len(value), next(iter(value))
     return 0
 
 
 def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
     try:
-        read = np.asanyarray(value.detach() if hasattr(value, "detach") else value)
-    except (TypeError, ValueError, RuntimeError) as error:
-        raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
-    array = np.asarray(read)
-    given = value if array is read else read  # a netCDF variable has no mask until it is read
-    if array is not value and not array.dtype.hasobject and _has_masked_cells(given, array.ndim):
+        array = value if type(value) is np.ndarray else np.asarray(_unmasked(value))
+    except _Masked:
         raise ValueError(
             f"Fill the masked cells of `{name}`, as `.filled(np.nan)` does, and put the mask as a field if "
             "training needs it: what lies under a mask would arrive as data."
-        )
+        ) from None
+    except (TypeError, ValueError, RuntimeError) as error:
+        raise TypeError(f"Give `{name}` as a NumPy array or a tensor on the CPU ({error}).") from None
     if array.dtype.hasobject:
         raise TypeError(f"Give `{name}` a dtype that holds no Python objects, not {array.dtype}.")
     if array.ndim < least_axes:
@@ -371,12 +400,29 @@ def as_array(name: str, value: Any, least_axes: int = 1) -> Array:
     return array
 
 
-def _has_masked_cells(value: Any, ndim: int) -> bool:
-    """NumPy drops a mask without a word, also that of a row in a list."""
-    if isinstance(value, Sequence):
-        return ndim > 1 and any(_has_masked_cells(row, ndim - 1) for row in value)
-    mask = getattr(value, "mask", None) if isinstance(value, np.ndarray) else None
-    return isinstance(mask, np.ndarray | np.generic) and bool(np.count_nonzero(mask))
+def _unmasked(value: Any, depth: int = 0) -> Any:
+    """The same, with every array in it read. NumPy would drop their masks without a word.
+
+    A netCDF variable has no mask until it is read, and is read only once.
+    """
+    if not is_list(value):
+        read = np.asanyarray(value.detach() if hasattr(value, "detach") else value)
+        if isinstance(mask := getattr(read, "mask", None), np.ndarray | np.generic) and np.count_nonzero(
+            mask
+        ):
+            raise _Masked
+        return read
+    if depth == MAX_AXES:
+        raise ValueError("it is nested too deeply")
+    kinds = set(map(type, value))
+    if kinds.issubset(NUMBERS):
+        return value
+    if any(issubclass(kind, TEXTS) for kind in kinds):
+        if max(len(row) for row in value if isinstance(row, TEXTS)) > MAX_LETTERS:
+            raise ValueError(f"a string in a list may have at most {MAX_LETTERS} letters")
+    if all(issubclass(kind, SINGLE) for kind in kinds):
+        return value
+    return [row if isinstance(row, SINGLE) else _unmasked(row, depth + 1) for row in value]
 
 
 def as_raw(array: Array) -> Array:

@@ -7,6 +7,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from functools import wraps
 from random import SystemRandom
 from types import TracebackType
@@ -16,7 +17,7 @@ from headrace.core.atomics import require_ordering
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
-from headrace.core.memory_budget import ring_bytes
+from headrace.core.memory_budget import mappable_ring_bytes, ring_bytes
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
 from headrace.producer import declaration
@@ -28,7 +29,7 @@ from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import note_overrun
-from headrace.transport.machine import RAM_BYTES, local_ranks, node_bytes
+from headrace.transport.machine import RAM_BYTES, address_space_left, local_ranks, node_bytes
 from headrace.transport.memory import MADV_POPULATE_WRITE
 
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
@@ -100,6 +101,8 @@ class Producer:
         geometry = Geometry()
         self._data_at = geometry.data_at
         most_bytes = min(ring_bytes(opened.config, node_bytes(), local_ranks(), self._data_at), RAM_BYTES)
+        if (left := address_space_left()) is not None:
+            most_bytes = min(most_bytes, mappable_ring_bytes(opened.config, left))
         try:
             fd, self._memory = create_ring_file(self._data_at, self._data_at + most_bytes)
         except OSError as error:
@@ -242,7 +245,8 @@ class Producer:
         self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
-            self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
+            with suppress(OSError):  # memory that is locked stays, as the simulation asked
+                self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
         self._rank.spend()
         return receipt
 

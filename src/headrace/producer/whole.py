@@ -17,11 +17,11 @@ from headrace.core.columns import Bytes, Ragged
 from headrace.core.extents import aligned
 from headrace.producer.declaration import Cut, checked_origin
 from headrace.producer.gather import (
-    SEQUENCES,
     Array,
     Late,
     as_array,
     as_raw,
+    is_list,
     pieces,
     plain_copy,
     scalars_in,
@@ -120,7 +120,7 @@ def _is_origin(value: Any, cut: Cut) -> bool:
 
 def _whole_array(name: str, value: Any, cut: Cut) -> Array:
     """With the axes that are cut first."""
-    if isinstance(value, (Ragged, *SEQUENCES)):
+    if isinstance(value, Ragged) or is_list(value):
         raise TypeError(f"Give `{name}` as one whole array: its kind was declared to be cut or paired.")
     array = as_array(name, value)
     if array.ndim < cut.axes:

@@ -37,7 +37,7 @@ def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]
             os.fchmod(fd, 0o600)
             os.ftruncate(fd, size)
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK | fcntl.F_SEAL_GROW | fcntl.F_SEAL_SEAL)
-            return fd, mmap.mmap(fd, size)
+            return fd, _map_undumped(fd)
         except OSError:  # a limit on address space or on file size
             os.close(fd)
             size //= 2
@@ -164,7 +164,14 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
     # Otherwise the rank could cut the file short, and kill us with SIGBUS.
     if not fcntl.fcntl(ring_fd, fcntl.F_GET_SEALS) & fcntl.F_SEAL_SHRINK:
         raise ValueError("its file is not sealed against shrinking")
-    return os.fstat(ring_fd).st_ino, mmap.mmap(ring_fd, 0)
+    return os.fstat(ring_fd).st_ino, _map_undumped(ring_fd)
+
+
+def _map_undumped(ring_fd: int) -> mmap.mmap:
+    memory = mmap.mmap(ring_fd, 0)
+    with contextlib.suppress(OSError):  # a sandbox that refuses the advice must not stop the simulation
+        memory.madvise(mmap.MADV_DONTDUMP)  # a core dump would put samples on a disk
+    return memory
 
 
 def _public(token: bytes) -> str:

@@ -7,6 +7,7 @@ clients/c/src/memory.c does the same for ranks in C and Fortran.
 import contextlib
 import os
 import re
+import resource
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -29,6 +30,23 @@ def node_bytes() -> int:
 def local_ranks() -> int:
     """How many ranks share this simulation node, as their launcher tells; 1 if it does not."""
     return _count_in(*RANKS_VARIABLES)
+
+
+def address_space_left() -> int | None:
+    """What this process may still map under `ulimit -v`. None if there is no such limit."""
+    limit, used = resource.getrlimit(resource.RLIMIT_AS)[0], 0
+    if limit == resource.RLIM_INFINITY:
+        return None
+    with contextlib.suppress(OSError):
+        used = int(Path("/proc/self/statm").read_text().split()[0]) * resource.getpagesize()
+    return max(0, limit - used)
+
+
+def dump_no_memory() -> None:
+    """For a role whose heap holds samples: a core dump would put them on a disk."""
+    resource.setrlimit(resource.RLIMIT_CORE, (0, resource.getrlimit(resource.RLIMIT_CORE)[1]))
+    with contextlib.suppress(OSError):  # the kernel ignores the limit where dumps go to a program
+        Path("/proc/self/coredump_filter").write_text("0")
 
 
 def machine_bytes(root: Path = Path("/")) -> int:
