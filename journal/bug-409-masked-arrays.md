@@ -13,3 +13,6 @@
 **Test.** `test_masked_cells_are_refused_wherever_they_lie` in `tests/producer/test_lists.py`.
 
 **Tried by a second tester.** An object that gives a masked array when it is read, as a netCDF4 variable does, still lost its mask, and so did the rows of a `deque`. Both are refused now, in the same test. Such an object still loses it two lists deep.
+
+**Fixed at every depth.** The check looked at a list after NumPy had read it, and by then such an object's mask was gone. `put` now reads each array in a list itself,
+once, and hands NumPy what it has checked. A single masked number in a list is refused too. That costs a pass over the types of a list's items. The same test shows it.

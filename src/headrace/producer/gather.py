@@ -26,6 +26,7 @@ NATIVE_ITEM_BYTES = 256  # below this, working out each item's place costs more 
 LIST_BATCH = 1 << 14
 CHECKED_AT_ONCE, CONVERTED_AT_ONCE = 256, 8  # samples of a list: one that is not yet an array is slow
 LISTED_VALUES, MAX_AXES = 4096, 64  # NumPy reads about so many values of a Python list in 0.2 ms
+UNINTERRUPTED_VALUES, CHECKED_OFFSETS = 500, 1 << 20  # up to the second, offsets are compared in such parts
 MAX_LETTERS = 4096  # of a string in a list, since NumPy makes every other as long
 FEW_VALUES = 32  # a list of no more is read, and so checked, however late it is
 
@@ -115,7 +116,7 @@ class Offsets:
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
         values = value.values if is_list(value.values) else as_array(name, value.values)
-        if offsets[0] < 0 or offsets[-1] > len(values) or (offsets[1:] < offsets[:-1]).any():
+        if offsets[0] < 0 or offsets[-1] > len(values) or _ever_falls(offsets):
             raise ValueError(f"Give `{name}` offsets that never fall, within its {len(values)} rows.")
         self.items = items = Items(array_in_time(name, values, late))
         self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
@@ -279,6 +280,17 @@ def scalars_in(values: Mapping[str, Any]) -> dict[str, Array]:
     return scalars
 
 
+def _ever_falls(offsets: Array) -> bool:
+    """NumPy lets other threads run in a longer comparison, and each that is busy then takes 5 ms."""
+    if len(offsets) > CHECKED_OFFSETS:
+        return bool((offsets[1:] < offsets[:-1]).any())
+    for at in range(0, len(offsets) - 1, UNINTERRUPTED_VALUES):
+        part = offsets[at : at + UNINTERRUPTED_VALUES + 1]
+        if b"\1" in (part[1:] < part[:-1]).tobytes():
+            return True
+    return False
+
+
 def _field(name: str, value: Any, late: Late) -> Dense | Offsets | Listed | Unread:
     try:
         if isinstance(value, Ragged):
@@ -417,9 +429,9 @@ def _unmasked(value: Any, depth: int = 0) -> Any:
     kinds = set(map(type, value))
     if kinds.issubset(NUMBERS):
         return value
-    if any(issubclass(kind, TEXTS) for kind in kinds):
-        if max(len(row) for row in value if isinstance(row, TEXTS)) > MAX_LETTERS:
-            raise ValueError(f"a string in a list may have at most {MAX_LETTERS} letters")
+    has_text = any(issubclass(kind, TEXTS) for kind in kinds)
+    if has_text and any(isinstance(row, TEXTS) and len(row) > MAX_LETTERS for row in value):
+        raise ValueError(f"a string in a list may have at most {MAX_LETTERS} letters")
     if all(issubclass(kind, SINGLE) for kind in kinds):
         return value
     return [row if isinstance(row, SINGLE) else _unmasked(row, depth + 1) for row in value]

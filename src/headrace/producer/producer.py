@@ -239,6 +239,8 @@ class Producer:
         return self._put(step, kind, fields, layout)
 
     def _put(self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
+        if self._rank.is_out_of_time(step):  # it keeps nothing, and the doorbell would let busy threads in
+            return self._rank.put(step, kind, fields, layout)
         receipt = self._rank.put(step, kind, fields, layout)
         if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._doorbell.ring(self._stopwatch.may_sleep)

@@ -26,6 +26,7 @@ from headrace.producer.budget import Series, Stopwatch, TimeBudget
 from headrace.producer.chains import Box, Chains
 from headrace.producer.declaration import Cut, Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, SEQUENCES, Fields
+from headrace.producer.outline import Outlines
 from headrace.producer.room import Need, Room
 from headrace.producer.whole import Whole
 from headrace.ring import layout as ring
@@ -85,29 +86,32 @@ class Receipt:
 
     def __init__(
         self,
+        owner: "Rank",
         put: PutId,
-        permutation: Permutation,
         kept: int,
         wanted: int,
         cut: Reason,
-        staged: Callable[[], bool],
+        entry: PublishedEntry | None = None,
     ) -> None:
+        # It makes no list, tuple or closure: thousands of those would set off Python's garbage collector.
         self.rank, self.incarnation, self.step, self.kind = put.rank, put.incarnation, put.step, put.kind
         self.first = put.first
         self.offered, self.kept = put.count, kept
-        self._permutation, self._staged = permutation, staged
-        self._priorities = {str(cut): (kept, wanted), str(Reason.KEEP_RATE): (wanted, put.count)}
-        self.dropped = {reason: hi - lo for reason, (lo, hi) in self._priorities.items() if hi > lo}
+        self._owner, self._put, self._wanted, self._cut, self._entry = owner, put, wanted, cut, entry
+        self.dropped = {str(cut): wanted - kept} if wanted > kept else {}
+        if put.count > wanted:
+            self.dropped[str(Reason.KEEP_RATE)] = put.count - wanted
 
     @property
     def staged(self) -> bool:
         """Turns true once a stager has had every kept sample and the ledger knows it. It never waits."""
-        return self._staged()
+        return self._entry is not None and self._owner.is_staged(self._entry)
 
     def indices(self, reason: str | None = None) -> NDArray[np.int64]:
         """The indices within this put that were kept, or dropped for that reason, in ascending order."""
-        lo, hi = (0, self.kept) if reason is None else self._priorities.get(Reason(reason), (0, 0))
-        return np.sort(self._permutation.indices(lo, hi))
+        dropped = {self._cut: (self.kept, self._wanted), Reason.KEEP_RATE: (self._wanted, self.offered)}
+        lo, hi = (0, self.kept) if reason is None else dropped.get(Reason(reason), (0, 0))
+        return np.sort(self._owner.draw(self._put).indices(lo, hi))
 
     def __repr__(self) -> str:
         return (
@@ -144,6 +148,7 @@ class Rank:
         self._chains = self._new_chains()
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step had
+        self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
         _check_kind(kind)
@@ -158,6 +163,9 @@ class Rank:
         self, step: int, kind: str | None, values: Mapping[str, Any], layout: Sequence[int] = ()
     ) -> Receipt:
         began = self._stopwatch.start()
+        if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, began)):
+            self.spend()
+            return receipt
         may_sleep = type(step) is not int and not _is_plain(step)
         for name in values:
             may_sleep |= type(values[name]) is not np.ndarray and not _is_plain(values[name])
@@ -226,7 +234,7 @@ class Rank:
             self._room.begin_step()
             self._passing_bytes = 0
 
-        permutation = Permutation(self._config.run.seed, put)
+        permutation = self.draw(put)
         share = min(1.0, writer.keep_rate * weight)
         wanted = min(put.count, permutation.kept(share))
         allowed = self._allowance(series, _need(fields, wanted, is_target))
@@ -238,7 +246,7 @@ class Rank:
                 self._chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
             self._charge(series, done=1)
             writer.end()
-            return Receipt(put, permutation, 0, put.count, Reason.RING_FULL, lambda: False)
+            return Receipt(self, put, 0, put.count, Reason.RING_FULL)
 
         chunks: list[WrittenChunk] = []
         done = 1.0
@@ -271,7 +279,61 @@ class Rank:
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
-        return Receipt(put, permutation, kept, wanted, cut, lambda: self._is_staged(published))
+        return Receipt(self, put, kept, wanted, cut, published)
+
+    def is_out_of_time(self, step: Any) -> bool:
+        """Whether this is the present step, with its time spent, and beyond its first few puts."""
+        budget = self.budget
+        return (
+            budget.left_s <= 0 and type(step) is int and step == self._step and budget.puts >= RECLAIMING_PUTS
+        )
+
+    def _drop_late(self, step: int, kind: Any, values: Mapping[str, Any], began: float) -> Receipt | None:
+        """The short way for a put that can keep nothing: it is checked and recorded, but plans no room.
+
+        None if it must go the long way: to be refused, as a target, or for the checks of a first put.
+        """
+        is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
+        if type(kind) is not str:
+            return None
+        cutting = self._declared.get(kind, UNDECLARED).cut
+        if (cutting and cutting.target_after) or ((cutting or is_unnamed) and kind not in self._kinds):
+            return None
+        earlier = self._earlier.get(kind) or Earlier()
+        earlier_puts, outline = len(earlier.boxes), self._outlines.of(cutting, values)
+        if outline is None or earlier_puts == MAX_PUTS or outline.samples > MAX_COUNT - earlier.samples:
+            return None
+        name_at, weight = self._learn(kind, outline.schema)
+
+        writer, budget, series = self.writer, self.budget, (kind, earlier_puts)
+        writer.begin()
+        put = PutId(self.rank, self.incarnation, step, kind, outline.samples, earlier.samples)
+        self._earlier[kind], self._last_puts[kind] = earlier, earlier_puts + 1
+        earlier.samples += put.count
+        earlier.boxes.add(earlier_puts)
+        if not writer.catch_up(
+            self.incarnation, earlier.turns is None or earlier.turns.include(earlier_puts)
+        ):
+            writer.tally(step, put.count)
+            budget.charge(series, 0.0, done=1)
+            writer.end()
+            return Receipt(self, put, 0, put.count, Reason.RING_FULL)
+        share = min(1.0, writer.keep_rate * weight)
+        if writer.stopped:
+            wanted, cut = put.count, Reason.RUN_ENDED
+        else:
+            wanted, cut = put.count if share == 1 else self.draw(put).kept(share), Reason.DEADLINE
+        if cutting:
+            budget.note_whole(series)
+        budget.charge(series, 0.0, done=0 if wanted and cut == Reason.DEADLINE else 1)
+        entry = PutEntry(
+            self.incarnation, step, put.count, wanted, 0, ring.CUT_REASONS.index(cut), outline.nbytes,
+            name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
+            budget.excused_s * 1e3, put.first, earlier_puts,
+        )  # fmt: skip
+        published = writer.publish_put(entry, [])
+        writer.end()
+        return Receipt(self, put, 0, wanted, cut, published)
 
     def spend(self) -> None:
         """Count the stopwatch's lap, which the caller spent outside `put`, towards the present step."""
@@ -424,7 +486,10 @@ class Rank:
             offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
         return offset
 
-    def _is_staged(self, published: PublishedEntry) -> bool:
+    def draw(self, put: PutId) -> Permutation:
+        return Permutation(self._config.run.seed, put)
+
+    def is_staged(self, published: PublishedEntry) -> bool:
         if self.writer.is_staged(published):
             return True
         self._remind()
