@@ -17,8 +17,8 @@ REVERSALS = [
     Reversal(
         "I19",
         "a put that finds no record is `ring_full` on its receipt, as in the ledger, even after a stop",
-        fixed="put.count, Reason.RING_FULL, lambda: False)",
-        before="put.count, Reason.RUN_ENDED if writer.stopped else Reason.RING_FULL, lambda: False)",
+        fixed="put.count, Reason.RING_FULL)",
+        before="put.count, Reason.RUN_ENDED if writer.stopped else Reason.RING_FULL)",
     ),
     Reversal(
         "I18",
