@@ -6,7 +6,6 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import ExitStack
 
 import psutil
 import pytest
@@ -211,19 +210,6 @@ def test_a_voter_that_returns_does_not_wait_for_a_learner_to_make_the_quorum(tri
         trio.start(*down)
         assert trio.pointer() == b"first"
     assert len(trio.voters()) == 3
-
-
-def test_a_crowd_of_strangers_is_reported_and_holds_up_no_swap(trio, caplog):
-    addresses = [client_addresses(trio.run)[0], peer_addresses(trio.run)[0]]
-    with ExitStack() as stack:
-        for each in (2, 100):
-            assert "firewall" not in caplog.text
-            for address in addresses * each:
-                stranger = stack.enter_context(socket.create_connection(address))
-                stranger.send(b"\x16\x03\x01\x3f\xff")  # a long TLS record begins
-            trio.idle(0.5)
-            trio.put(b"meanwhile")
-        trio.until(lambda: f"firewall TCP ports {addresses[0].port} and {addresses[1].port}" in caplog.text)
 
 
 def test_empty_members_do_not_found_a_cluster_beside_a_survivor(trio, caplog):

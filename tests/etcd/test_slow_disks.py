@@ -11,7 +11,7 @@ def slow_the_syncs(monkeypatch):
 
 
 def told(run):
-    with settings.settings_file(run, 0, None, ()) as file:
+    with settings.settings_file(run, 0, None, settings.write_credentials(run, 0), 0) as file:
         return json.loads(os.pread(file.fileno(), 1 << 16, 0))
 
 

@@ -1,5 +1,6 @@
 """A live run under overload, to be attacked, and the check that it came through unharmed."""
 
+import os
 import socket
 from contextlib import contextmanager
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import psutil
 
 from headrace.core.run import Run
+from headrace.storage.etcd.settings import CLIENT_SOCKET, PEER_SOCKET
 from tests.system.rig import Rig, until
 
 MB = 1 << 20
@@ -33,6 +35,10 @@ class Target:
             if c.type == kind and not c.raddr and (kind == socket.SOCK_DGRAM or c.status == "LISTEN"):
                 found.append(f"{c.laddr.ip}:{c.laddr.port}")
         local = {c.laddr for c in self.processes[name].net_connections("unix") if c.laddr and c.type == kind}
+        if name == "etcd":  # these two are files, out of others' reach
+            facts = Path(self.processes[name].cwd()).stat()
+            assert (facts.st_uid, facts.st_mode & 0o777) == (os.geteuid(), 0o700)
+            local -= {CLIENT_SOCKET, PEER_SOCKET}
         return sorted(found) + sorted(local)
 
     def log(self, name):

@@ -3,10 +3,13 @@
 import os
 import signal
 import socket
+import subprocess
 
 import pytest
 
+from headrace import HeadraceError
 from headrace.core.run import Run
+from headrace.launch.rundir import claim_secret, create_run
 from headrace.launch.supervisor import STRIKES
 from tests.system.rig import Rig, until
 
@@ -47,3 +50,18 @@ def test_a_role_that_a_squatter_keeps_from_starting_does_not_end_the_simulation(
         until(lambda: local.closed or not role.keeps_failing, f"for {name} to come back")
         rig.see_training("trainer-0")
         assert rank and local.pid("rank-0") == rank
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can start a process as another user")
+def test_a_stranger_who_binds_the_launchers_name_does_not_keep_the_run_from_starting(tmp_path):
+    create_run(tmp_path, {})
+    run = Run.open(tmp_path)
+    with claim_secret(run) as claim:
+        name = claim.getsockname()
+        with pytest.raises(HeadraceError, match="same secret"):
+            claim_secret(run)
+    with socket.socket(socket.AF_UNIX) as squatter:
+        squatter.bind(name)
+        stranger = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[squatter.fileno()], user=65534)
+    with stranger, claim_secret(run), pytest.raises(HeadraceError, match="same secret"):
+        claim_secret(run)

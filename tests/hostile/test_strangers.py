@@ -104,10 +104,9 @@ def test_no_port_lets_a_stranger_in_or_is_harmed_by_one(tmp_path):
                     crowd.enter_context(raw(address))
                 target.see_it_train()
                 until(lambda: target.local.status().get("live"))
-                if name == "etcd":  # it accepts every one of them, which only a firewall can prevent
-                    until(lambda: "firewall TCP ports" in target.log("keeper-0"))
-                else:
-                    assert "firewall" not in target.log(name)
-                    assert target.processes[name].num_fds() < CROWD * len(found)
+                if name == "etcd":
+                    assert target.processes[name].num_fds() < CROWD
+                    assert target.processes[name].children()[0].num_fds() < CROWD * len(found)  # its gate
+                assert target.processes[name].num_fds() < CROWD * len(found)
         assert target.local.status()["phase"] == "running"
         target.check_unharmed()

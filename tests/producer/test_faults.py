@@ -3,6 +3,7 @@
 import os
 import signal
 import socket
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -64,15 +65,21 @@ def test_late_feeders_take_the_ring_with_no_call_from_the_rank(world, then):
     assert world.keeper.of(RankClosed) == [RankClosed(0, out.incarnation, "finished")]
 
 
+def count_lines(feeder):
+    """A rank's line is its sign's pipe at first, and then its socket."""
+    pipes = sum(path.is_fifo() for path in Path(f"/proc/{feeder.pid}/fd").iterdir())
+    return pipes + len(feeder.net_connections("unix"))
+
+
 def test_a_late_feeder_keeps_one_socket_for_each_rank_and_still_sees_it_go(world):
     ranks = [world.producer(rank) for rank in range(5)]
     receipts = [out.put(0, x=TILES[:5]) for out in ranks]
     feeder = psutil.Process(world.spawn().pid)
     world.until(lambda: all(len(world.delivered(receipt)) == 5 for receipt in receipts))
-    sockets = len(feeder.net_connections("unix"))
+    lines = count_lines(feeder)
     receipts = [out.put(1, x=TILES[:5]) for out in ranks]  # each rank now dials the feeder too
     world.until(lambda: all(receipt.staged for receipt in receipts))
-    assert len(feeder.net_connections("unix")) == sockets
+    assert count_lines(feeder) == lines
     assert not world.keeper.of(RankClosed)
     ranks[0].close()
     world.until(lambda: [row.rank for row in world.keeper.of(RankClosed)] == [0])

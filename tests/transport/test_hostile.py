@@ -312,7 +312,7 @@ def test_a_false_listener_that_reflects_the_greeting_is_sent_nothing_more(host):
 def test_another_user_is_refused_though_it_has_the_secret(host, local, monkeypatch, caplog):
     server, client = Recorder(), Recorder()
     host.listen(local, server, limit=2)
-    monkeypatch.setattr(handshake.os, "geteuid", lambda: os.getuid() + 1)
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     host.dial(local, client).send(Bye())
     with raw(local) as sock:
         until(host, lambda: client.down and hung_up(sock))
@@ -437,6 +437,33 @@ def test_a_silent_crowd_neither_locks_out_a_peer_nor_takes_many_sockets(host, li
         assert_still_serves(host, address, server)
         assert len(host._network.links) <= min(limit, MAX_UNPROVED)
     assert "stayed silent" in caplog.text
+
+
+@pytest.mark.parametrize("limit", [20, 500])
+def test_a_crowd_that_replays_a_greeting_holds_one_place(host, limit):
+    server = Recorder()
+    address = host.listen(ANY_PORT, server, limit=limit)
+    with socket.create_server(("127.0.0.1", 0)) as squatter:
+        host.dial(f"127.0.0.1:{squatter.getsockname()[1]}", Recorder())
+        with squatter.accept()[0] as sock:
+            greeting = off_loop(host, lambda: sock.recv(4096))
+    with ExitStack() as crowd:
+        callers = [crowd.enter_context(raw(address)) for _ in range(300)]
+        for sock in callers:
+            sock.sendall(greeting)
+        assert_still_serves(host, address, server)
+        empty = handshake.PROTOCOL.ljust(GREETING_BYTES, b"\0")
+        assert sum(sock.recv(4096) not in (b"", empty) for sock in callers) == 1
+
+
+def test_a_host_remembers_only_unproved_greetings_and_only_so_many(host, monkeypatch):
+    server, greetings = Recorder(), host._network.greetings
+    assert_still_serves(host, host.listen(ANY_PORT, server, limit=4), server)
+    assert not greetings._nonces
+    monkeypatch.setattr(handshake, "MAX_UNPROVED_GREETINGS", 2)
+    for nonce in (b"a", b"b", b"c"):
+        greetings.add(nonce)
+    assert list(greetings._nonces) == [b"b", b"c"]
 
 
 def test_running_out_of_descriptors_is_survived(host, caplog):

@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 from headrace.core.columns import checksum
+from headrace.core.config import Config, RunSettings
 from headrace.core.errors import HeadraceError
 from headrace.core.messages import Bye, Dismiss, LoggedUpdate, Taken, WantBatch
 from headrace.core.records import Decision
+from headrace.core.run import Run
 from headrace.transport.blocking import Connection
 from headrace.transport.frames import STAGING_BYTES
 from headrace.transport.host import RealHost, own_address
@@ -208,6 +210,25 @@ def test_hosts_that_share_a_loop_reach_each_other_by_name(host):
         until(host, lambda count=count: len(server.messages) == count)
     other.close()
     assert address.startswith("localhost:") and own_address(RUN, None) == "127.0.0.1"
+
+
+def test_a_machines_own_name_that_leads_to_loopback_is_reached_from_elsewhere(host, monkeypatch):
+    """As on Debian. Other machines' view of it is played by another address of this one."""
+    look_up, server = socket.getaddrinfo, Recorder()
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda name, *a, **k: look_up({"alpha": "127.0.1.1"}.get(name, name), *a, **k)
+    )
+    run = Run(RUN.directory, Config(run=RunSettings(keepers=("alpha:7400",))), RUN.secret)
+    name, _, port = host.listen(f"{own_address(run, None)}:0", server, limit=2).partition(":")
+    assert name == "alpha"
+    host.dial(f"127.0.2.2:{port}", client := Recorder()).send(Bye())
+    until(host, lambda: server.messages or client.down)
+    assert server.messages == [Bye()]
+    for private in ("localhost", "127.0.1.1"):
+        with pytest.raises(ConnectionRefusedError):
+            socket.create_connection(
+                ("127.0.2.2", host.listen(f"{private}:0", server, limit=2).split(":")[1])
+            )
 
 
 def test_a_taken_address_is_the_users_error(host, anywhere):

@@ -9,6 +9,7 @@ import socket
 import subprocess
 from collections import defaultdict
 from contextlib import closing
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.error import HTTPError
 from urllib.parse import urlsplit
@@ -160,17 +161,31 @@ def test_a_token_sent_to_a_stopped_dashboards_port_opens_no_later_page(tmp_path)
     with dashboard(tmp_path) as (server, url):
         leaked = urlsplit(url).query
         scrapers = [server.stdout.readline() for _ in range(2)][-1].split()[-1]
-    with dashboard(tmp_path) as (_, url):
-        base = url.partition("?")[0]
+    assert (tmp_path / f"logs/dashboard-{urlsplit(url).port}.token").read_text() == scrapers
+    with dashboard(tmp_path) as (server, url):
+        base, port = url.partition("?")[0], urlsplit(url).port
+        file = Path([server.stdout.readline() for _ in range(3)][-1].split()[-1])
+        assert file == tmp_path / f"logs/dashboard-{port}.token" and file.stat().st_mode & 0o777 == 0o600
         for path in (
             f"?{leaked}",
             f"overview.json?{leaked}",
             f"metrics?{leaked}",
             f"overview.json?token={scrapers}",
+            f"metrics?token={scrapers}",
+            f"overview.json?token={file.read_text()}",
         ):
             with pytest.raises(HTTPError, match="401"):
                 urlopen(base + path)
-        assert "headrace_up" in scrape(f"{base}?token={scrapers}")
+        assert "headrace_up" in scrape(f"{base}?token={file.read_text()}")
+
+
+def test_the_dashboard_reads_only_a_short_request(tmp_path):
+    command("init", tmp_path, "--keepers=127.0.0.1:1")
+    with dashboard(tmp_path) as (_, url):
+        assert b"<title>Headrace" in urlopen(Request(url, headers={"Cookie": "x" * 16_000})).read()
+        with pytest.raises(OSError) as failure:
+            urlopen(Request(url, headers={f"Header-{n}": "x" * 16_000 for n in range(5)}))
+        assert isinstance(getattr(failure.value, "reason", failure.value), ConnectionError)
 
 
 def test_the_dashboard_answers_only_on_loopback_and_only_to_the_token(tmp_path):

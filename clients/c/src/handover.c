@@ -43,7 +43,8 @@ static bool map_new_file(Handover *handover, int64_t bytes) {
 headrace_status hr_create_ring(Handover *handover, const Settings *settings, int64_t least_bytes,
                                int64_t most_bytes) {
     struct stat facts;
-    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .address_key = settings->address_key};
+    *handover = (Handover){.file = -1, .socket = -1, .sign = -1, .pipe = -1,
+                           .address_key = settings->address_key};
     while (most_bytes >= least_bytes && !map_new_file(handover, most_bytes)) most_bytes /= 2;
     if (handover->file < 0 || fstat(handover->file, &facts))
         return hr_fail(HEADRACE_NO_RESOURCES,
@@ -57,22 +58,39 @@ static char *write_half_in_hex(char *to, const Key *key) {
     return to;
 }
 
-/* The feeder's abstract address, or the sign's. Returns its length. */
-static socklen_t make_address(const Handover *handover, bool of_sign, struct sockaddr_un *address) {
+/* The feeder's abstract address, followed by `suffix`. Returns its length. */
+static socklen_t make_address(const Handover *handover, const char *suffix, struct sockaddr_un *address) {
     *address = (struct sockaddr_un){.sun_family = AF_UNIX};
     char *end = write_half_in_hex(stpcpy(address->sun_path + 1, "headrace-"), &handover->address_key);
-    if (of_sign) end = write_half_in_hex(end + sprintf(end, "-%d-", handover->file), &handover->token);
-    return (socklen_t)(end - (char *)address);
+    return (socklen_t)(stpcpy(end, suffix) - (char *)address);
 }
 
-static int new_socket(void) { return socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0); }
+/* Nothing can be sent to it. A stranger could send a descriptor whose closing blocks for as long as it likes. */
+static int new_socket(void) {
+    int made = socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+    if (shutdown(made, SHUT_RD)) close_descriptor(&made);
+    return made;
+}
 
-static void put_up_sign(Handover *handover) {
+static void take_down_sign(Handover *handover) {
+    close_descriptor(&handover->sign);
+    close_descriptor(&handover->pipe);
+}
+
+static bool put_up_sign(Handover *handover) {
+    int ends[2];
+    if (pipe2(ends, O_CLOEXEC)) return false;
+    close(ends[0]);
+    handover->pipe = ends[1];
+    Key proof;
+    char suffix[80]; /* at most 63 letters, which fit in an address, since a pid has at most 7 digits */
+    int length = sprintf(suffix, "-%d-%d-%d-", getpid(), handover->file, handover->pipe);
+    if (hr_sign(&proof, &handover->token, KEY_BYTES, suffix + 1, (size_t)length - 2)) return false;
+    write_half_in_hex(suffix + length, &proof);
     struct sockaddr_un address;
-    socklen_t length = make_address(handover, true, &address);
+    socklen_t address_length = make_address(handover, suffix, &address);
     handover->sign = new_socket();
-    if (bind(handover->sign, (struct sockaddr *)&address, length) || listen(handover->sign, SOMAXCONN))
-        close_descriptor(&handover->sign); /* then a late feeder waits for the next offer */
+    return !bind(handover->sign, (struct sockaddr *)&address, address_length);
 }
 
 static bool is_same_user(int peer) {
@@ -94,10 +112,11 @@ static bool send_ring(Handover *handover) {
 }
 
 static bool offer(Handover *handover) {
-    /* The sign comes first, so that a feeder that starts just now gets one or the other. */
-    if (handover->sign < 0) put_up_sign(handover);
+    /* The sign comes first, so that a feeder that starts just now gets one or the other.
+     * Without one, a late feeder waits for the next offer. */
+    if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
     struct sockaddr_un address;
-    socklen_t length = make_address(handover, false, &address);
+    socklen_t length = make_address(handover, "", &address);
     handover->socket = new_socket();
     if (!connect(handover->socket, (struct sockaddr *)&address, length) && is_same_user(handover->socket) &&
         send_ring(handover))
@@ -132,7 +151,7 @@ void hr_leave_note(const Settings *settings, int64_t incarnation) {
 }
 
 void hr_hang_up(Handover *handover) {
-    close_descriptor(&handover->sign);
+    take_down_sign(handover);
     close_descriptor(&handover->socket); /* second, so that the feeder is still looking if that took long */
     close_descriptor(&handover->file);
 }

@@ -5,7 +5,7 @@
 typedef struct {
     char *memory;
     int64_t bytes;
-    int file, socket, sign; /* -1 when closed */
+    int file, socket, sign, pipe; /* -1 when closed */
     Key address_key, token;
 } Handover;
 

@@ -237,7 +237,14 @@ def dashboard(
         port = server.server_port
         print(f"Open {server.url}", flush=True)
         print(f"From another machine, first: ssh -N -L {port}:127.0.0.1:{port} {socket.gethostname()}")
-        print(f"Prometheus can scrape /metrics, with the bearer token {server.metrics_token}", flush=True)
+        try:
+            lasting = f"Every start makes a new one, so give it the file {server.write_metrics_token()}"
+        except OSError as error:
+            lasting = f"It could not be written to a file ({error.strerror}), and lasts only until this ends"
+        print(
+            f"Prometheus can scrape /metrics, with the bearer token {server.metrics_token}\n{lasting}",
+            flush=True,
+        )
         server.serve_forever()
 
 

@@ -2,8 +2,10 @@
 
 import errno
 import gc
+import io
 import logging
 import mmap
+import os
 import select
 import socket
 from collections.abc import Callable
@@ -19,9 +21,10 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.handover import find_rings, receive_ring, same_user, socket_address
+from headrace.ring.handover import find_rings, receive_ring, socket_address
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
+from headrace.transport import local
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
 
@@ -29,6 +32,8 @@ SPARE_LINKS = 8  # beside the children's, for those who are about to be redirect
 MAX_UNPROVED, PROOF_S = 64, 5.0
 ACCEPT_PAUSE_S = 0.5
 EMPTIED_AT_ONCE_BYTES = 16 << 20
+
+Line = socket.socket | io.FileIO  # to a rank, which it breaks with: its connection, or its sign's pipe
 
 log = logging.getLogger(__name__)
 
@@ -76,10 +81,8 @@ class FeederService:
         self._listener.setblocking(False)
         self._listener.listen(socket.SOMAXCONN)
         self._unproved: dict[socket.socket, None] = {}  # oldest first
-        self._ranks: dict[socket.socket, RingSource] = {}
-        self._collected: dict[
-            int, tuple[RingSource, socket.socket]
-        ] = {}  # by inode, until the rank offers it
+        self._ranks: dict[Line, RingSource] = {}
+        self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._complain = ThrottledLog()
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.take_last_rings = self._take_last_rings
@@ -138,9 +141,9 @@ class FeederService:
             self._host.unwatch(self._listener.fileno())
             self._host.after(ACCEPT_PAUSE_S, self._listen)
             return False
-        if not same_user(peer):
+        if not local.same_user(peer):
             self._complain("a rank", "it belongs to another user")
-            peer.close()
+            local.close(peer)
             return True
         if len(self._unproved) >= MAX_UNPROVED:
             self._last_chance(next(iter(self._unproved)))
@@ -167,12 +170,12 @@ class FeederService:
             self._has_missed = True
             self.feeder.report_starts([Started(None, 0)])
 
-    def _on_readable(self, peer: socket.socket) -> None:
-        if peer in self._unproved:
+    def _on_readable(self, peer: Line) -> None:
+        if isinstance(peer, socket.socket) and peer in self._unproved:
             self._take_offer(peer)
             return
         try:
-            alive = bool(peer.recv(4096))
+            alive = bool(os.read(peer.fileno(), 4096))
         except BlockingIOError:
             return
         except OSError:
@@ -200,7 +203,7 @@ class FeederService:
         if found_by is not None and found_by in self._ranks:
             self._hang_up(found_by)  # the rank's own connection now shows when it goes
 
-    def _admit(self, peer: socket.socket, source: RingSource) -> None:
+    def _admit(self, peer: Line, source: RingSource) -> None:
         self._ranks[peer], source.has_gone = source, partial(_has_hung_up, peer)
 
     def _attach(self, memory: mmap.mmap) -> RingSource:
@@ -220,11 +223,19 @@ class FeederService:
             return  # past the end
         self._host.after(0, partial(self._empty, memory, start + EMPTIED_AT_ONCE_BYTES))
 
-    def _hang_up(self, peer: socket.socket) -> None:
-        self._host.unwatch(peer.fileno())
-        self._unproved.pop(peer, None)
+    def _hang_up(self, peer: Line) -> None:
+        if _is_open(peer):
+            self._host.unwatch(peer.fileno())
         self._ranks.pop(peer, None)
-        peer.close()
+        if isinstance(peer, socket.socket):
+            self._unproved.pop(peer, None)
+            local.close(peer)
+        else:
+            peer.close()
+
+
+def _is_open(peer: Line) -> bool:
+    return not peer.closed if isinstance(peer, io.FileIO) else peer.fileno() >= 0
 
 
 def _has_callers(listener: socket.socket) -> bool:
@@ -235,9 +246,9 @@ def _has_callers(listener: socket.socket) -> bool:
     return bool(poll.poll(0))
 
 
-def _has_hung_up(peer: socket.socket) -> bool:
+def _has_hung_up(peer: Line) -> bool:
     """Even if what it sent before is still unread."""
-    if peer.fileno() < 0:
+    if not _is_open(peer):
         return True
     poll = select.poll()
     poll.register(peer, select.POLLRDHUP)

@@ -16,6 +16,7 @@ import numpy as np
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, check_path, create_secret, locked
+from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
 
@@ -72,15 +73,15 @@ def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextMa
 
 def claim_secret(run: Run) -> AbstractContextManager[object]:
     """Keep a second run on this machine from using the same secret, with which it would join this one."""
-    claim = socket.socket(socket.AF_UNIX)
-    try:
-        claim.bind(f"\0headrace-launcher-{run.key('launcher').hex()[:32]}")
-    except OSError:
+    # Anybody can bind a name that was seen before, so each claim has a new one, and only this user's count.
+    prefix, claim = f"headrace-launcher-{run.key('launcher').hex()[:32]}-", socket.socket(socket.AF_UNIX)
+    claim.bind(f"\0{prefix}{secrets.token_hex(8)}")
+    if count_ours(f"@{prefix}") > 1:
         claim.close()
         raise HeadraceError(
             f"A run on this machine has the same secret as {run.directory}, which may be a copy of it: "
             "wait for it to end, or give this one a new secret and, by `headrace move`, other ports."
-        ) from None
+        )
     return claim
 
 

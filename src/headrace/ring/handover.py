@@ -5,8 +5,10 @@ answer. After the offer, each byte that it sends says "look at the ring", and th
 that the rank is gone.
 
 A feeder that starts later would get the offer only at the rank's next call, which may be a long step away.
-So the rank also listens, on a name that says which of its descriptors the ring is. The feeder opens that
-through /proc. The rank never accepts: the feeder's call waits in the queue, and breaks when the rank goes.
+So the rank also puts up a sign: a socket whose name says which of its descriptors the ring is, and which is a
+pipe that breaks when the rank goes. The feeder opens both through /proc.
+
+Nothing can be sent to a rank, since closing it unread could block: see transport/local.py.
 """
 
 import array
@@ -14,6 +16,7 @@ import contextlib
 import errno
 import fcntl
 import hmac
+import io
 import mmap
 import os
 import re
@@ -23,9 +26,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from headrace.core.run import Run
+from headrace.transport.local import same_user
 
 TOKEN_BYTES = 32
-_CREDENTIALS = struct.Struct("iII")
 
 
 def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]:
@@ -45,6 +48,21 @@ def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]
                 raise
 
 
+class Sign:
+    """Tells a feeder that starts late where a ring is. Nobody can call it, as it does not listen."""
+
+    def __init__(self, address: str, ring_fd: int, token: bytes) -> None:
+        with contextlib.ExitStack() as held:
+            reading, writing = os.pipe()
+            os.close(reading)
+            held.enter_context(io.FileIO(writing, "w"))
+            place = f"{os.getpid()}-{ring_fd}-{writing}"
+            held.enter_context(socket.socket(socket.AF_UNIX)).bind(
+                f"{address}-{place}-{_proof(token, place)}"
+            )
+            self.close = held.pop_all().close
+
+
 class Doorbell:
     """The rank's end of the socket, which offers the ring and wakes the feeder. Nothing blocks or raises."""
 
@@ -53,7 +71,7 @@ class Doorbell:
         self._token = _token(run, ring_fd)
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
         self._socket: socket.socket | None = None
-        self._sign: socket.socket | None = None
+        self._sign: Sign | None = None
 
     def ring(self, may_sleep: Callable[[], None] = lambda: None) -> bool:
         """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now.
@@ -78,19 +96,15 @@ class Doorbell:
         self._hang_up()  # second, so that the feeder is still looking at the ring if that took long
         self._file.close()
 
-    def _put_up_sign(self) -> None:
-        with contextlib.suppress(OSError):  # then a late feeder waits for the next offer
-            self._sign = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-            self._sign.bind(f"{self._address}-{self._file.fileno()}-{_public(self._token)}")
-            self._sign.listen(socket.SOMAXCONN)
-
     def _offer(self) -> bool:
         if self._sign is None:  # first, so that a feeder that starts just now gets one or the other
-            self._put_up_sign()
+            with contextlib.suppress(OSError):  # then a late feeder waits for the next offer
+                self._sign = Sign(self._address, self._file.fileno(), self._token)
         rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [self._file.fileno()]))
         try:
             self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
             self._socket.setblocking(False)
+            self._socket.shutdown(socket.SHUT_RD)
             self._socket.connect(self._address)
             if same_user(self._socket):
                 self._socket.sendmsg([self._token], [rights], socket.MSG_NOSIGNAL)
@@ -120,8 +134,8 @@ def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
             os.close(fd)
 
 
-def find_rings(run: Run, node: str | None) -> Iterator[tuple[socket.socket, int, mmap.mmap]]:
-    """Those of the node's running ranks, each with a socket that breaks when its rank goes.
+def find_rings(run: Run, node: str | None) -> Iterator[tuple[io.FileIO, int, mmap.mmap]]:
+    """Those of the node's running ranks, each with a pipe that breaks when its rank goes.
 
     A rank that /proc hides, as in a container of its own, is passed over.
     """
@@ -130,34 +144,29 @@ def find_rings(run: Run, node: str | None) -> Iterator[tuple[socket.socket, int,
         listing = Path("/proc/net/unix").read_text(errors="replace")
     except OSError:
         return
-    for fd, proof in set(re.findall(rf"@{address[1:]}-([0-9]+)-([0-9a-f]+)$", listing, re.MULTILINE)):
-        peer = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        try:
-            peer.connect(f"{address}-{fd}-{proof}")
-            path = f"/proc/{_credentials(peer)[0]}/fd/{fd}"
-            if not same_user(peer) or not os.readlink(path).startswith("/memfd:"):
-                raise ValueError("it is no rank of ours")
-            with open(path, "r+b", buffering=0) as file:
-                if not hmac.compare_digest(proof, _public(_token(run, file.fileno()))):
-                    raise ValueError("it did not prove that it knows the secret and the seed")
-                inode, memory = _map(file.fileno())
-        except (OSError, ValueError):
-            peer.close()
-        else:
-            yield peer, inode, memory
+    for place, proof in set(re.findall(rf"@{address[1:]}-(\d+-\d+-\d+)-([0-9a-f]+)$", listing, re.MULTILINE)):
+        with contextlib.suppress(OSError, ValueError):
+            yield _open_ring(run, place, proof)
+
+
+def _open_ring(run: Run, place: str, proof: str) -> tuple[io.FileIO, int, mmap.mmap]:
+    pid, ring_fd, pipe_fd = place.split("-")
+    path = Path("/proc", pid, "fd", ring_fd)
+    if path.lstat().st_uid != os.geteuid() or not os.readlink(path).startswith("/memfd:"):
+        raise ValueError("it is no rank of ours")
+    with open(path, "r+b", buffering=0) as file, contextlib.ExitStack() as held:
+        if not hmac.compare_digest(proof, _proof(_token(run, file.fileno()), place)):
+            raise ValueError("it did not prove that it knows the secret and the seed")
+        pipe = held.enter_context(io.FileIO(os.open(path.with_name(pipe_fd), os.O_RDONLY | os.O_NONBLOCK)))
+        if not os.path.samestat(path.stat(), os.fstat(file.fileno())):
+            raise ValueError("it has closed, and those numbers may name other files")
+        inode, memory = _map(file.fileno())
+        held.pop_all()
+    return pipe, inode, memory
 
 
 def socket_address(run: Run, node: str | None) -> str:
     return "\0" + run.local_address("feeder", node).removeprefix("@")
-
-
-def same_user(peer: socket.socket) -> bool:
-    return _credentials(peer)[1] == os.geteuid()
-
-
-def _credentials(peer: socket.socket) -> tuple[int, ...]:
-    """The peer's process, user and group ids."""
-    return _CREDENTIALS.unpack(peer.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _CREDENTIALS.size))
 
 
 def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
@@ -167,12 +176,9 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
     return os.fstat(ring_fd).st_ino, mmap.mmap(ring_fd, 0)
 
 
-def _public(token: bytes) -> str:
-    """The part of a token that goes in a socket's name.
-
-    Anybody can read that, so it is too little to make an offer with.
-    """
-    return token[: TOKEN_BYTES // 2].hex()
+def _proof(token: bytes, place: str) -> str:
+    """For a sign. Anybody can read that, so it is of no use for an offer, or for other descriptors."""
+    return hmac.digest(token, place.encode(), "sha256")[: TOKEN_BYTES // 2].hex()
 
 
 def _token(run: Run, ring_fd: int) -> bytes:

@@ -81,7 +81,7 @@ class Connection:
         return arrived
 
     def close(self) -> None:
-        self._sock.close()
+        sockets.close(self._sock)
         self._inbox = Inbox()
         if self.shared_fd is not None:
             os.close(self.shared_fd)

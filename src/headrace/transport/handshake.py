@@ -15,6 +15,7 @@ nobody stands between them.
 Sizes are fixed until the dialer is proved, so a stranger chooses no length, and costs us no TLS handshake.
 Fresh nonces defeat a replay, and the labels a reflection. The greeting's HMAC proves nothing, as it could be
 a replay; it keeps a stranger from drawing out an HMAC to guess the secret against, or from turning TLS off.
+It also earns a caller time to send its proof, and so a greeting that was left unproved is not taken again.
 
 `ends` defeats a relay: someone who takes a stopped process's port, and passes a dialer's handshake on to a
 real listener. That takes two connections, and two TCP connections cannot have the same addresses and ports.
@@ -28,20 +29,22 @@ on. The signed request and answer spare those links the TLS handshake.
 """
 
 import hmac
-import os
 import secrets
 import socket
 import ssl
 import struct
+from collections import OrderedDict
 from collections.abc import Generator, Iterator
 from contextlib import suppress
 
+from headrace.transport.local import same_user
 from headrace.transport.tls import Stream, TlsSocket
 
 PROTOCOL = b"headrace" + (3).to_bytes(2, "little")
 NONCE_BYTES, MAC_BYTES = 16, 32
 GREETING_BYTES = len(PROTOCOL) + NONCE_BYTES + MAC_BYTES  # and the challenge's
 MAX_SIGNED_BYTES = 4096  # of a request or an answer
+MAX_UNPROVED_GREETINGS = 1 << 16  # some 10 MB, and only under attack
 
 WRONG_SECRET = (
     "it has a different secret, seed, held_out_steps, held_out_share or tls, or another id or members, "
@@ -56,6 +59,23 @@ WRONG_PROTOCOL = "it does not speak this protocol, so check the address and that
 
 class Refused(ConnectionError):
     """The peer does not belong to this run."""
+
+
+class UnprovedGreetings:
+    """The nonces of the latest greetings that no proof has followed. No true dialer sends one twice."""
+
+    def __init__(self) -> None:
+        self._nonces: OrderedDict[bytes, None] = OrderedDict()
+
+    def add(self, nonce: bytes) -> None:
+        if nonce in self._nonces:
+            raise Refused("its greeting is a replayed one")
+        self._nonces[nonce] = None
+        if len(self._nonces) > MAX_UNPROVED_GREETINGS:
+            self._nonces.popitem(last=False)
+
+    def discard(self, nonce: bytes) -> None:
+        self._nonces.pop(nonce, None)
 
 
 class Handshake:
@@ -103,7 +123,9 @@ class Handshake:
             yield from self._start_tls(tls)
             self._send(self._mac(b"seal", transcript))
 
-    def accept(self, tls: ssl.SSLContext, share_fd: int | None = None) -> Iterator[None]:
+    def accept(
+        self, tls: ssl.SSLContext, unproved: UnprovedGreetings, share_fd: int | None = None
+    ) -> Iterator[None]:
         """As `dial`, for the other end. The dialer chooses whether `tls` is used."""
         self._check_user()
         greeting = yield from self._receive(GREETING_BYTES)
@@ -116,11 +138,13 @@ class Handshake:
             with suppress(OSError):  # an empty challenge lets the dialer tell its user what is wrong
                 self._send(PROTOCOL.ljust(GREETING_BYTES, b"\0"))
             raise
+        unproved.add(theirs)
         self.greeted = True
         ours = secrets.token_bytes(NONCE_BYTES)
         self._transcript = theirs + ours + name_ends(self._sock, dialing=False, both=not under_tls)
         self._send(PROTOCOL + ours + self._mac(b"accept", self._transcript))
         yield from self._expect(b"dial")
+        unproved.discard(theirs)
         if self._local:
             self._send(b"\1", share_fd)
         elif under_tls:
@@ -164,11 +188,8 @@ class Handshake:
             raise Refused(f"its TLS handshake failed ({error.reason})") from None
 
     def _check_user(self) -> None:
-        if self._local:
-            credentials = self._sock.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)
-            _, user, _ = struct.unpack("iII", credentials)
-            if user != os.geteuid():
-                raise Refused("it belongs to another user, so run all of a node's processes as one user")
+        if self._local and not same_user(self._sock):
+            raise Refused("it belongs to another user, so run all of a node's processes as one user")
 
     def _mac(self, label: bytes, transcript: bytes) -> bytes:
         return hmac.digest(self._key, label + b"/" + PROTOCOL + transcript, "sha256")

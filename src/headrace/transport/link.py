@@ -22,7 +22,7 @@ from headrace.core.host import Receiver
 from headrace.core.messages import Dismiss, Expelled, FeederJoin, Message, Redirect, StagerJoin, Unavailable
 from headrace.transport import sockets
 from headrace.transport.frames import READ_BYTES, BadFrame, Inbox, Outbox
-from headrace.transport.handshake import MAX_SIGNED_BYTES, Handshake, Refused
+from headrace.transport.handshake import MAX_SIGNED_BYTES, Handshake, Refused, UnprovedGreetings
 from headrace.transport.link_threads import LinkThreads
 from headrace.transport.logs import ThrottledLog, log
 from headrace.transport.loop import Loop
@@ -49,6 +49,7 @@ class LinkContext:
     lost_after_s: float
     complain: ThrottledLog = field(default_factory=ThrottledLog)
     links: set["SocketLink"] = field(default_factory=set)
+    greetings: UnprovedGreetings = field(default_factory=UnprovedGreetings)
     rate_caps: RateCaps = field(init=False)
 
     def __post_init__(self) -> None:
@@ -150,7 +151,7 @@ class SocketLink:
         if self._sock is not None:
             self._loop.unwatch(self._sock.fileno())
             self._loop.unwatch_writable(self._sock.fileno())
-            self._sock.close()
+            sockets.close(self._sock)
         self._sock = self._inbox = self._handshake = self._steps = self._threads = None
         self._network.links.discard(self)
         if self._tell_listener:
@@ -191,7 +192,9 @@ class SocketLink:
         self._sock, self._tell_listener, self._known = sock, tell, False
         self._lent_memory = share_fd is not None and sock.family == socket.AF_UNIX
         self._handshake = Handshake(sock, self._network.key)
-        self._begin(sock, self._handshake.accept(self._network.tls.listener, share_fd))
+        self._begin(
+            sock, self._handshake.accept(self._network.tls.listener, self._network.greetings, share_fd)
+        )
 
     def make_way(self) -> None:
         """Close this unauthenticated link if it has had long enough, since others want its place."""

@@ -38,7 +38,7 @@ class Listener:
         if not self._closed:
             self._closed = True
             self._network.loop.unwatch(self._sock.fileno())
-            self._sock.close()
+            sockets.close(self._sock)
 
     @property
     def _full(self) -> bool:

@@ -30,6 +30,7 @@ class Seat:
         if self._sock is not None:
             return
         sock = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        sock.shutdown(socket.SHUT_RD)  # see local.py
         for address in _addresses(self._run, self._node):
             try:
                 sock.bind(address)

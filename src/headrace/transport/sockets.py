@@ -3,6 +3,7 @@ address is "host:port" or "@abstract".
 """
 
 import errno
+import ipaddress
 import os
 import socket
 import struct
@@ -11,6 +12,7 @@ from typing import Any, NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
+from headrace.transport import local
 from headrace.transport.tls import Stream
 
 BACKLOG = 8192  # the kernel lowers it to net.core.somaxconn
@@ -56,7 +58,7 @@ def resolve(address: str, *, look_up: bool = True) -> Endpoint:
 
 
 def own_address(run: Run, host: str | None) -> str:
-    """This machine's IP address on the route to the keepers, unless `host` gives it."""
+    """What other machines call this one: its IP address on the route to the keepers, unless `host` says."""
     if host:
         return host
     loopback = None
@@ -68,15 +70,27 @@ def own_address(run: Run, host: str | None) -> str:
                 ours = str(probe.getsockname()[0])
             if not ours.startswith("127.") and ours != "::1":
                 return ours
-            loopback = ours  # a keeper's own name often leads here, so try the others
+            # This is that keeper's machine. Its name will do, if no other keeper shows us our address.
+            name = keeper.rpartition(":")[0]
+            loopback = name if is_own_public_name(name, target[0]) else ours
     if loopback is None:
         raise HeadraceError("No keeper in run.toml can be reached from here: correct it, or pass --host.")
     return loopback
 
 
+def is_own_public_name(host: str, ip: str) -> bool:
+    """Whether `host`, which resolves to `ip`, is this machine's public name and yet leads to loopback.
+
+    Debian's and Ubuntu's /etc/hosts has it so. Other machines reach that name at another address.
+    """
+    return ipaddress.ip_address(ip).is_loopback and host.strip("[]") not in (ip, "localhost")
+
+
 def listen(address: str) -> socket.socket:
     try:
         family, target = resolve(address)
+        if family != socket.AF_UNIX and is_own_public_name(address.rpartition(":")[0], target[0]):
+            target = "", target[1]  # every address
         sock = _new(family)
         try:
             sock.bind(target)
@@ -101,6 +115,13 @@ def connect(endpoint: Endpoint, lost_after_s: float) -> socket.socket:
         sock.close()
         raise
     return sock
+
+
+def close(sock: Stream) -> None:
+    if isinstance(sock, socket.socket) and sock.family == socket.AF_UNIX:
+        local.close(sock)
+    else:
+        sock.close()
 
 
 def check_connected(sock: socket.socket) -> None:

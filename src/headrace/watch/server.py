@@ -2,12 +2,14 @@
 
 It listens on loopback alone, and since a login node has many users, it answers nobody without the token.
 An open page goes on sending its token to the port after the dashboard has stopped, when anybody may listen
-there. So each start makes a new one. Prometheus needs a token that lasts, and that opens only the metrics.
+there. So does Prometheus. Each start therefore makes new tokens, and Prometheus reads its own from a file.
 The keeper is asked at most once a second however many are watching, and not at all while nobody is.
 """
 
 import contextlib
 import hmac
+import io
+import os
 import secrets
 import socket
 import threading
@@ -16,6 +18,7 @@ from collections import deque
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from importlib.resources import files
+from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, quote
 
@@ -27,6 +30,7 @@ from headrace.watch.prometheus import exposition
 
 HOST = "127.0.0.1"
 MOST_REQUESTS = 64
+MOST_REQUEST_BYTES = 1 << 16  # with room for other programs' cookies for this host
 POLICY = (
     "default-src 'none'; connect-src 'self'; img-src data:; "
     "style-src 'unsafe-inline'; script-src 'unsafe-inline'"
@@ -41,8 +45,7 @@ class Dashboard(ThreadingHTTPServer):
     def __init__(self, watcher: Watcher, port: int, token: str | None = None) -> None:
         """A `token` that is given serves for everything."""
         self.token = token or secrets.token_hex(16)
-        # Derived from the run's secret, without giving that away.
-        self.metrics_token = token or watcher.run.key("dashboard").hex()[:32]
+        self.metrics_token = token or secrets.token_hex(16)  # opens nothing else
         self.page = _assemble_page()
         self._watcher, self._looking = watcher, threading.Lock()
         self._seen: Overview = {}
@@ -58,6 +61,14 @@ class Dashboard(ThreadingHTTPServer):
     @property
     def url(self) -> str:
         return f"http://{HOST}:{self.server_port}/?token={quote(self.token, safe='')}"
+
+    def write_metrics_token(self) -> Path:
+        """Only now that the port is ours, or whoever had it would be sent the new token. Raises OSError."""
+        path = self._watcher.run.directory / "logs" / f"dashboard-{self.server_port}.token"
+        path.parent.mkdir(mode=0o700, exist_ok=True)
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
+            file.write(self.metrics_token)
+        return path
 
     def process_request(self, request: Any, client_address: Any) -> None:
         """Serve a connection on a thread, and drop the oldest at the limit.
@@ -77,9 +88,27 @@ class Dashboard(ThreadingHTTPServer):
             return self._seen
 
 
+class _BoundedReader(socket.SocketIO):
+    """A request is read and parsed before its token is looked at."""
+
+    _left = MOST_REQUEST_BYTES
+
+    def readinto(self, buffer: Any) -> int | None:
+        if self._left <= 0:
+            raise ConnectionAbortedError("the request is too long")
+        count = super().readinto(memoryview(buffer)[: self._left])
+        self._left -= count or 0
+        return count
+
+
 class _Request(BaseHTTPRequestHandler):
     server: Dashboard
     timeout = 10
+
+    def setup(self) -> None:
+        super().setup()
+        self.rfile.close()
+        self.rfile = io.BufferedReader(_BoundedReader(self.connection, "rb"))
 
     def do_GET(self) -> None:
         path, _, query = self.path.partition("?")

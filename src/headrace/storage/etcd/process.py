@@ -11,6 +11,7 @@ when there is no quorum to ask.
 """
 
 import contextlib
+import json
 import logging
 import os
 import re
@@ -20,12 +21,13 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
+from headrace.storage.etcd import gate
 from headrace.storage.etcd.client import AdminClient, EtcdMember, NoAnswer
 from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.recovery import (
@@ -37,9 +39,11 @@ from headrace.storage.etcd.recovery import (
 )
 from headrace.storage.etcd.roll_call import RollCall
 from headrace.storage.etcd.settings import (
+    NO_PROXY,
     Address,
     client_addresses,
     data_directory,
+    gate_routes,
     peer_addresses,
     settings_file,
     write_credentials,
@@ -93,6 +97,7 @@ MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
 NOT_THE_DATAS_FAULT = (
     b"address already in use",
     b"no space left",
+    b"no usable temporary directory",
     b"disk quota exceeded",
     b"too many open files",
     b"file descriptor limit of etcd process is too low",
@@ -100,6 +105,8 @@ NOT_THE_DATAS_FAULT = (
 
 # Left alone, Go adds threads up to the machine's cores as the hours pass, and lets its heap double.
 RUNTIME = {"GOMAXPROCS": "4", "GOGC": "50"}
+
+BARE_PYTHON = [sys.executable, "-I", "-S"]
 
 # Runs between fork and exec. It is a program of its own because preexec_fn can deadlock beside threads.
 DIE_WITH_PARENT = """
@@ -132,8 +139,16 @@ class EtcdProcess:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
+        aliases = relocation.aliases if relocation else ()
+        credentials = write_credentials(run, index, aliases)
+        places = {
+            "routes": gate_routes(run, index, aliases),
+            "credentials": [str(path.absolute()) for path in credentials],
+        }
+        behind_gate = [*BARE_PYTHON, gate.__file__, json.dumps(places), str(binary)]
         with (
-            settings_file(run, index, joining, relocation.aliases if relocation else ()) as settings,
+            _opened(run.keeper_directory(index)) as directory,
+            settings_file(run, index, joining, credentials, directory) as settings,
             self.log_path.open("ab") as log,  # not a pipe, which would block etcd while its keeper is paused
         ):
             # Beside a file etcd ignores other flags. The directory is there for whoever reads `ps`.
@@ -143,13 +158,12 @@ class EtcdProcess:
             ]
             self._log_start = log.tell()
             self.process = subprocess.Popen(
-                [sys.executable, "-I", "-S", "-c", DIE_WITH_PARENT, str(os.getpid()), binary, *flags],
+                [*BARE_PYTHON, "-c", DIE_WITH_PARENT, str(os.getpid()), *behind_gate, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
-                pass_fds=[settings.fileno()],
-                cwd=run.keeper_directory(index),
-                env=env | ({"HTTPS_PROXY": relocation.proxy} if relocation else {}),
+                pass_fds=[settings.fileno(), directory],
+                env=env | ({"HTTPS_PROXY": relocation.proxy, "NO_PROXY": NO_PROXY} if relocation else {}),
             )
 
     def trim_log(self) -> None:
@@ -160,13 +174,6 @@ class EtcdProcess:
                 finally:
                     os.truncate(self.log_path, 0)
                     self._log_start = 0
-
-    def descriptors(self) -> int:
-        """How many it has open, or 0 if that cannot be seen."""
-        try:
-            return len(os.listdir(f"/proc/{self.process.pid}/fd"))
-        except OSError:
-            return 0
 
     def rejected_its_data(self) -> bool:
         """Whether it ended by itself, for a reason that a fresh copy of the data might cure."""
@@ -186,6 +193,15 @@ class EtcdProcess:
         self.process.wait()
 
 
+@contextlib.contextmanager
+def _opened(directory: Path) -> Iterator[int]:
+    descriptor = os.open(directory, os.O_PATH)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
 def _would_mislead(variable: str) -> bool:
     return variable.startswith(("ETCD_", "HEADRACE_")) or variable.endswith("_PROXY")
 
@@ -197,7 +213,6 @@ WAIT_FOR_ALL_S = 2.0  # even where fewer would do
 WAIT_FOR_BARE_MAJORITY_S = 6.0  # after which more start, if that is safe: one may be damaged
 GIVE_WAY_AFTER_S = 1.0  # a joiner that nobody holds up has a log sooner
 MOST_REJECTIONS = 3  # in a row, before that is called an error
-CROWD_DESCRIPTORS = 128  # a member of five has fewer than half as many
 COMPLAIN_EVERY_S = 10.0
 MIN_TIMEOUT_S, MAX_TIMEOUT_S = 0.3, 3.0
 HOPELESS_AFTER_S = 3.0
@@ -214,7 +229,6 @@ class EtcdSupervisor:
         self._binary, self._run, self._index = find_etcd(), run, index
         self._data, self._url = data_directory(run, index), peer_addresses(run)[index].url
         self._learner_mark = learner_mark(run, index)
-        self._ports = client_addresses(run)[index].port, peer_addresses(run)[index].port
         self.waiting = ""  # for which keepers, and what the operator can do
         self._context = write_credentials(run, index).client_context()
         self._members = len(run.config.run.keepers)
@@ -376,7 +390,6 @@ class EtcdSupervisor:
                     self._give_way_after_s *= 2  # this one may only be slow, and the other stuck for good
                     break
                 child.trim_log()
-                self._report_crowd(child)
                 self._keep(custody)
                 votes = votes or self._become_voter()
                 self.waiting = "" if votes else self._explain_stall(time.monotonic() - began)
@@ -408,15 +421,6 @@ class EtcdSupervisor:
     def _keep(self, custody: Custody) -> None:
         if self._current and (own := self._state().log):
             custody.keep(own)
-
-    def _report_crowd(self, child: EtcdProcess) -> None:
-        """etcd waits for ever for a TLS handshake on its client port, and has no setting that ends this."""
-        if (count := child.descriptors()) > CROWD_DESCRIPTORS:
-            self._complain(
-                f"etcd has {count} files and connections open, so strangers may be holding on to it. "
-                f"They can read nothing, but enough of them would lock the keepers out: firewall TCP ports "
-                f"{self._ports[0]} and {self._ports[1]} so that only the keepers' machines reach them."
-            )
 
     def _become_voter(self) -> bool:
         if not (peer := self._find_quorum()) or not (own := self._state().log):

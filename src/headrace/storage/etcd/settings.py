@@ -15,9 +15,12 @@ from typing import Any, BinaryIO, NamedTuple
 
 from headrace.core.run import Run
 from headrace.transport.certificates import derive_certificates
+from headrace.transport.sockets import is_own_public_name
 
-# Addresses. A member listens on the two ports after its keeper's.
+# Addresses. A member's gate listens on the two ports after its keeper's, and etcd behind it.
 
+# etcd takes these files' names for hosts: it wants a port in them, and must be told to use no proxy for them.
+CLIENT_SOCKET, PEER_SOCKET, NO_PROXY = "client.socket:0", "peer.socket:0", ".socket"
 Resolved = tuple[socket.AddressFamily, Any]  # what a socket needs to bind or connect
 
 
@@ -58,8 +61,7 @@ class Address(NamedTuple):
         if not (resolved := self.resolve()):
             return everywhere
         family, (ip, *_) = resolved
-        # Many machines resolve their own name to loopback, where no other machine can reach them.
-        if ipaddress.ip_address(ip).is_loopback and self.host not in (ip, "localhost"):
+        if is_own_public_name(self.host, ip):
             return everywhere
         try:
             with socket.socket(family) as trial:
@@ -159,8 +161,6 @@ SETTINGS = {
     "log-level": "warn",
     # This has no flag before 3.6, which is why the settings go in a file. Unknown names are ignored there.
     **dict.fromkeys(("SnapshotCatchUpEntries", "snapshot-catchup-entries"), KEPT_ENTRIES),
-    # A machine with several addresses may call from one that run.toml does not list.
-    "PeerTLSInfo": {"SkipClientSANVerify": True},
 }
 
 SLOW_SYNC_S = 0.01
@@ -198,11 +198,18 @@ def data_directory(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "etcd"
 
 
-def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]) -> BinaryIO:
-    """It is in memory, since the disk may be full."""
-    credentials = write_credentials(run, index, aliases)
+def gate_routes(run: Run, index: int, aliases: Sequence[Address]) -> list[tuple[str, int, str]]:
+    """Where the gate listens, and to which of etcd's sockets each place leads."""
+    direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
+    peers = dict.fromkeys(own.to_bind() for own in (peer_addresses(run)[index], *direct))
+    return [(*client_addresses(run)[index].to_bind(), CLIENT_SOCKET), *((*own, PEER_SOCKET) for own in peers)]
+
+
+def settings_file(
+    run: Run, index: int, joining: list[str] | None, credentials: Credentials, directory: int
+) -> BinaryIO:
+    """It is in memory, since the disk may be full. etcd must inherit `directory`, which is the keeper's."""
     security = {
-        "client-cert-auth": True,
         "trusted-ca-file": str(credentials.authority.absolute()),
         "cert-file": str(credentials.certificate.absolute()),
         "key-file": str(credentials.key.absolute()),
@@ -210,9 +217,11 @@ def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequ
     settings = {
         **SETTINGS,
         **slow_disk_settings(time_a_sync(run.keeper_directory(index))),
-        **_places(run, index, joining, aliases),
-        "client-transport-security": security,
-        "peer-transport-security": security | {"skip-client-san-verification": True},  # its name from 3.6 on
+        **_places(run, index, joining),
+        # By a descriptor, so that it never writes in a directory that is moved to the same path.
+        "data-dir": f"/proc/self/fd/{directory}/{data_directory(run, index).name}",
+        # Only for its own calls to its peers. The gate answers theirs.
+        "peer-transport-security": security,
     }
     file = os.fdopen(os.memfd_create("etcd-settings"), "wb")
     file.write(json.dumps(settings, ensure_ascii=False).encode())
@@ -220,17 +229,14 @@ def settings_file(run: Run, index: int, joining: list[str] | None, aliases: Sequ
     return file
 
 
-def _places(run: Run, index: int, joining: list[str] | None, aliases: Sequence[Address]) -> dict[str, str]:
+def _places(run: Run, index: int, joining: list[str] | None) -> dict[str, str]:
     peers, client = peer_addresses(run), client_addresses(run)[index]
     cluster = [f"keeper-{i}={peer.url}" for i, peer in enumerate(peers) if not joining or peer.url in joining]
-    direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
     return {
         "name": f"keeper-{index}",
-        # Relative to where it starts, so that it never writes in a directory that is moved to the same path.
-        "data-dir": data_directory(run, index).name,
-        "listen-client-urls": client.to_bind().url,
+        "listen-client-urls": f"unix://{CLIENT_SOCKET}",
         "advertise-client-urls": client.url,
-        "listen-peer-urls": ",".join(dict.fromkeys(own.to_bind().url for own in (peers[index], *direct))),
+        "listen-peer-urls": f"unix://{PEER_SOCKET}",
         "initial-advertise-peer-urls": peers[index].url,
         "initial-cluster": ",".join(cluster),
         "initial-cluster-state": "existing" if joining else "new",

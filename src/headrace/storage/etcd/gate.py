@@ -1,0 +1,228 @@
+"""The gate: a small process that holds a member's TCP ports, so that no stranger ever reaches etcd.
+
+etcd waits for ever for a handshake, stops accepting for good once it runs out of descriptors, and in some
+builds crashes on a stranger's certificate. So it listens only on Unix sockets, in a private directory. The
+gate does the TLS handshake, and carries the bytes of those who have shown the run's certificate.
+
+This file is a program. It forks the gate and then becomes etcd, and either ends when the other does. It is no
+thread of the keeper, whose pauses must not cut etcd off, and it imports nothing of Headrace, to stay small.
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import resource
+import select
+import shutil
+import signal
+import socket
+import ssl
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+# Newcomers are always accepted, and push out the oldest. So a crowd cannot keep anybody waiting, and a true
+# caller has as long for its handshake as this many others take to call.
+MAX_UNPROVED = 256
+PROOF_S = 5.0
+GIVE_UP_S = 20  # on a link to a machine that has vanished
+CHUNK_BYTES = 1 << 16
+COMPLAIN_EVERY_S = 10.0
+PREFIX, STALE_AFTER_S = "headrace-etcd-", 60.0
+READABLE = select.EPOLLIN | select.EPOLLET
+
+
+class Call:
+    """One caller's connection and, once it is proved, ours to etcd for it."""
+
+    def __init__(self, outer: ssl.SSLSocket, name: str, poller: select.epoll) -> None:
+        self.outer, self.name, self.began = outer, name, time.monotonic()
+        self.inner: socket.socket | None = None
+        self._poller = poller
+        self._unsent: dict[socket.socket, bytes] = {}
+
+    def is_proved(self) -> bool:
+        try:
+            self.outer.do_handshake()
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            return False
+        return True
+
+    def carry(self, source: socket.socket, sink: socket.socket) -> None:
+        """Until either would block. Raises OSError once the call is over."""
+        while True:
+            if sink not in self._unsent:
+                try:
+                    self._unsent[sink] = source.recv(CHUNK_BYTES)
+                except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    return
+                if not self._unsent[sink]:
+                    raise ConnectionResetError
+            try:
+                sent = sink.send(self._unsent[sink])
+            except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                return self._poller.modify(sink, READABLE | select.EPOLLOUT)
+            if rest := self._unsent.pop(sink)[sent:]:
+                self._unsent[sink] = rest
+
+
+class Gate:
+    def __init__(self, ports: dict[socket.socket, str], context: ssl.SSLContext, lifeline: int) -> None:
+        """`ports` are bound, and each has the name of etcd's socket behind it."""
+        self._context, self._lifeline = context, lifeline
+        self._shut, self._open = ports, dict[int, tuple[socket.socket, str]]()
+        self._calls: dict[int, Call] = {}  # by either descriptor
+        self._unproved: dict[Call, None] = {}  # oldest first
+        self._places = min(MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
+        self._complained_at = -COMPLAIN_EVERY_S
+        self._poller = select.epoll()
+        self._poller.register(lifeline, select.EPOLLIN)
+
+    def run(self) -> None:
+        """Returns once etcd has ended."""
+        while True:
+            self._open_ports()
+            for fd, _ in self._poller.poll(0.005 if self._shut else 1.0):
+                if fd == self._lifeline:
+                    return
+                if fd in self._open:
+                    self._accept(*self._open[fd])
+                elif fd in self._calls:
+                    self._advance(self._calls[fd])
+            while (
+                self._unproved and time.monotonic() - (oldest := next(iter(self._unproved))).began > PROOF_S
+            ):
+                self._end(oldest, "it did not finish the handshake in time")
+
+    def _open_ports(self) -> None:
+        """Only once etcd listens, so that a caller is refused until then, and knows that it sent nothing."""
+        for port in [port for port, name in self._shut.items() if os.path.exists(name)]:
+            port.listen(socket.SOMAXCONN)
+            self._open[port.fileno()] = port, self._shut.pop(port)
+            self._poller.register(port, select.EPOLLIN)
+
+    def _accept(self, port: socket.socket, name: str) -> None:
+        if len(self._unproved) >= self._places:
+            self._end(next(iter(self._unproved)), "it was slow while many others called")
+        try:
+            with port.accept()[0] as plain:
+                _tune(plain)
+                outer = self._context.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
+        except OSError:  # it has hung up, or no descriptor is free
+            return
+        call = self._calls[outer.fileno()] = Call(outer, name, self._poller)
+        self._unproved[call] = None
+        self._poller.register(outer, READABLE)
+
+    def _advance(self, call: Call) -> None:
+        try:
+            if call.inner is None:
+                if not call.is_proved():
+                    return
+                del self._unproved[call]
+                call.inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                self._calls[call.inner.fileno()] = call
+                self._poller.register(call.inner, READABLE)
+                call.inner.connect(call.name)
+            call.carry(call.outer, call.inner)
+            call.carry(call.inner, call.outer)
+        except FileNotFoundError:
+            raise  # something has cleared the temporary directory, and only a new start mends that
+        except OSError as error:
+            self._end(call, str(error))
+
+    def _end(self, call: Call, why: str) -> None:
+        if call in self._unproved and time.monotonic() - self._complained_at >= COMPLAIN_EVERY_S:
+            self._complained_at = time.monotonic()
+            _say(f"rejected connection: {why}")
+        self._unproved.pop(call, None)
+        for sock in filter(None, (call.outer, call.inner)):
+            del self._calls[sock.fileno()]
+            sock.close()
+
+
+def _tune(sock: socket.socket) -> None:
+    sock.setblocking(False)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, GIVE_UP_S // 2)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, GIVE_UP_S // 4)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, GIVE_UP_S * 1000)
+
+
+def _say(words: str) -> None:
+    with contextlib.suppress(OSError):  # the disk may be full
+        os.write(2, f"gate: {words}\n".encode())
+
+
+def _bind(host: str, port: int) -> socket.socket:
+    sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    sock.bind((host, port))
+    sock.setblocking(False)
+    sock.set_inheritable(True)  # so that `ss -p` shows the port as etcd's
+    return sock
+
+
+def _context(authority: str, certificate: str, key: str) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.verify_mode, context.num_tickets = ssl.CERT_REQUIRED, 0
+    context.load_verify_locations(authority)
+    context.load_cert_chain(certificate, key)
+    return context
+
+
+def _signal_on_hang_up(lifeline: socket.socket, signal_number: int) -> None:
+    """The kernel sends this process that signal when the other end closes, also after an exec."""
+    fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal_number)
+    fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def _clear_stale(directory: Path) -> None:
+    """Those of gates that were killed. A live one has its directory locked."""
+    for path in directory.glob(f"{PREFIX}*"):
+        with contextlib.suppress(OSError):
+            facts = path.lstat()
+            if facts.st_uid == os.geteuid() and time.time() - facts.st_mtime > STALE_AFTER_S:
+                lock = os.open(path, os.O_RDONLY)
+                try:
+                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    shutil.rmtree(path)
+                finally:
+                    os.close(lock)
+
+
+def main(routes: list[tuple[str, int, str]], credentials: list[str], etcd: list[str]) -> None:
+    ports, context = {_bind(host, port): name for host, port, name in routes}, _context(*credentials)
+    # etcd takes only a bare name for a Unix socket. The keeper's directory will not do: it may be on a file
+    # system that has no sockets, and people copy it.
+    os.chdir(private := tempfile.mkdtemp(prefix=PREFIX))
+    fcntl.flock(os.open(private, os.O_RDONLY), fcntl.LOCK_EX)
+    etcds, gates = socket.socketpair()
+    _signal_on_hang_up(etcds, signal.SIGKILL)
+    if os.fork():
+        etcds.set_inheritable(True)
+        gates.close()
+        os.execv(etcd[0], etcd)
+    etcds.close()
+    _signal_on_hang_up(gates, signal.SIGCONT)  # or a stopped gate would keep the ports
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        signal.signal(number, signal.SIG_IGN)
+    try:
+        _clear_stale(Path(private).parent)
+        Gate(ports, context, gates.fileno()).run()
+    finally:
+        for port in ports:
+            port.close()
+        shutil.rmtree(private, ignore_errors=True)
+
+
+if __name__ == "__main__":
+    try:
+        main(**json.loads(sys.argv[1]), etcd=sys.argv[2:])
+    except OSError as error:
+        _say(str(error).lower())
+        os.kill(os.getpid(), signal.SIGKILL)  # any other end would be blamed on etcd's data

@@ -1,0 +1,147 @@
+"""Strangers never reach etcd, and the gate that keeps them out lives and dies with it."""
+
+import os
+import resource
+import signal
+import socket
+import ssl
+from contextlib import ExitStack, suppress
+from datetime import datetime
+from pathlib import Path
+
+import psutil
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ed448, ed25519
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from headrace.storage.etcd import gate
+from headrace.storage.etcd.settings import client_addresses, peer_addresses
+
+LONG_RECORD = b"\x16\x03\x01\x3f\xff"  # as TLS begins one
+
+
+def ports(cluster, index):
+    return [client_addresses(cluster.run)[index], peer_addresses(cluster.run)[index]]
+
+
+def processes(cluster, index):
+    etcd = psutil.Process(cluster.members[index].pid)
+    (its_gate,) = etcd.children()
+    return etcd, its_gate
+
+
+def has_ended(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def hung_up(sock):
+    try:
+        return not sock.recv(4096, socket.MSG_DONTWAIT)
+    except OSError as error:
+        return not isinstance(error, BlockingIOError)
+
+
+@pytest.fixture
+def lone(new_cluster):
+    cluster = new_cluster(1)
+    cluster.start(0)
+    cluster.put(b"first")
+    return cluster
+
+
+def test_a_certificate_that_crashes_go_never_gets_to_it(lone, tmp_path):
+    """CVE-2024-24783: a chain with a kind of key that Go does not know."""
+    name, key = x509.Name.from_rfc4514_string("CN=stranger"), ed25519.Ed25519PrivateKey.generate()
+    chain = [
+        x509.CertificateBuilder(name, name, each.public_key(), 1, datetime(2000, 1, 1), datetime(2100, 1, 1))
+        .sign(key, None)
+        .public_bytes(Encoding.PEM)
+        for each in (key, ed448.Ed448PrivateKey.generate())
+    ]
+    private = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    (pem := tmp_path / "chain.pem").write_bytes(b"".join([*chain, private]))
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(pem)
+    pid = lone.members[0].pid
+    for address in ports(lone, 0):
+        with context.wrap_socket(socket.create_connection(address)) as sock, suppress(OSError):
+            assert not sock.recv(1)
+    lone.put(b"second")
+    assert lone.members[0].pid == pid
+    assert "panic" not in (lone.run.keeper_directory(0) / "etcd.log").read_text()
+
+
+@pytest.mark.parametrize("each", [2, 100])
+def test_strangers_that_keep_it_waiting_are_hung_up_on_and_nobody_else_is(trio, each):
+    def all_gone():
+        for sock in strangers[:2]:
+            with suppress(OSError):
+                sock.send(b"\1")
+        trio.put(b"meanwhile")
+        return all(map(hung_up, strangers))
+
+    with ExitStack() as stack:
+        member = stack.enter_context(
+            trio.context.wrap_socket(socket.create_connection(ports(trio, 0)[0], 30))
+        )
+        strangers = [stack.enter_context(socket.create_connection(at)) for at in ports(trio, 0) * each]
+        for sock in strangers[:2]:
+            sock.send(LONG_RECORD)
+        trio.until(all_gone)
+        member.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
+        assert member.recv(4096).startswith(b"HTTP/1.1 200")
+
+
+def test_a_crowd_larger_than_etcds_limit_holds_up_no_takeover_and_no_return(trio):
+    limit, before = 2 * gate.MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)
+    leader = trio.leader()
+    others = [index for index in range(3) if index != leader]
+    with ExitStack() as crowd:
+        crowd.callback(resource.setrlimit, resource.RLIMIT_NOFILE, before)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (before[1], before[1]))
+        for index in others:
+            for process in processes(trio, index):
+                process.rlimit(resource.RLIMIT_NOFILE, (limit, limit))
+            for address in ports(trio, index) * (limit + 50):
+                crowd.enter_context(socket.create_connection(address, 30)).send(LONG_RECORD)
+        trio.kill(leader)
+        trio.put(b"taken over")
+        trio.start(leader)
+        assert len(trio.voters()) == 3
+        for etcd, its_gate in (processes(trio, index) for index in others):
+            assert etcd.num_fds() < 64 and its_gate.num_fds() < gate.MAX_UNPROVED + 64
+
+
+@pytest.mark.parametrize("fault", ["gate killed", "etcd killed", "killed while stopped", "sockets removed"])
+def test_neither_outlives_the_other_and_both_come_back(lone, fault):
+    etcd, its_gate = processes(lone, 0)
+    private = Path(its_gate.cwd())
+    assert private.stat().st_mode & 0o777 == 0o700
+    if fault == "killed while stopped":
+        its_gate.send_signal(signal.SIGSTOP)
+        lone.until(lambda: its_gate.status() == psutil.STATUS_STOPPED)
+    if fault == "sockets removed":
+        for path in list(private.iterdir()):
+            path.unlink()
+        lone.context.wrap_socket(socket.create_connection(ports(lone, 0)[0])).close()
+    else:
+        (its_gate if fault == "gate killed" else etcd).kill()
+    lone.until(lambda: has_ended(etcd) and has_ended(its_gate))
+    assert lone.pointer() == b"first" and not lone.members[0].error
+    assert fault == "gate killed" or not private.exists()
+
+
+def test_only_the_directories_of_dead_gates_are_cleared(lone, tmp_path):
+    live = Path(processes(lone, 0)[1].cwd())
+    dead, new = tmp_path / f"{gate.PREFIX}dead", tmp_path / f"{gate.PREFIX}new"
+    dead.mkdir()
+    new.mkdir()
+    for path in (live, dead):
+        os.utime(path, (0, 0))
+    for directory in (tmp_path, live.parent):
+        gate._clear_stale(directory)
+    assert len(list(live.iterdir())) == 2 and new.exists() and not dead.exists()
