@@ -6,9 +6,9 @@
 
 **Cause.** etcd waits for ever for a handshake, and never accepts again after one failure.
 
-**Fix.** The gate of [bug 607](bug-607-handshake-crashes-etcd.md). It keeps at most 256 callers that are not yet proved, for at most 5 s, and a newcomer pushes out the oldest. The warning that advised a firewall is gone.
+**Fix.** The doorman of [bug 607](bug-607-handshake-crashes-etcd.md). It keeps at most 256 callers that are not yet proved, for at most 5 s, and a newcomer pushes out the oldest. The warning that advised a firewall is gone.
 
-**Cost.** That of the gate. A flood of over 256 new calls in the time of one handshake still keeps new callers out while it lasts, as it would at any port.
+**Cost.** That of the doorman. A flood of over 256 new calls in the time of one handshake still keeps new callers out while it lasts, as it would at any port.
 
-**Test.** `test_a_crowd_larger_than_etcds_limit_holds_up_no_takeover_and_no_return` and `test_strangers_that_keep_it_waiting_are_hung_up_on_and_nobody_else_is` in `tests/etcd/test_gate.py`.
+**Test.** `test_a_crowd_larger_than_etcds_limit_holds_up_no_takeover_and_no_return` and `test_strangers_that_keep_it_waiting_are_hung_up_on_and_nobody_else_is` in `tests/etcd/test_doorman.py`.
 The second, and the bound on etcd's descriptors in `tests/hostile/test_strangers.py`, bring back what was weakened when the earlier defence was removed. They replace the test of the warning.

@@ -18,7 +18,8 @@ Their assertions are unchanged. A second reader agreed, and found no wait in Hea
 ## A stager that was killed had nothing to lose
 
 `test_the_page_follows_a_run_...` once waited in vain for `dropped: lost`. The ledger balances, and has no sample lost with that stager, which usually loses 8 to 57. Why it was empty is not known.
-**This is not mended.** `stock = "memory"` widens the margin to 28 to 144, but a second reader refused that as a change of workload that proves nothing, and it was undone. The test should kill the stager only once it is known to hold samples that cannot drain.
+The test now kills that stager only once its trainer holds a batch with fresh samples, which cannot be used until the stager is dead. Its assertions are unchanged.
+An earlier try, `stock = "memory"`, only widened the margin, and a second reader refused it.
 
 ## Two tests saw long blocks in the same minute
 

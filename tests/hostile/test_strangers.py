@@ -106,7 +106,7 @@ def test_no_port_lets_a_stranger_in_or_is_harmed_by_one(tmp_path):
                 until(lambda: target.local.status().get("live"))
                 if name == "etcd":
                     assert target.processes[name].num_fds() < CROWD
-                    assert target.processes[name].children()[0].num_fds() < CROWD * len(found)  # its gate
+                    assert target.processes[name].children()[0].num_fds() < CROWD * len(found)  # its doorman
                 assert target.processes[name].num_fds() < CROWD * len(found)
         assert target.local.status()["phase"] == "running"
         target.check_unharmed()

@@ -41,12 +41,21 @@ def train(options):
         if options.finish.with_name(f"drag-{name}").exists():
             time.sleep(0.2)
 
+    def hold(batch):
+        """On request, keeps some fresh samples from being used, and says so."""
+        request = options.finish.with_name(f"hold-{name}")
+        if request.exists() and any(samples.fresh for samples in batch.kinds.values()):
+            request.with_suffix(".held").touch()
+            while request.exists():
+                time.sleep(0.01)
+
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     trainer = headrace.Trainer(model, optimizer, evaluate=loss_of, on_version=drag)
     for batch in trainer.batches(options.batch):
         loss = loss_of(batch)
         loss.backward()
         time.sleep(compute_s)
+        hold(batch)
         trainer.step(loss, metrics={"mean input": batch["x"].mean().item()})
         time.sleep(options.after_step_s)
 

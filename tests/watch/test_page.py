@@ -4,6 +4,7 @@ import os
 import signal
 
 import headrace
+from tests.system.rig import until
 from tests.watch.rig import dashboard, finish, launch
 
 SETTINGS = {"staging": {"unseen_mb": 0.25}, "training": {"held_out_share": 0.2, "evaluate_every": 5}}
@@ -29,9 +30,13 @@ def test_the_page_follows_a_run_through_a_pause_a_kill_its_end_and_the_loss_of_i
 
         page.wait_for_selector('#clock figure.own[data-name="mean input"] polyline', state="attached")
 
+        (hold := tmp_path / "hold-trainer-2").touch()  # or its stager might have no sample to lose
+        until(hold.with_suffix(".held").exists)
         os.kill(run.pid("trainer-1"), signal.SIGSTOP)
         run.hold("stager-2")
         os.kill(run.pid("stager-2"), signal.SIGKILL)
+        until(lambda: "stager-2" in run.exit_codes())
+        hold.unlink()
         page.wait_for_selector(cell("trainer-1", "late"))
         page.wait_for_selector(cell("trainer-2", "gone"))
         page.wait_for_selector('#phases .bar[data-name="trainer-1"][data-tip*="late or behind"]')

@@ -27,7 +27,7 @@ from typing import NamedTuple
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
-from headrace.storage.etcd import gate
+from headrace.storage.etcd import doorman
 from headrace.storage.etcd.client import AdminClient, EtcdMember, NoAnswer
 from headrace.storage.etcd.custody import Custody
 from headrace.storage.etcd.recovery import (
@@ -43,7 +43,7 @@ from headrace.storage.etcd.settings import (
     Address,
     client_addresses,
     data_directory,
-    gate_routes,
+    doorman_routes,
     peer_addresses,
     settings_file,
     write_credentials,
@@ -142,10 +142,10 @@ class EtcdProcess:
         aliases = relocation.aliases if relocation else ()
         credentials = write_credentials(run, index, aliases)
         places = {
-            "routes": gate_routes(run, index, aliases),
+            "routes": doorman_routes(run, index, aliases),
             "credentials": [str(path.absolute()) for path in credentials],
         }
-        behind_gate = [*BARE_PYTHON, gate.__file__, json.dumps(places), str(binary)]
+        behind_doorman = [*BARE_PYTHON, doorman.__file__, json.dumps(places), str(binary)]
         with (
             _opened(run.keeper_directory(index)) as directory,
             settings_file(run, index, joining, credentials, directory) as settings,
@@ -158,7 +158,7 @@ class EtcdProcess:
             ]
             self._log_start = log.tell()
             self.process = subprocess.Popen(
-                [*BARE_PYTHON, "-c", DIE_WITH_PARENT, str(os.getpid()), *behind_gate, *flags],
+                [*BARE_PYTHON, "-c", DIE_WITH_PARENT, str(os.getpid()), *behind_doorman, *flags],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

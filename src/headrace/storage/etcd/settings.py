@@ -17,7 +17,7 @@ from headrace.core.run import Run
 from headrace.transport.certificates import derive_certificates
 from headrace.transport.sockets import is_own_public_name
 
-# Addresses. A member's gate listens on the two ports after its keeper's, and etcd behind it.
+# Addresses. A member's doorman listens on the two ports after its keeper's, and etcd behind it.
 
 # etcd takes these files' names for hosts: it wants a port in them, and must be told to use no proxy for them.
 CLIENT_SOCKET, PEER_SOCKET, NO_PROXY = "client.socket:0", "peer.socket:0", ".socket"
@@ -198,8 +198,8 @@ def data_directory(run: Run, index: int) -> Path:
     return run.keeper_directory(index) / "etcd"
 
 
-def gate_routes(run: Run, index: int, aliases: Sequence[Address]) -> list[tuple[str, int, str]]:
-    """Where the gate listens, and to which of etcd's sockets each place leads."""
+def doorman_routes(run: Run, index: int, aliases: Sequence[Address]) -> list[tuple[str, int, str]]:
+    """Where the doorman listens, and to which of etcd's sockets each place leads."""
     direct = [alias for alias in aliases if alias.is_loopback]  # etcd calls these past any proxy
     peers = dict.fromkeys(own.to_bind() for own in (peer_addresses(run)[index], *direct))
     return [(*client_addresses(run)[index].to_bind(), CLIENT_SOCKET), *((*own, PEER_SOCKET) for own in peers)]
@@ -220,7 +220,7 @@ def settings_file(
         **_places(run, index, joining),
         # By a descriptor, so that it never writes in a directory that is moved to the same path.
         "data-dir": f"/proc/self/fd/{directory}/{data_directory(run, index).name}",
-        # Only for its own calls to its peers. The gate answers theirs.
+        # Only for its own calls to its peers. The doorman answers theirs.
         "peer-transport-security": security,
     }
     file = os.fdopen(os.memfd_create("etcd-settings"), "wb")

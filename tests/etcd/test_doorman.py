@@ -1,4 +1,4 @@
-"""Strangers never reach etcd, and the gate that keeps them out lives and dies with it."""
+"""Strangers never reach etcd, and the doorman that keeps them out lives and dies with it."""
 
 import os
 import resource
@@ -15,7 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ed448, ed25519
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from headrace.storage.etcd import gate
+from headrace.storage.etcd import doorman
 from headrace.storage.etcd.settings import client_addresses, peer_addresses
 
 LONG_RECORD = b"\x16\x03\x01\x3f\xff"  # as TLS begins one
@@ -27,8 +27,8 @@ def ports(cluster, index):
 
 def processes(cluster, index):
     etcd = psutil.Process(cluster.members[index].pid)
-    (its_gate,) = etcd.children()
-    return etcd, its_gate
+    (its_doorman,) = etcd.children()
+    return etcd, its_doorman
 
 
 def has_ended(process):
@@ -97,7 +97,7 @@ def test_strangers_that_keep_it_waiting_are_hung_up_on_and_nobody_else_is(trio, 
 
 
 def test_a_crowd_larger_than_etcds_limit_holds_up_no_takeover_and_no_return(trio):
-    limit, before = 2 * gate.MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit, before = 2 * doorman.MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)
     leader = trio.leader()
     others = [index for index in range(3) if index != leader]
     with ExitStack() as crowd:
@@ -112,36 +112,38 @@ def test_a_crowd_larger_than_etcds_limit_holds_up_no_takeover_and_no_return(trio
         trio.put(b"taken over")
         trio.start(leader)
         assert len(trio.voters()) == 3
-        for etcd, its_gate in (processes(trio, index) for index in others):
-            assert etcd.num_fds() < 64 and its_gate.num_fds() < gate.MAX_UNPROVED + 64
+        for etcd, its_doorman in (processes(trio, index) for index in others):
+            assert etcd.num_fds() < 64 and its_doorman.num_fds() < doorman.MAX_UNPROVED + 64
 
 
-@pytest.mark.parametrize("fault", ["gate killed", "etcd killed", "killed while stopped", "sockets removed"])
+@pytest.mark.parametrize(
+    "fault", ["doorman killed", "etcd killed", "killed while stopped", "sockets removed"]
+)
 def test_neither_outlives_the_other_and_both_come_back(lone, fault):
-    etcd, its_gate = processes(lone, 0)
-    private = Path(its_gate.cwd())
+    etcd, its_doorman = processes(lone, 0)
+    private = Path(its_doorman.cwd())
     assert private.stat().st_mode & 0o777 == 0o700
     if fault == "killed while stopped":
-        its_gate.send_signal(signal.SIGSTOP)
-        lone.until(lambda: its_gate.status() == psutil.STATUS_STOPPED)
+        its_doorman.send_signal(signal.SIGSTOP)
+        lone.until(lambda: its_doorman.status() == psutil.STATUS_STOPPED)
     if fault == "sockets removed":
         for path in list(private.iterdir()):
             path.unlink()
         lone.context.wrap_socket(socket.create_connection(ports(lone, 0)[0])).close()
     else:
-        (its_gate if fault == "gate killed" else etcd).kill()
-    lone.until(lambda: has_ended(etcd) and has_ended(its_gate))
+        (its_doorman if fault == "doorman killed" else etcd).kill()
+    lone.until(lambda: has_ended(etcd) and has_ended(its_doorman))
     assert lone.pointer() == b"first" and not lone.members[0].error
-    assert fault == "gate killed" or not private.exists()
+    assert fault == "doorman killed" or not private.exists()
 
 
-def test_only_the_directories_of_dead_gates_are_cleared(lone, tmp_path):
+def test_only_the_directories_of_dead_doormen_are_cleared(lone, tmp_path):
     live = Path(processes(lone, 0)[1].cwd())
-    dead, new = tmp_path / f"{gate.PREFIX}dead", tmp_path / f"{gate.PREFIX}new"
+    dead, new = tmp_path / f"{doorman.PREFIX}dead", tmp_path / f"{doorman.PREFIX}new"
     dead.mkdir()
     new.mkdir()
     for path in (live, dead):
         os.utime(path, (0, 0))
     for directory in (tmp_path, live.parent):
-        gate._clear_stale(directory)
+        doorman._clear_stale(directory)
     assert len(list(live.iterdir())) == 2 and new.exists() and not dead.exists()

@@ -1,11 +1,11 @@
-"""The gate: a small process that holds a member's TCP ports, so that no stranger ever reaches etcd.
+"""The doorman: a small process that holds a member's TCP ports, so that no stranger ever reaches etcd.
 
 etcd waits for ever for a handshake, stops accepting for good once it runs out of descriptors, and in some
 builds crashes on a stranger's certificate. So it listens only on Unix sockets, in a private directory. The
-gate does the TLS handshake, and carries the bytes of those who have shown the run's certificate.
+doorman does the TLS handshake, and carries the bytes of those who have shown the run's certificate.
 
-This file is a program. It forks the gate and then becomes etcd, and either ends when the other does. It is no
-thread of the keeper, whose pauses must not cut etcd off, and it imports nothing of Headrace, to stay small.
+This file is a program. It forks the doorman and then becomes etcd, and either ends when the other does. It is
+no thread of the keeper, whose pauses must not cut etcd off. It imports nothing of Headrace, to stay small.
 """
 
 import contextlib
@@ -34,7 +34,7 @@ PREFIX, STALE_AFTER_S = "headrace-etcd-", 60.0
 READABLE = select.EPOLLIN | select.EPOLLET
 
 
-class Call:
+class Visit:
     """One caller's connection and, once it is proved, ours to etcd for it."""
 
     def __init__(self, outer: ssl.SSLSocket, name: str, poller: select.epoll) -> None:
@@ -51,7 +51,7 @@ class Call:
         return True
 
     def carry(self, source: socket.socket, sink: socket.socket) -> None:
-        """Until either would block. Raises OSError once the call is over."""
+        """Until either would block. Raises OSError once the visit is over."""
         while True:
             if sink not in self._unsent:
                 try:
@@ -68,13 +68,13 @@ class Call:
                 self._unsent[sink] = rest
 
 
-class Gate:
+class Doorman:
     def __init__(self, ports: dict[socket.socket, str], context: ssl.SSLContext, lifeline: int) -> None:
         """`ports` are bound, and each has the name of etcd's socket behind it."""
         self._context, self._lifeline = context, lifeline
         self._shut, self._open = ports, dict[int, tuple[socket.socket, str]]()
-        self._calls: dict[int, Call] = {}  # by either descriptor
-        self._unproved: dict[Call, None] = {}  # oldest first
+        self._visits: dict[int, Visit] = {}  # by either descriptor
+        self._unproved: dict[Visit, None] = {}  # oldest first
         self._places = min(MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._complained_at = -COMPLAIN_EVERY_S
         self._poller = select.epoll()
@@ -89,8 +89,8 @@ class Gate:
                     return
                 if fd in self._open:
                     self._accept(*self._open[fd])
-                elif fd in self._calls:
-                    self._advance(self._calls[fd])
+                elif fd in self._visits:
+                    self._advance(self._visits[fd])
             while (
                 self._unproved and time.monotonic() - (oldest := next(iter(self._unproved))).began > PROOF_S
             ):
@@ -112,34 +112,34 @@ class Gate:
                 outer = self._context.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
         except OSError:  # it has hung up, or no descriptor is free
             return
-        call = self._calls[outer.fileno()] = Call(outer, name, self._poller)
-        self._unproved[call] = None
+        visit = self._visits[outer.fileno()] = Visit(outer, name, self._poller)
+        self._unproved[visit] = None
         self._poller.register(outer, READABLE)
 
-    def _advance(self, call: Call) -> None:
+    def _advance(self, visit: Visit) -> None:
         try:
-            if call.inner is None:
-                if not call.is_proved():
+            if visit.inner is None:
+                if not visit.is_proved():
                     return
-                del self._unproved[call]
-                call.inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-                self._calls[call.inner.fileno()] = call
-                self._poller.register(call.inner, READABLE)
-                call.inner.connect(call.name)
-            call.carry(call.outer, call.inner)
-            call.carry(call.inner, call.outer)
+                del self._unproved[visit]
+                visit.inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+                self._visits[visit.inner.fileno()] = visit
+                self._poller.register(visit.inner, READABLE)
+                visit.inner.connect(visit.name)
+            visit.carry(visit.outer, visit.inner)
+            visit.carry(visit.inner, visit.outer)
         except FileNotFoundError:
             raise  # something has cleared the temporary directory, and only a new start mends that
         except OSError as error:
-            self._end(call, str(error))
+            self._end(visit, str(error))
 
-    def _end(self, call: Call, why: str) -> None:
-        if call in self._unproved and time.monotonic() - self._complained_at >= COMPLAIN_EVERY_S:
+    def _end(self, visit: Visit, why: str) -> None:
+        if visit in self._unproved and time.monotonic() - self._complained_at >= COMPLAIN_EVERY_S:
             self._complained_at = time.monotonic()
             _say(f"rejected connection: {why}")
-        self._unproved.pop(call, None)
-        for sock in filter(None, (call.outer, call.inner)):
-            del self._calls[sock.fileno()]
+        self._unproved.pop(visit, None)
+        for sock in filter(None, (visit.outer, visit.inner)):
+            del self._visits[sock.fileno()]
             sock.close()
 
 
@@ -154,7 +154,7 @@ def _tune(sock: socket.socket) -> None:
 
 def _say(words: str) -> None:
     with contextlib.suppress(OSError):  # the disk may be full
-        os.write(2, f"gate: {words}\n".encode())
+        os.write(2, f"doorman: {words}\n".encode())
 
 
 def _bind(host: str, port: int) -> socket.socket:
@@ -182,7 +182,7 @@ def _signal_on_hang_up(lifeline: socket.socket, signal_number: int) -> None:
 
 
 def _clear_stale(directory: Path) -> None:
-    """Those of gates that were killed. A live one has its directory locked."""
+    """Those of doormen that were killed. A live one has its directory locked."""
     for path in directory.glob(f"{PREFIX}*"):
         with contextlib.suppress(OSError):
             facts = path.lstat()
@@ -201,19 +201,19 @@ def main(routes: list[tuple[str, int, str]], credentials: list[str], etcd: list[
     # system that has no sockets, and people copy it.
     os.chdir(private := tempfile.mkdtemp(prefix=PREFIX))
     fcntl.flock(os.open(private, os.O_RDONLY), fcntl.LOCK_EX)
-    etcds, gates = socket.socketpair()
+    etcds, doormans = socket.socketpair()
     _signal_on_hang_up(etcds, signal.SIGKILL)
     if os.fork():
         etcds.set_inheritable(True)
-        gates.close()
+        doormans.close()
         os.execv(etcd[0], etcd)
     etcds.close()
-    _signal_on_hang_up(gates, signal.SIGCONT)  # or a stopped gate would keep the ports
+    _signal_on_hang_up(doormans, signal.SIGCONT)  # or a stopped doorman would keep the ports
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
     try:
         _clear_stale(Path(private).parent)
-        Gate(ports, context, gates.fileno()).run()
+        Doorman(ports, context, doormans.fileno()).run()
     finally:
         for port in ports:
             port.close()
