@@ -44,7 +44,7 @@ def train(options):
     def hold(batch):
         """On request, keeps some fresh samples from being used, and says so."""
         request = options.finish.with_name(f"hold-{name}")
-        if request.exists() and any(samples.fresh for samples in batch.kinds.values()):
+        if request.exists() and any(samples.fresh.any() for samples in batch.kinds.values()):
             request.with_suffix(".held").touch()
             while request.exists():
                 time.sleep(0.01)
