@@ -18,8 +18,10 @@ from headrace.core.records import (
     RankOpened,
     SignedOff,
     Stalled,
+    Started,
     Superseded,
 )
+from headrace.feeder.service import FeederService
 from headrace.ring.handover import create_ring_file, socket_address
 from headrace.ring.layout import Geometry
 from headrace.ring.writer import RingWriter
@@ -242,17 +244,45 @@ def test_a_ring_without_the_secret_is_refused(world):
     assert [row.rank for row in world.keeper.of(RankOpened)] == [2]
 
 
-def test_a_rank_with_another_seed_is_refused(world):
+@pytest.mark.parametrize(
+    ("began_with", "edit"),
+    [
+        ("", ("[run]", "[run]\nseed = 7")),
+        ("[simulation]\nranks_per_member = 4", ("= 4", "= 3")),
+        ("[simulation]\nranks_per_member = 0", ("= 0", "= 3")),
+    ],
+)
+def test_a_rank_with_other_settings_is_refused_told_so_and_given_a_range(make_world, began_with, edit):
+    world = make_world(began_with)
     world.feeder()
     settings = world.directory / "run.toml"
     unedited = settings.read_text()
-    settings.write_text(unedited.replace("[run]", "[run]\nseed = 7"))
-    stray = world.producer(rank=1).put(0, x=np.ones(8))
+    settings.write_text(unedited.replace(*edit))
+    stray = (refused := world.producer(rank=1)).put(0, x=np.ones(8))
     settings.write_text(unedited)
     receipt = world.producer(rank=2).put(0, x=np.ones(8))
     world.until(lambda: receipt.staged)
     assert not stray.staged
     assert [row.rank for row in world.keeper.of(RankOpened)] == [2]
+    assert world.keeper.of(Started) == [Started(None, 0)]
+    with pytest.raises(HeadraceError, match="another seed or ranks_per_member"):
+        refused.put(1, x=np.ones(8))
+
+
+def test_a_finished_ring_is_emptied_and_unmapped_in_a_few_turns_however_large_it_may_grow(
+    make_world, monkeypatch
+):
+    world, turns, empty = make_world("[simulation]\nring_mb = 100000"), [], FeederService._empty
+    monkeypatch.setattr(FeederService, "_empty", lambda *given: turns.append(1) or empty(*given))
+    world.feeder()
+    out, path = world.producer_and_ring()
+    with path.open("rb") as file:
+        out.reserve(40 << 20)
+        out.put(0, x=np.ones(8))
+        out.close()
+        world.until(lambda: os.fstat(file.fileno()).st_blocks * 512 < 4 << 20)
+        world.run_for(0.2)
+    assert 2 <= len(turns) <= 4
 
 
 def test_a_node_has_one_feeder(world):

@@ -93,6 +93,9 @@ static headrace_status check_open(const headrace *out) {
     if (out->refusal) return hr_fail(HEADRACE_NOT_OPEN, "%s", out->refusal);
     int64_t theirs = load(&out->rank.writer.ring->header.refused);
     if (!theirs) return HEADRACE_OK;
+    if (theirs == OTHER_SETTINGS)
+        return hr_fail(HEADRACE_BAD_RUN, "Give this rank the run.toml that the run began with: its feeder has "
+                                         "another seed or ranks_per_member, and takes nothing from it.");
     return hr_fail(
         HEADRACE_WRONG_VERSION,
         "Build against the same Headrace as the feeder runs: it reads rings of version %.8s, not %s.",

@@ -9,6 +9,7 @@
 #endif
 
 #define RING_MAGIC "HEADRNG5" /* a new one for every change of layout */
+#define OTHER_SETTINGS 1      /* in `refused`, where otherwise the feeder's magic would be */
 enum { SLOTS = 8192, NAMES_BYTES = 1084 << 10, NO_SLOT = -1, PAGE_BYTES = 4096, SHOWN_UNOPENED = 120 };
 typedef enum { OPEN_ENTRY = 1, PUT_ENTRY, CHUNK_ENTRY, TALLY_ENTRY } EntryType;
 typedef enum { CUT_DEADLINE, CUT_RING_FULL, CUT_RUN_ENDED } CutReason;

@@ -176,9 +176,10 @@ static headrace_status derive_keys(Settings *settings, const char *secret, const
     if (length < MIN_SECRET_BYTES)
         return hr_fail(HEADRACE_BAD_RUN, "The run's secret is too short: use at least %d random characters.",
                        MIN_SECRET_BYTES);
-    char run[32] = "", ring[64]; /* as Run.key in core/run.py */
+    char run[32] = "", ring[96]; /* as Run.key in core/run.py */
     if (settings->run_id) snprintf(run, sizeof run, "run/%lld/", (long long)settings->run_id);
-    snprintf(ring, sizeof ring, "%sring/%llu", run, (unsigned long long)settings->seed);
+    int end = snprintf(ring, sizeof ring, "%sring/%llu", run, (unsigned long long)settings->seed);
+    if (settings->ranks_per_member) sprintf(ring + end, "/%lld", (long long)settings->ranks_per_member);
     TRY(hr_sign(&settings->ring_key, secret, length, ring, strlen(ring)));
     char host[HOST_NAME_MAX + 1] = "", *purpose;
     gethostname(host, HOST_NAME_MAX);

@@ -21,7 +21,7 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.handover import find_rings, receive_ring, socket_address
+from headrace.ring.handover import OtherSettings, find_rings, receive_ring, socket_address
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport import local
@@ -194,7 +194,7 @@ class FeederService:
             return
         except (ValueError, OSError) as error:
             self._complain("a ring", str(error))
-            if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENOMEM):
+            if isinstance(error, OtherSettings) or getattr(error, "errno", 0) in (errno.EMFILE, errno.ENOMEM):
                 self._report_a_miss()
             self._hang_up(peer)
             return
@@ -213,15 +213,21 @@ class FeederService:
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then
             self.feeder.report_starts([Started(ring.rank, 0)])
             raise
-        return self.feeder.attach(reader, partial(self._empty, memory, reader.geometry.data_at))
+        return self.feeder.attach(reader, partial(self._empty, memory, reader))
 
-    def _empty(self, memory: mmap.mmap, start: int) -> None:
-        """Give a finished ring's memory back, a little at a time: the rank may keep its mapping for long."""
+    def _empty(self, memory: mmap.mmap, reader: RingReader, done: int = 0) -> None:
+        """Give a finished ring's memory back, since the rank may keep its mapping for long.
+
+        What was used goes a little at a time. The rest goes at once: it is a hole, of perhaps 100 GB.
+        """
+        is_last = done + EMPTIED_AT_ONCE_BYTES >= max(reader.touched_bytes, reader.reserved_bytes)
+        length = len(memory) if is_last else EMPTIED_AT_ONCE_BYTES
         try:
-            memory.madvise(mmap.MADV_REMOVE, start, EMPTIED_AT_ONCE_BYTES)
+            memory.madvise(mmap.MADV_REMOVE, reader.geometry.data_at + done, length)
         except (ValueError, OSError):
             return  # past the end
-        self._host.after(0, partial(self._empty, memory, start + EMPTIED_AT_ONCE_BYTES))
+        if not is_last:
+            self._host.after(0, partial(self._empty, memory, reader, done + length))
 
     def _hang_up(self, peer: Line) -> None:
         if _is_open(peer):

@@ -25,7 +25,15 @@ from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
 from headrace.ring.handover import Doorbell, create_ring_file
-from headrace.ring.layout import MAX_RELAYED, PAGE_BYTES, STREAM_ENDED, Ending, Geometry, RelayedEntry
+from headrace.ring.layout import (
+    MAX_RELAYED,
+    OTHER_SETTINGS,
+    PAGE_BYTES,
+    STREAM_ENDED,
+    Ending,
+    Geometry,
+    RelayedEntry,
+)
 from headrace.ring.notes import leave_note
 from headrace.ring.overruns import note_overrun
 from headrace.transport.machine import RAM_BYTES, local_ranks, node_bytes
@@ -302,6 +310,11 @@ class Producer:
             raise HeadraceError(self._refusal)
         if self._busy:
             raise HeadraceError("This call interrupts another: let a signal's handler only set a flag.")
+        if self._rank.writer.refused == OTHER_SETTINGS:
+            raise HeadraceError(
+                "Give this rank the run.toml that the run began with: its feeder has another seed or "
+                "ranks_per_member, and takes nothing from it."
+            )
         if self._rank.writer.refused:
             raise HeadraceError(
                 "Install the same Headrace as the feeder runs: it reads rings of another version."

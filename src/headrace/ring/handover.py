@@ -26,9 +26,15 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from headrace.core.run import Run
+from headrace.ring.layout import MAGIC, OTHER_SETTINGS, REFUSED
 from headrace.transport.local import same_user
 
 TOKEN_BYTES = 32
+UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
+
+
+class OtherSettings(ValueError):
+    """A rank that found this feeder, and so has the secret, would misname its samples or even itself."""
 
 
 def create_ring_file(least_bytes: int, most_bytes: int) -> tuple[int, mmap.mmap]:
@@ -127,7 +133,8 @@ def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
         if not fds and flags & socket.MSG_CTRUNC:
             raise OSError(errno.EMFILE, "no descriptor is free (see ulimit -n)")
         if len(fds) != 1 or not hmac.compare_digest(token, _token(run, fds[0])):
-            raise ValueError("it did not prove that it knows the secret and the seed")
+            is_a_ring = len(fds) == 1 and _turn_down(fds[0])
+            raise (OtherSettings if is_a_ring else ValueError)(UNPROVED)
         return _map(fds[0])
     finally:
         for fd in fds:
@@ -156,7 +163,7 @@ def _open_ring(run: Run, place: str, proof: str) -> tuple[io.FileIO, int, mmap.m
         raise ValueError("it is no rank of ours")
     with open(path, "r+b", buffering=0) as file, contextlib.ExitStack() as held:
         if not hmac.compare_digest(proof, _proof(_token(run, file.fileno()), place)):
-            raise ValueError("it did not prove that it knows the secret and the seed")
+            raise ValueError(UNPROVED)
         pipe = held.enter_context(io.FileIO(os.open(path.with_name(pipe_fd), os.O_RDONLY | os.O_NONBLOCK)))
         if not os.path.samestat(path.stat(), os.fstat(file.fileno())):
             raise ValueError("it has closed, and those numbers may name other files")
@@ -176,6 +183,18 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
     return os.fstat(ring_fd).st_ino, mmap.mmap(ring_fd, 0)
 
 
+def _turn_down(fd: int) -> bool:
+    """If that is a ring, make its rank's next call fail."""
+    with contextlib.suppress(OSError):
+        if (
+            os.readlink(f"/proc/self/fd/{fd}").startswith("/memfd:")
+            and os.pread(fd, 7, 0) == MAGIC.to_bytes(8, "little")[:7]
+        ):
+            os.pwrite(fd, OTHER_SETTINGS.to_bytes(8, "little"), 8 * REFUSED)
+            return True
+    return False
+
+
 def _proof(token: bytes, place: str) -> str:
     """For a sign. Anybody can read that, so it is of no use for an offer, or for other descriptors."""
     return hmac.digest(token, place.encode(), "sha256")[: TOKEN_BYTES // 2].hex()
@@ -184,7 +203,9 @@ def _proof(token: bytes, place: str) -> str:
 def _token(run: Run, ring_fd: int) -> bytes:
     """Authenticates one ring file.
 
-    It covers the seed, since with another the samples would get the wrong indices.
+    With another seed the samples would get the wrong indices, and with another ranks_per_member they would
+    pass for another member's.
     """
-    key = run.key(f"ring/{run.config.run.seed}")
+    size = run.config.simulation.ranks_per_member
+    key = run.key(f"ring/{run.config.run.seed}" + (f"/{size}" if size else ""))
     return hmac.digest(key, struct.pack("<Q", os.fstat(ring_fd).st_ino), "sha256")

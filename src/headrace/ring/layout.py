@@ -16,6 +16,7 @@ from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
 MAGIC = int.from_bytes(b"HEADRNG5", "little")  # a new one for every change of layout
+OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
 
 # The header's words, written by the rank,

@@ -66,9 +66,9 @@ class RingWriter:
         return bool(self._header[ring.STOPPED])
 
     @property
-    def refused(self) -> bool:
-        """Whether a feeder of another version has turned the ring down."""
-        return bool(self._header[ring.REFUSED])
+    def refused(self) -> int:
+        """0, unless a feeder has turned the ring down: then OTHER_SETTINGS, or its own version."""
+        return self._header[ring.REFUSED]
 
     @property
     def slots_for_puts(self) -> int:
