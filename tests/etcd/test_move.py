@@ -8,10 +8,13 @@ import pytest
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run, locked
+from headrace.keeper import service
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import render
 from headrace.storage.etcd.client import AdminClient
 from headrace.storage.etcd.move import check_not_moved
+from headrace.storage.identity import unused_mark
+from tests.etcd.conftest import make_run
 
 # Nothing answers to these names, so only the detour lets members that remember them meet.
 FAR_AWAY = ["a.invalid:7400", "b.invalid:7400", "c.invalid:7400"]
@@ -88,6 +91,18 @@ def test_a_lone_keeper_moves(new_cluster):
     after = restarted(stopped(alone), new_cluster)
     assert after.pointer() == b"mine"
     assert len(after.voters()) == 1
+
+
+def test_a_move_marks_the_directories_until_a_keeper_runs_in_them(new_cluster, monkeypatch):
+    (cluster := new_cluster(1)).start(0)
+    cluster.put(b"first")
+    run = stopped(cluster)
+    move_keepers(run, make_run(run.directory, 1).config.run.keepers)
+    assert unused_mark(run, 0).exists()
+    monkeypatch.setattr(service, "_serve", lambda *_: None)
+    monkeypatch.setattr(service, "start_logging", lambda *_: None)
+    service.run_keeper(Run.open(run.directory), 0, False)
+    assert not unused_mark(run, 0).exists()
 
 
 def test_a_move_that_is_refused_leaves_the_keepers_able_to_start(trio):

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 import weakref
+from contextlib import ExitStack
 
 import msgspec
 import pytest
@@ -30,10 +31,12 @@ from headrace.core.records import (
     pack_rows,
     unpack_rows,
 )
-from headrace.core.run import Run, create_secret
+from headrace.core.run import Run, create_secret, locked
 from headrace.launch.rundir import free_keepers
-from headrace.ledger import client
+from headrace.ledger import client, source
+from headrace.ledger.keepers import Replies
 from headrace.ledger.source import decode_segment
+from headrace.storage.identity import note_high_water, unused_mark
 from headrace.trainer.replica import TorchReplica
 from headrace.transport.host import RealHost
 from tests.ledger.book import FEEDER, SEED, Book, span
@@ -221,6 +224,50 @@ def test_the_copy_of_a_keeper_that_dropped_out_is_read_only_on_request(run):
     assert "Only 1 of the 3" in command("export", run.directory)
     book.store(run.keeper_directory(2))
     assert Ledger.open(run.directory).caveats == [] and not headrace.status(run.directory)["may_be_behind"]
+
+
+@pytest.mark.parametrize("closed", [False, True])
+def test_a_backup_is_read_only_on_request_beside_a_note_of_later_commits(run, closed):
+    book = Book().update(span(0, 6)).commit(weights=saved_weights(1))
+    for keeper in range(3):
+        (book.turn(Phase.CLOSED) if closed and not keeper else book).store(run.keeper_directory(keeper), 1.0)
+    for _ in range(0 if closed else 8):  # a crash may leave head.json some segments behind the note
+        book.update()
+    note_high_water(run, 0, book.pointer())
+    assert "further" not in command("export", run.directory)
+    note_high_water(run, 0, book.turn(Phase.RUNNING).update().commit().pointer())
+    with pytest.raises(HeadraceError, match=r"got further.*--at-hand"):
+        command("export", run.directory)
+    assert "later commits are missing" in command("export", run.directory, "--at-hand")
+    seen = headrace.overview(run.directory)
+    assert "got further" in seen["verdict"]["sentence"] and not seen["succeeded"]
+
+
+def test_copies_that_a_move_left_behind_do_not_vouch_for_a_keeper_that_dropped_out(run):
+    book = Book().update(span(0, 2)).commit(weights=saved_weights(1))
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+        unused_mark(run, keeper).touch()
+    assert "since `headrace move`" in command("export", run.directory)
+    unused_mark(run, 0).unlink()
+    with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*a move left behind"):
+        command("export", run.directory)
+
+
+@pytest.mark.parametrize("sign", ["holds its lock", "refuses the reader"])
+def test_a_keeper_that_shows_life_is_not_taken_for_a_crash(run, monkeypatch, sign):
+    book = Book().update(span(0, 2))
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+    with ExitStack() as alive:
+        if sign == "holds its lock":
+            alive.enter_context(locked(run.keeper_lock(1), ""))
+        else:
+            refusal = Replies(None, [], refusal="Refused it")
+            alive.enter_context(monkeypatch.context()).setattr(source, "ask", lambda *_: refusal)
+        ledger = Ledger.open(run.directory)
+    assert not ledger.crashed and ledger.totals()["dropped"] == {"keep_rate": 4}
+    assert Ledger.open(run.directory).totals()["dropped"]["rolled_back"] == 2
 
 
 def test_a_checkpoint_that_is_replaced_while_it_is_read_gets_the_newer_ones_number(run, keepers):

@@ -183,7 +183,7 @@ class Run:
         goal = self.version + versions
         self.until(f"version {goal} is decided", lambda: self.version >= goal, within_s)
 
-    def stop(self, drain: bool = True, patience_s: float = 30.0, **terms: Any) -> None:
+    def stop(self, drain: bool = True, patience_s: float | None = 30.0, **terms: Any) -> None:
         """As `headrace stop` asks the leader."""
         self.site.client._process.dial(f"{self.leader}:7400", Receiver()).send(
             Stop(patience_s, drain, **terms)

@@ -339,7 +339,7 @@ def export(
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
     commit, data = source.checkpoint(commit) if commit else (None, b"")
-    for caveat in source.caveats() if source.may_be_behind else ():
+    for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
     others: list[Part] = ["optimizer", "scheduler"] if optimizer else []

@@ -220,7 +220,7 @@ def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[None]:
         raise HeadraceError(
             f"Cannot write in {path.parent} ({error.strerror}): choose another path."
         ) from None
-    give_up_at = time.monotonic() + patience_s
+    give_up_at = time.monotonic() + max(patience_s, 2 * RETRY_S)  # `is_held` takes it for a moment
     with lock:
         while not _try(lock.fileno()):
             if time.monotonic() >= give_up_at:
@@ -229,9 +229,16 @@ def locked(path: Path, advice: str, patience_s: float = 0) -> Iterator[None]:
         yield
 
 
-def _try(descriptor: int) -> bool:
+def is_held(path: Path) -> bool:
+    """Whether some process, on any machine that shares the file system, is inside `locked` on that file."""
+    with contextlib.suppress(OSError), path.open("rb") as lock:
+        return not _try(lock.fileno(), fcntl.LOCK_SH)
+    return False
+
+
+def _try(descriptor: int, how: int = fcntl.LOCK_EX) -> bool:
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, how | fcntl.LOCK_NB)
     except BlockingIOError:
         return False
     except OSError:

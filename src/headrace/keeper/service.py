@@ -6,6 +6,7 @@ import gc
 import os
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -27,6 +28,7 @@ from headrace.storage.identity import (
     is_outdated,
     note_high_water,
     record_identity,
+    unused_mark,
 )
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
@@ -47,6 +49,8 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
         check_identity(run, index)
+        with suppress(OSError):
+            unused_mark(run, index).unlink()
         record_identity(run, index)  # a keeper whose disk is full must still start
         settle(run, index)
         _serve(run, index, resume, lambda: hold is not None and os.path.exists(hold))

@@ -24,7 +24,14 @@ from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.mistakes import shared_mistake
 from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end, unheard_ranks
 from headrace.launch.reaper import reap
-from headrace.launch.rundir import Settings, claim_directory, claim_secret, create_run, free_keepers
+from headrace.launch.rundir import (
+    Settings,
+    check_not_live,
+    claim_directory,
+    claim_secret,
+    create_run,
+    free_keepers,
+)
 from headrace.launch.supervisor import STRIKES, TICK_S, Child, FirstFailure, Supervisor
 from headrace.ledger import client
 from headrace.ledger.close_detector import last_close, phase_on_disk
@@ -129,6 +136,10 @@ class LocalRun:
         self._interrupted = self._unheard = ""
 
     def __enter__(self) -> Self:
+        if not self._only_closes and (self.directory / "run.toml").exists():
+            with contextlib.ExitStack() as claims:  # a launch that will be refused must change nothing
+                self._prepare(claims)
+                check_not_live(Run.open(self.directory))
         if not self._only_closes:
             forget_stop(self.directory)
         if self._ranks and (self.directory / "run.toml").exists():
@@ -151,6 +162,7 @@ class LocalRun:
             exits.callback(hold_stream, self.directory, False)
             self._supervisor = Supervisor(lambda: launch.phase)
             exits.callback(self._finish)
+            joining = exits.enter_context(contextlib.ExitStack())
             exits.callback(self._supervisor.close)
             exits.callback(self._leaving.set)
             self._supervisor.add(
@@ -165,9 +177,12 @@ class LocalRun:
                     self._tend_members(opened, self._queue)
                 else:
                     self._supervisor.add(*self._ranks_in(slot=0))
-            threading.Thread(
+            follower = threading.Thread(
                 target=self._follow, args=(opened,), name="headrace-follower", daemon=True
-            ).start()
+            )
+            follower.start()
+            # A thread that is still reading the ledger when Python exits can abort the process.
+            joining.callback(follower.join)
             self._exits = exits.pop_all()
         return self
 
@@ -231,7 +246,7 @@ class LocalRun:
             for program in trainers:
                 if program.starts > 1:  # it would only fail again
                     self._supervisor.end(program)
-        self._launch.commit_and_close(has_state)
+        self._launch.commit_and_close(has_state, self._leaving)
         return child.name, child.first_failure
 
     def hold(self, name: str) -> None:
@@ -449,7 +464,10 @@ class LocalRun:
         culprits = [child for child in self._supervisor.failing() if child.name.partition("-")[0] in why]
         self._gave_up = f"{why}: {culprits[0].complaint() if culprits else 'see the logs.'}"
         try:
-            self._launch.commit_and_close(has_state := self._launch.has_trained())
+            # With our keepers down, whoever answered at their addresses would be somebody else's.
+            has_state = self._launch.has_trained()
+            if not dead_end([child.name for child in self._supervisor.failing()], {"keeper": self._keepers}):
+                self._launch.commit_and_close(has_state, self._leaving)
             if has_state and self._launch.phase is Phase.CLOSED:
                 reap(self._supervisor, self.opened)
                 self._finish()
@@ -500,6 +518,6 @@ class LocalRun:
                 stuck_since = None
             elif time.monotonic() > (stuck_since := stuck_since or time.monotonic()) + HANDOVER_S:
                 with contextlib.suppress(HeadraceError, OSError):
-                    # With no deadline: trainers may take as long as they need over what is staged.
-                    ask(run, Stop(STOP_PATIENCE_S), client.REPLY_S)
+                    # Trainers may take as long as they need, to start and over what is staged.
+                    ask(run, Stop(STOP_PATIENCE_S if unattended else None), client.REPLY_S)
                 stuck_since = None

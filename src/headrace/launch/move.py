@@ -26,6 +26,7 @@ from headrace.storage.identity import (
     check_directories,
     check_keeper_count,
     record_identity,
+    unused_mark,
     was_founded,
 )
 
@@ -85,6 +86,8 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         for index, mark in enumerate(marks):
             if not record_identity(moved, index):
                 raise HeadraceError(f"Cannot write in {mark.parent}: check its file system, and try again.")
+            if begun:
+                _write(unused_mark(run, index), b"")
             mark.unlink()
 
 

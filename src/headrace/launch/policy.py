@@ -12,6 +12,7 @@ The launcher only reports what it saw. Whether that is a success is decided in w
 
 import contextlib
 import logging
+import threading
 import time
 from collections.abc import Collection, Mapping
 
@@ -111,7 +112,7 @@ class Launch:
         self._told_of = dead_end
         return bool(dead_end) and not goes_on
 
-    def commit_and_close(self, has_state: bool) -> None:
+    def commit_and_close(self, has_state: bool, leaving: threading.Event) -> None:
         """Without draining. If that cannot be done, the run is left as after a crash, and can be resumed.
 
         `has_state` says whether a trainer may hold training that is not committed, and so is waited for.
@@ -123,7 +124,8 @@ class Launch:
             answer = ask(self.run, stop, REPLY_S if has_state else ABANDON_S / 4).answer
             if has_state and answer and not answer.status.get("error"):
                 give_up_at = time.monotonic() + GIVE_UP_S
-            time.sleep(0.1)
+            if leaving.wait(0.1):
+                return
 
     def note(self, simulation: str | None, training: str, members: Collection[int]) -> None:
         """The failures so far, and the members that exited with 0.

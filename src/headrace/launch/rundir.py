@@ -5,6 +5,7 @@ import os
 import random
 import secrets
 import socket
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -15,7 +16,9 @@ import numpy as np
 
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, check_path, create_secret, locked
+from headrace.core.messages import Ask
+from headrace.core.run import Run, check_path, create_secret, is_held, locked
+from headrace.ledger.keepers import ask
 from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
@@ -63,6 +66,7 @@ NOTES = {
 }
 
 FIRST_PORT = 10_002
+ASK_S, DYING_S = 1.0, 5.0
 
 
 def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
@@ -83,6 +87,18 @@ def claim_secret(run: Run) -> AbstractContextManager[object]:
             "wait for it to end, or give this one a new secret and, by `headrace move`, other ports."
         )
     return claim
+
+
+def check_not_live(run: Run) -> None:
+    """For a launcher that would start all the keepers. Those of one that was just killed get time to go."""
+    keepers, give_up_at = range(len(run.config.run.keepers)), time.monotonic() + DYING_S
+    while any(is_held(run.keeper_lock(index)) for index in keepers) or ask(run, Ask(), ASK_S).alive:
+        if time.monotonic() > give_up_at:
+            raise HeadraceError(
+                f"{run.directory} is in use, by keepers that are running already: stop that run first. "
+                "To add a trainer to it, start `headrace stager` and then the training program."
+            )
+        time.sleep(0.2)
 
 
 def create_run(directory: Path, settings: Settings) -> None:

@@ -73,7 +73,8 @@ def complete_members(
     """Those that there is no reason to run again, judged by what each put after its segment.
 
     All their ranks that were heard of closed their Producers, no sample met with a mishap, and unless there
-    were none, some were trained on or held out.
+    were none, some were trained on or held out. A rank that was not heard of need not have had a Producer,
+    so it counts against its member only if a start of it was noted, or a feeder was lost.
     """
     member_of = config.simulation.member_of
 
@@ -82,6 +83,13 @@ def complete_members(
 
     lives = lives_since(summary, began_after)
     wanting = {member_of(rank) for rank, life in lives.items() if life.closed != "finished"}
+    size, heard_of = config.simulation.ranks_per_member, set(map(member_of, lives))
+    noted = {rank for rank, _ in summary.started}
+    may_be_any = None in noted or bool(summary.feeders.keys() - summary.signed_off)
+    for member in heard_of:
+        unheard = {rank for rank in range(member * size, (member + 1) * size) if rank not in lives}
+        if unheard and (may_be_any or unheard & noted):
+            wanting.add(member)
     offering = {member_of(rank) for rank, life in lives.items() if life.unrecorded}
     of_use = set[int]()
     for judged in batches:
@@ -93,7 +101,7 @@ def complete_members(
                 for members, samples in ((offering, put.count), (wanting, put_missed), (of_use, put_taken)):
                     if samples:
                         members.add(member_of(put.rank))
-    return set(map(member_of, lives)) - wanting - (offering - of_use)
+    return heard_of - wanting - (offering - of_use)
 
 
 def _was_missed(fate: Fate) -> bool:

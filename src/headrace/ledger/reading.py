@@ -36,7 +36,8 @@ class Reading(NamedTuple):
 def read_records(run: Run, source: Source, exact: bool) -> Reading:
     """Read a run's status from its records. With `exact`, a ledger of any size is read whole."""
     reading = _read(run, source, exact)
-    return reading._replace(status=reading.status | {"may_be_behind": source.may_be_behind})
+    doubts = {"may_be_behind": source.may_be_behind, "superseded": source.is_superseded}
+    return reading._replace(status=reading.status | doubts)
 
 
 def _read(run: Run, source: Source, exact: bool) -> Reading:

@@ -30,18 +30,20 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled
+from headrace.core.run import Run, check_settled, is_held
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
-from headrace.storage.identity import check_directories
+from headrace.storage.identity import check_directories, is_superseded, marks_in_sight, unused_mark
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
 ELECTION_S = 5.0
 FETCH_S = 10.0
 MOST_HELD_BYTES = 128 * MB  # of segments that were fetched to follow the chain; any more are fetched twice
+
+SUPERSEDED = "The run got further than the keepers' directories here, as reached-N.json shows"
 
 T = TypeVar("T")
 
@@ -84,16 +86,24 @@ class Source:
     def __init__(self, run: Run, replies: Replies, pointer: CommitPointer | None = None) -> None:
         self._run, self.config = run, run.config
         self.down, self.silent = not replies.alive, replies.silent
-        self.crashed = self.down and not self.silent  # a keeper that is frozen or out of reach may go on
+        everyone = range(len(run.config.run.keepers))
+        self.is_leaders = bool(pointer or replies.answer)
+        self._refusal = replies.refusal
+        # A keeper may go on if it is frozen, refuses this reader, or has an address that means nothing here.
+        self.silent |= self.down and any(is_held(run.keeper_lock(index)) for index in everyone)
+        self.crashed = self.down and not self.silent and not replies.refusal
+        marks = [] if self.is_leaders else marks_in_sight(run)  # first, in case the run is going on
         pointers = (
             [pointer] if pointer else [replies.answer.pointer] if replies.answer else pointers_on_disk(run)
         )
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
-        everyone = range(len(run.config.run.keepers))
-        self.is_leaders = bool(pointer or replies.answer)
-        self._directories = len(pointers)
+        self.is_superseded = any(self.pointer and is_superseded(self.pointer, mark) for mark in marks)
+        unused = 0 if self.is_leaders else sum(unused_mark(run, index).exists() for index in everyone)
+        self._is_unused = 0 < len(pointers) <= unused  # the run may not have been resumed at all
+        self._left_out = ", besides copies that a move left behind" if unused else ""
+        self._directories = len(pointers) - (0 if self._is_unused else unused)
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
-        self.may_be_behind = not self.is_leaders and 0 < len(pointers) < len(everyone) - 1
+        self.may_be_behind = not self.is_leaders and 0 < self._directories < len(everyone) - 1
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
@@ -109,6 +119,11 @@ class Source:
                 f"No keeper is in charge and {run.directory} holds no records: "
                 "start the run, or read it on a keeper's machine."
             )
+        if source.is_superseded and not at_hand:
+            raise HeadraceError(
+                f"{SUPERSEDED}: put the later directories back, "
+                "or take what is here with --at-hand (in Python, at_hand=True)."
+            )
         if source.may_be_behind and source.pointer.phase is not Phase.CLOSED and not at_hand:
             raise HeadraceError(
                 f"{source._in_sight()}, and the run is not closed there, so the others may have later "
@@ -117,14 +132,24 @@ class Source:
             )
         return source
 
+    def doubts(self) -> list[str]:
+        """Why there may be later records than these."""
+        if self.is_superseded:
+            return [f"{SUPERSEDED}, so later commits are missing."]
+        if self.may_be_behind and self.pointer and self.pointer.phase is Phase.CLOSED:
+            return [f"{self._in_sight()}. If the run was resumed without it, the others have more."]
+        if self.may_be_behind:
+            return [f"{self._in_sight()}, so this may be behind the others."]
+        if self._is_unused:
+            return [
+                "No keeper has run here since `headrace move`. If the run went on elsewhere, there is more."
+            ]
+        return []
+
     def caveats(self) -> list[str]:
         """What a reader of this source could not reach, and what it takes for granted."""
         is_closed = self.pointer is not None and self.pointer.phase is Phase.CLOSED
-        said = []
-        if self.may_be_behind and is_closed:
-            said.append(f"{self._in_sight()}. If the run was resumed without it, the others have more.")
-        elif self.may_be_behind:
-            said.append(f"{self._in_sight()}, so this may be behind the others.")
+        said = self.doubts()
         if self.crashed and not is_closed:
             said.append(
                 "No keeper is up and the run has not closed, so it is read as crashed: see docs/ledger.md."
@@ -132,13 +157,15 @@ class Source:
         elif not self.is_leaders and not is_closed:
             said.append(
                 "No keeper answers for the run, but one may be only frozen, out of reach or waiting for the "
-                "others. So it is read from the disk, as a run that goes on."
+                f"others. So it is read from the disk, as a run that goes on. {self._refusal}".rstrip()
             )
         return said
 
     def _in_sight(self) -> str:
         keepers = len(self.config.run.keepers)
-        return f"Only {self._directories} of the {keepers} keepers' directories can be read here"
+        return (
+            f"Only {self._directories} of the {keepers} keepers' directories can be read here{self._left_out}"
+        )
 
     @staticmethod
     def at(run: Run, pointer: CommitPointer, keeper: int) -> "Source":

@@ -164,7 +164,7 @@ class Shutdown:
             log_state.stop_undo_at,
         )
         before = replace(terms)
-        undo_in_s = request.deadline_s if request.patience_s else 0.0
+        undo_in_s = 0.0 if request.patience_s == 0 else request.deadline_s
         if request.train_on:
             terms.undo_at = None  # every deadline is now only for the drain
         elif undo_in_s is not None and not request.keeps_training:
@@ -173,10 +173,13 @@ class Shutdown:
             terms.deadline = min(now.wall + request.deadline_s, terms.deadline or math.inf)
         if request.train_on is not None or request.deadline_s is not None:
             terms.train_on = request.train_on  # so a later, plain stop keeps its own deadline
-        if terms.patience_s is None or request.patience_s < terms.patience_s:
+        if request.patience_s is not None and (
+            terms.patience_s is None or request.patience_s < terms.patience_s
+        ):
             terms.patience_s, self._asked_at = request.patience_s, now.awake
         self._drain &= request.drain
         if self.phase is ShutdownPhase.RUNNING:
+            self._asked_at = now.awake
             return [terms, *self._enter(Phase.DRAINING, now)]
         return [terms, FileSegment()] if terms != before and log_state.phase is Phase.DRAINING else []
 

@@ -15,7 +15,7 @@ import msgspec
 
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import HeadraceError
-from headrace.core.records import CommitPointer
+from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
@@ -37,6 +37,7 @@ class Identity(msgspec.Struct, frozen=True):
 class HighWaterMark(msgspec.Struct, frozen=True):
     serial: int  # of a commit pointer that has been in etcd
     segment: int = 0  # the number of the last that it named
+    committed: int = 0  # the version of its checkpoint
 
 
 def record_identity(run: Run, index: int) -> bool:
@@ -75,7 +76,9 @@ def check_keeper_count(run: Run) -> None:
 
 
 def note_high_water(run: Run, index: int, pointer: CommitPointer) -> bool:
-    return _write(_mark_path(run, index), HighWaterMark(pointer.serial, _last_segment(pointer)))
+    return _write(
+        _mark_path(run, index), HighWaterMark(pointer.serial, _last_segment(pointer), _committed(pointer))
+    )
 
 
 def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
@@ -84,16 +87,34 @@ def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
     return max((mark.serial for mark in marks if mark), default=0)
 
 
+def marks_in_sight(run: Run) -> list[HighWaterMark]:
+    return [mark for index in range(MOST_KEEPERS) if (mark := _read(_mark_path(run, index), HighWaterMark))]
+
+
 def is_outdated(run: Run, pointer: CommitPointer) -> bool:
     """Whether a keeper has noted here that the ledger goes further. Serials grow even after a close."""
-    marks = (_read(_mark_path(run, index), HighWaterMark) for index in range(MOST_KEEPERS))
-    return any(mark and mark.segment > _last_segment(pointer) for mark in marks)
+    return any(mark.segment > _last_segment(pointer) for mark in marks_in_sight(run))
+
+
+def is_superseded(pointer: CommitPointer, mark: HighWaterMark) -> bool:
+    """For a copy on disk, which a crash may leave a segment behind: a commit or a resume has followed it."""
+    was_resumed = pointer.phase is Phase.CLOSED and mark.segment > _last_segment(pointer)
+    return was_resumed or mark.committed > _committed(pointer)
+
+
+def unused_mark(run: Run, index: int) -> Path:
+    """`headrace move` leaves it, and a keeper removes it. So it stays in the copy that was only gathered."""
+    return run.keeper_directory(index) / "unused"
 
 
 def was_founded(run: Run) -> bool:
     """Even a damaged mark shows that."""
     marks = [_mark_path(run, index) for index in range(MOST_KEEPERS)]
     return any(path.exists() for path in (*marks, run.directory / BEGUN_FILE))
+
+
+def _committed(pointer: CommitPointer) -> int:
+    return pointer.commit.file.number if pointer.commit else 0
 
 
 def _last_segment(pointer: CommitPointer) -> int:

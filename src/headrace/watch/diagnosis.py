@@ -61,7 +61,9 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """The verdict on a run that has not closed, and has no leader."""
     keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
     old = f"these figures are {duration(seen['age_s'])} old"
-    if seen.get("may_be_behind"):
+    if seen.get("superseded"):
+        old += " and are behind, as reached-N.json shows that the run got further"
+    elif seen.get("may_be_behind"):
         old += " and may be behind, as too few of the keepers' directories are here to tell"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
@@ -145,6 +147,9 @@ def _failures(run: Situation) -> Iterator[Finding]:
 
 
 def _bad_endings(run: Situation) -> Iterator[Finding]:
+    if run.status.get("superseded"):
+        evidence = "the run got further than the keepers' directories here, as reached-N.json shows"
+        yield Finding("unreadable", "Later records are missing", evidence, "put the later directories back")
     # Where a launcher saw the simulation exit, that decides: a rank may end well with its Producer open.
     exits = run.exits or Exits()
     if simulation := _unclosed_ranks(run) if exits.simulation is None else exits.simulation:

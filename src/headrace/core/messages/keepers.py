@@ -59,7 +59,7 @@ class Stop(Message):
     Only a deadline, or a patience of 0, gives up on what a busy trainer holds, so these must be the user's.
     """
 
-    patience_s: Annotated[float, Meta(ge=0)]
+    patience_s: Annotated[float, Meta(ge=0)] | None  # None only ends the stream, as its last rank would
     drain: bool = True  # if not, training ends now
     deadline_s: Annotated[float, Meta(ge=0)] | None = None  # give up this long from now, still or not
     train_on: TrainOn | None = None  # in place of the settings. The deadline is then only for the drain.
