@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.records import EventBatch, Phase, RankClosed, RankOpened, Started, pack_rows
+from headrace.core.records import Phase, RankClosed, RankOpened, SignedOff, Started
 from headrace.core.run import Run
 from headrace.launch.members import FINISHED_FILE, MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
@@ -21,7 +21,7 @@ def test_a_member_is_run_again_if_one_of_its_ranks_may_have_put_unheard(
         create_run(tmp_path, {"run": settings, "simulation": {"ranks": 2, "ranks_per_member": 2}})
         run, book = Run.open(tmp_path), Book()
         book.write(FEEDER, RankOpened(0, 7), RankClosed(0, 7, "finished"), *unheard)
-        book.add(EventBatch(FEEDER, book.event_batches[FEEDER] + 1, pack_rows([]), {}, [], [], signs_off))
+        book.write(FEEDER, *[SignedOff()] * signs_off)
         book.update(span(0, 6)).commit().turn(Phase.CLOSED).store(run.keeper_directory(0))
         (tmp_path / FINISHED_FILE).write_text("0 0\n")
         assert bool(MemberQueue(run, 1)) == runs_again
