@@ -2,8 +2,9 @@
 
 import pytest
 
+from headrace.core.messages import Load
 from headrace.core.records import Phase
-from tests.protocol.script import story
+from tests.protocol.script import KEEPERS, story
 
 
 @pytest.mark.parametrize("noticed", [True, False])
@@ -43,3 +44,31 @@ def test_after_a_restore_it_is_saved_again_as_the_version_that_restored_it():
 
         run.until("it is saved again", lambda: run.committed == run.version, 8.0)
         assert run.pointer.commit.state == lost.state
+
+
+@pytest.mark.parametrize("restored", [False, True])
+@pytest.mark.parametrize("keeper_is_down", [False, True])
+def test_it_is_saved_again_before_the_last_trainer_leaves(restored, keeper_is_down):
+    """It leaves just after the leader's last look at the file, and long before the next."""
+    with story(homes=(0,), checkpoint_every_s=600.0 if restored else 0.5) as run:
+        if restored:
+            run.lose_every_replica()
+            run.next(Load)
+        loop = run.loop("trainer-0")
+        for _ in range(200):
+            loop.skipping = True
+            run.wait(0.01)
+        lost, disks = run.pointer.commit, run.site.platters
+        assert lost.file.number == (run.pointer.decision.restores if restored else run.version)
+        if keeper_is_down:
+            run.kill(next(keeper for keeper in KEEPERS if keeper != run.leader))
+        run.site.truth.damaged = list(disks)
+        for disk in disks:
+            disk.files[lost.file] = b"rot"
+
+        run.leave("trainer-0")
+        loop.skipping = True
+        process = run.site.posts["trainer-0"].process
+        run.until("it has left", lambda: not process.alive, 2.0)
+        assert run.pointer.commit.state == lost.state
+        assert sum(disk.holds(run.pointer.commit.file) for disk in disks) >= 2

@@ -92,7 +92,13 @@ class Broadcaster(Receiver):
             link.close()
 
     def broadcast(
-        self, last_samples: bool, trains_on: bool, error: str, model_may_change: bool, admission: Admission
+        self,
+        last_samples: bool,
+        trains_on: bool,
+        error: str,
+        model_may_change: bool,
+        admission: Admission,
+        checked: dict[int, bool],
     ) -> None:
         commit_log, membership, rounds = self._commit_log, self._membership, self._rounds
         published = commit_log.published
@@ -145,6 +151,7 @@ class Broadcaster(Receiver):
                     partial for member in members for partial in commit_log.log_state.accounts[member].used
                 ],
                 verdicts=self._verdicts(own),
+                checked={t: checked[t] for status in heard for t in status.leavers if t in checked},
                 durable={member: published.event_batches.get(member, 0) for member in members},
                 demand_weights={member: wanted[member] for member in members if member in wanted},
                 update_donors={

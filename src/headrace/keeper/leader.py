@@ -184,6 +184,8 @@ class Leader:
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = 0.0
         self._checking_since = float("inf")  # see _has_checked_last_commit
+        self._leaving_since: dict[int, float] = {}  # by trainer
+        self._checked: dict[int, bool] = {}  # see Assignment
 
     @property
     def ended(self) -> bool:
@@ -287,6 +289,7 @@ class Leader:
             )
             self._step_checkpoints(ConsiderCommit(outlook))
             self._step_checkpoints(ConsiderRestore(outlook))
+            self._check_for_leavers(outlook.statuses)
         saved = self._checkpoints.saved and self._has_checked_last_commit()
         self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved))
 
@@ -295,10 +298,24 @@ class Leader:
         commit, now = self.commit_log.pointer.commit, self._host.now()
         if commit is None or not self._shutdown.needs_final_commit:
             return commit is None
-        self._checking_since = since = min(self._checking_since, now)
-        return self._repair.has_looked(since) or now > since + transfer_time_s(
-            commit.file.nbytes
-        )  # a hung disk
+        self._checking_since = min(self._checking_since, now)
+        return self._has_looked(self._checking_since)
+
+    def _check_for_leavers(self, statuses: list[Status]) -> None:
+        """Any trainer that leaves may be the last that could save a lost checkpoint again."""
+        before, now = self._leaving_since, self._host.now()
+        self._leaving_since = {each: before.get(each, now) for status in statuses for each in status.leavers}
+        self._checked = {
+            trainer: not self._checkpoints.is_missing
+            for trainer, since in self._leaving_since.items()
+            if self._has_looked(since)  # I16: a trainer is let go only after a look at the checkpoint
+        }
+
+    def _has_looked(self, since: float) -> bool:
+        """Whether the latest checkpoint has been read since then. A disk that hangs is not waited for."""
+        commit = self.commit_log.pointer.commit
+        patience_s = transfer_time_s(commit.file.nbytes if commit else 0)
+        return self._repair.has_looked(since) or self._host.now() > since + patience_s
 
     # Stepping the machines. Where a step returns True, assignments are due, and the caller sends them once.
 
@@ -417,6 +434,7 @@ class Leader:
                 checkpoints.error,
                 checkpoints.model_may_change,
                 self._admission,
+                self._checked,
             )
 
     def _answer(self, link: Link, with_history: bool) -> None:

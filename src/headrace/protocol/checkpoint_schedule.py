@@ -206,6 +206,12 @@ class CheckpointSchedule:
         return pointer.commit.file.number in (pointer.decision.version, pointer.decision.restores)
 
     @property
+    def is_missing(self) -> bool:
+        """No keeper in reach has a good copy of the latest checkpoint, and it has not been saved again."""
+        commit = self._commit_log.pointer.commit
+        return commit is not None and commit.file == self._missing
+
+    @property
     def model_may_change(self) -> bool:
         """No trainer with the run's hyperparameters has come since the stagers started, as after a resume."""
         model = self._rounds.layout.model
@@ -270,6 +276,7 @@ class CheckpointSchedule:
         committed = pointer.commit.file.number if pointer.commit else -1
         due = final or self._is_ruined(outlook) or now.monotonic >= self._due_at
         due = due or any(status.leaving > committed for status in statuses)
+        due = due or (self.is_missing and any(status.leavers for status in statuses))
         wanted = (due and not self.saved) or (pointer.decision is None and not outlook.frozen)
         if donors and wanted and self._can_ask(self._commit_log.version, now):
             effects += self._ask(donors, self._commit_log.version, outlook, now)

@@ -25,6 +25,7 @@ from headrace.core.messages import (
     Attach,
     BatchRef,
     Begin,
+    Checked,
     Committed,
     Dismiss,
     EvalBatch,
@@ -170,6 +171,7 @@ class ReplicaMachine:
         self.dismissed = False
         self.final: tuple[int, int] | None = None  # see Dismiss
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
+        self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
         # The replica.
         self.version = self.committed = -1
@@ -225,7 +227,17 @@ class ReplicaMachine:
     def may_leave(self) -> bool:
         """It has nothing more to wait for. A gradient that is under way may yet make one more version."""
         is_settled = not self._gradients or self.outcome is not None
-        return self.dismissed or (is_settled and self.committed >= self.leaves_at)
+        return self.dismissed or (is_settled and self.committed >= self.leaves_at and not self._awaits_check)
+
+    @property
+    def _awaits_check(self) -> bool:
+        return self.leaves_at >= 0 and not self.is_checkpoint_intact
+
+    @property
+    def lacks_only_the_check(self) -> bool:
+        """Its version is committed, and nobody has said that the checkpoint is damaged."""
+        is_settled = not self._gradients or self.outcome is not None
+        return is_settled and self.committed >= self.leaves_at and self.is_checkpoint_intact is None
 
     @property
     def has_left_nothing_unsaved(self) -> bool:
@@ -328,10 +340,14 @@ class ReplicaMachine:
                 return self._check_before(message)
             case Committed(version) if version > self.committed:
                 self.committed, self._changes.set_back = version, False
+            case Checked(intact):
+                self.is_checkpoint_intact = intact
             case Dismiss(error, final):
                 self.dismissed, self.final = True, final
                 if error:
                     return [ev.RaiseError(error)]
+                if final:  # the close has had a check of its own (I16)
+                    self.is_checkpoint_intact = True
                 if isinstance(self.phase, AwaitingVerdict):  # its stager may be gone before it can say so
                     self._settle("missed")
         return []

@@ -22,6 +22,7 @@ from headrace.core.messages import (
     Attach,
     BatchRef,
     Begin,
+    Checked,
     Committed,
     Dismiss,
     EvalLoss,
@@ -90,6 +91,7 @@ class TrainerSession:
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
+        self._is_intact: bool | None = None  # the checkpoint, as it was last told since then
         self.dismissed = False
         self._told_committed = -1
         # Its replica.
@@ -123,6 +125,11 @@ class TrainerSession:
     def obliged(self) -> bool:
         """Whether it owes the stager a message, so that its silence means something."""
         return bool(self.owed) or self.saving is not None or self.is_computing or self._is_probed
+
+    @property
+    def awaits_check(self) -> bool:
+        """It is leaving, and may hold the only good copy of the checkpoint's state."""
+        return self.leaving >= 0 and not self._is_intact and not self.dismissed
 
     @property
     def supplied(self) -> bool:
@@ -177,7 +184,7 @@ class TrainerSession:
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
                 effects = self._tell_committed(run) if run.committed > self._told_committed else []
-                effects += self._answer_orphan(run)
+                effects += self._answer_orphan(run) + self._answer_leave(run)
                 return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
             case ev.MeanGrew():
                 return self._tell_of_mean(event)
@@ -245,6 +252,7 @@ class TrainerSession:
                     effects = self._dismiss()
                 else:
                     self.leaving, self.wants = self.version, False
+                    effects = self._answer_leave(run)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -428,6 +436,17 @@ class TrainerSession:
         self._told_committed = run.committed
         return [Committed(run.committed)]
 
+    def _answer_leave(self, run: RunFacts) -> Effects:
+        if not (self.awaits_check and run.assignment):
+            return []
+        # A checkpoint that is still to come is checked as it is written.
+        is_to_come = self.leaving > max(run.committed, run.assignment.restore[0])
+        is_intact = is_to_come or run.assignment.checked.get(self.trainer)
+        if is_intact is None or is_intact == self._is_intact:
+            return []
+        self._is_intact = is_intact
+        return [Checked(is_intact)]
+
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         if reached.answers and self.owed:
@@ -451,7 +470,9 @@ class TrainerSession:
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
         restored_at, _ = assignment.restore
-        if 0 < self.leaving <= restored_at:  # I18: no commit will name a restored or an undone version
+        is_needed = self.leaving == restored_at and self.awaits_check
+        # I18: no commit will name a restored or an undone version.
+        if 0 < self.leaving <= restored_at and not is_needed:
             return self._dismiss()
         if self.owed or not assignment.state:
             return []

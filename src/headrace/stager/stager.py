@@ -234,6 +234,7 @@ class Stager(Receiver):
             blank=len(wanting_snapshot(active, view.facts)),
             replicas=sum(session.sent >= max(version, 0) for session in active),
             leaving=max((s.leaving for s in trainers.sessions.values() if not s.dismissed), default=-1),
+            leavers=tuple(s.trainer for s in trainers.sessions.values() if s.awaits_check),
             votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),

@@ -1,8 +1,9 @@
 """The two ways in which a trainer's part ends: it leaves the run, or the run closes.
 
 A trainer that leaves may be the last replica, so it waits for its version to be committed, and fails if that
-does not happen. A trainer that is behind when the run closes can no longer be sent updates, so it takes the
-final version from the checkpoint, and fails if it cannot.
+does not happen. If it was committed already, the keepers first read that checkpoint once more, and have it
+saved again if it is damaged. A trainer that is behind when the run closes can no longer be sent updates, so
+it takes the final version from the checkpoint, and fails if it cannot.
 """
 
 import ctypes
@@ -13,6 +14,7 @@ import os
 import time
 
 from headrace.core.errors import HeadraceError
+from headrace.core.files import transfer_time_s
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.ledger.source import Source
@@ -21,6 +23,7 @@ log = logging.getLogger(__name__)
 
 NO_STAGER_S = 60.0  # a launcher restarts one within seconds
 SLOWEST_SAVE_BYTES_S = 2e6
+NO_LEADER_S = 5.0  # outlasts an election
 LONGEST_LOOK_S = 1.0  # beyond this the trainer was saving, or paused, and not waiting
 FIRST_COMPLAINT_S, COMPLAIN_EVERY_S = 10.0, 60.0
 MISSED_THE_END = (
@@ -36,6 +39,13 @@ def uncommitted(version: int, committed: int, why: str) -> HeadraceError:
     )
 
 
+def not_saved_again(committed: int, why: str) -> HeadraceError:
+    return HeadraceError(
+        f"No keeper in reach has a good copy of checkpoint {committed}, and this trainer left before it was "
+        f"saved again, so save its model yourself: {why or 'see `headrace status`.'}"
+    )
+
+
 class LeavingWait:
     """How long a trainer has waited for its commit, and whether that is too long."""
 
@@ -43,10 +53,18 @@ class LeavingWait:
         self._timeout_s, self._node = timeout_s + state_bytes / SLOWEST_SAVE_BYTES_S, node
         self._looked_at, self._waited_s, self._alone_s = time.monotonic(), 0.0, 0.0
         self._complain_at_s = FIRST_COMPLAINT_S
+        self._check_s = NO_LEADER_S + transfer_time_s(state_bytes)
 
     @property
     def is_half_over(self) -> bool:
         return self._waited_s > self._timeout_s / 2
+
+    def gives_up_check(self, has_stager: bool) -> bool:
+        """Its version is committed, so keepers that are down do not hold it for long."""
+        if has_stager and self._waited_s <= self._check_s:
+            return False
+        log.warning("Leaving without word from the keepers that their checkpoint can still be read.")
+        return True
 
     def why_give_up(self, version: int, has_stager: bool) -> str:
         """Empty while there is reason to wait."""

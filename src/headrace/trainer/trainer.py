@@ -28,6 +28,7 @@ from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
     BatchRef,
     Begin,
+    Checked,
     Committed,
     Dismiss,
     Gradient,
@@ -382,9 +383,13 @@ class Trainer:
                     driver.on_message(Committed(committed_on_disk(self._run)), NOTHING)
                     with self._giving_way():
                         time.sleep(RECONNECT_S)
+                if machine.lacks_only_the_check and wait.gives_up_check(self._connection is not None):
+                    break
                 why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
         except HeadraceError as error:
             why = str(error)
+        if machine.is_checkpoint_intact is False:
+            raise ending.not_saved_again(self.committed, why)
         if not machine.has_left_nothing_unsaved:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             undone = "the run was restored without it, and its log says why."
@@ -411,7 +416,7 @@ class Trainer:
             if self._connection and (received := self._read(LOOK_UP_S)):
                 self._deferred.append(received)
             for message, payload in self._deferred:
-                if isinstance(message, Committed):
+                if isinstance(message, Committed | Checked):
                     self._driver.on_message(message, payload)
 
     def _check_process(self) -> None:

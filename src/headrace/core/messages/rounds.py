@@ -91,6 +91,8 @@ class Assignment(Message):
     model_may_change: bool = False  # a trainer with other hyperparameters should wait, and not be refused
     trace: int = 0  # while it is not 0, record a timeline under this name
     returning: tuple[int, ...] = ()  # suspected members that answer again, and wait for the routes to change
+    # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
+    checked: dict[int, bool] = {}
 
 
 class Absent(Struct, array_like=True):
@@ -155,6 +157,7 @@ class Status(Message):
     passes_on: bool = False  # other joiners can have its chunks as they arrive
     main: int = 0  # the latest version's main trainer, if it is here and means to stay
     has_served_model: bool = False  # a trainer with the run's model has attached, since this process began
+    leavers: tuple[int, ...] = ()  # departing trainers that wait to hear that the checkpoint is intact
     absent: tuple[Absent, ...] = ()
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.
     behind: tuple[tuple[int, int], ...] = ()

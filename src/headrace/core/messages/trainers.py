@@ -202,11 +202,17 @@ class Present(Message):
 
 
 class Leave(Message):
-    """The trainer will go once the version that it holds is committed."""
+    """The trainer will go once the version that it holds is committed, and it has been `Checked`."""
 
 
 class Committed(Message):
     version: int
+
+
+class Checked(Message):
+    """Answers `Leave`: whether the keepers can do without this trainer, once its version is committed."""
+
+    intact: bool  # if not, they have no good copy of the latest checkpoint, and will have it saved again
 
 
 class Dismiss(Message):
