@@ -219,6 +219,7 @@ class CommitLog:
             case CompleteChange() if self.phase is SwapPhase.COMPLETING:
                 return self._complete_change(now, wall)
             case TermBegan():
+                log_state.begin_term(self.pointer.term, self.version)
                 return [AwaitCopies(self.pointer)]
             case PointerCopied() if not self.stopped:
                 return self._publish()
@@ -267,7 +268,8 @@ class CommitLog:
         file = FileRef("segment", log_state.segments, checksum(data), len(data))
         # Version 0 is made by its commit, and never has a key.
         archived = [_version_key(e) for e in entries if isinstance(e, Version) and e.decision.version]
-        attendance = log_state.attendance.at_close(log_state.applied_at) if log_state.closed else b""
+        in_vain = log_state.is_resumed_in_vain(self.pointer.commit.file.number if self.pointer.commit else -1)
+        attendance = log_state.attendance.at_close(log_state.applied_at, in_vain) if log_state.closed else b""
         before, self._packed_log_state = self._packed_log_state, log_state.pack()
         changed = {key: value for key, value in self._packed_log_state.items() if value != before.get(key)}
         self._filing = _Filing(file, entries, attendance, changed, archived)

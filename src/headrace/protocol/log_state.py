@@ -72,11 +72,12 @@ class Attendance(Struct, array_like=True):
         for trainer in [trainer for trainer in self.names if trainer not in keep][:excess]:
             del self.names[trainer]
 
-    def at_close(self, applied_at: dict[int, float]) -> bytes:
+    def at_close(self, applied_at: dict[int, float], resumed_in_vain: bool = False) -> bytes:
         """`applied_at` is the time of the last version that each trainer contributed to."""
         by_time = sorted((at, self.names[id]) for id, at in applied_at.items() if id in self.names)
         trained_at = {name: at for at, name in by_time}
-        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, bool(self.ranks.failed))
+        any_failed = bool(self.ranks.failed)
+        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, any_failed, resumed_in_vain)
         return zlib.compress(msgpack.encode(final), 1)
 
 
@@ -85,6 +86,7 @@ class FinalAttendance(Struct, array_like=True):
     ended_ranks: bytes
     trained_at: dict[str, float]  # by a trainer's name: the time of the last version with its gradient
     any_failed: bool = False  # some rank's latest incarnation aborted or died
+    resumed_in_vain: bool = False  # see LogState.is_resumed_in_vain
 
     @staticmethod
     def unpack(packed: bytes) -> "FinalAttendance":
@@ -102,6 +104,7 @@ LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 ATTENDANCE_KEY = "books/attendance"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
+MAX_OUTAGES = 16
 
 
 class Account(Struct, array_like=True, gc=False):
@@ -119,10 +122,19 @@ class Account(Struct, array_like=True, gc=False):
     ahead: dict[int, int] = field(default_factory=dict)
     has_heir: bool = False  # which counts such puts in its place
     strays: int = 0  # those that `_count_strays` has booked
+    term: int = 0  # in which it was first heard of
 
     @property
     def live(self) -> bool:
         return not self.lost and not self.signed_off
+
+
+class Outage(Struct, array_like=True):
+    """A change of leader that no feeder or stager is known to have outlived: a crash of everything."""
+
+    term: int  # that followed it
+    version: int  # the latest before it
+    offered: bool = False  # whether samples have been, since
 
 
 class RankCounts(NamedTuple):
@@ -158,6 +170,8 @@ class LogState(Struct):
     # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
     lost_nodes: dict[str, int] = field(default_factory=dict)
     resumes: int = 0  # how often the run has closed and been opened again
+    term: int = 0
+    outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
 
     @property
     def closed(self) -> bool:
@@ -203,6 +217,16 @@ class LogState(Struct):
             return FORGOTTEN
         return 0
 
+    def begin_term(self, term: int, version: int) -> None:
+        """A crash leaves no mark. So each term counts as following one, until a process from before writes."""
+        self.term = term
+        if self.phase is Phase.RUNNING and self.accounts:
+            self.outages = [*self.outages, Outage(term, version)][-MAX_OUTAGES:]
+
+    def is_resumed_in_vain(self, committed: int) -> bool:
+        """Whether samples came after the last crash, and no gradient. Sure only once all have signed off."""
+        return any(outage.offered and committed <= outage.version for outage in self.outages[-1:])
+
     def count_ranks(self) -> RankCounts:
         opened, finished = BitMap.deserialize(self.opened_ranks), BitMap.deserialize(self.finished_ranks)
         return RankCounts(len(opened), len(finished))
@@ -244,7 +268,8 @@ class LogState(Struct):
             case EventBatch():
                 self._enter_batch(entry)
             case Joined(process, role, _):
-                self.accounts.setdefault(process, Account(role == "stager")).is_stager = role == "stager"
+                account = self.accounts.setdefault(process, Account(role == "stager", term=self.term))
+                account.is_stager = role == "stager"
                 self._set_lost(process, False)
             case Lost(process):
                 self.accounts[process].ended_at = self.segments
@@ -261,6 +286,7 @@ class LogState(Struct):
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
+                    self.outages = []
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -282,6 +308,9 @@ class LogState(Struct):
         account.last_batch = batch.number
         if batch.last:
             account.signed_off, account.ended_at = True, self.segments
+        self.outages = [outage for outage in self.outages if outage.term <= account.term]
+        for outage in self.outages:
+            outage.offered |= batch.counts.get("offered", 0) > 0
         self._book(account, batch.counts)
         for handoff in batch.handoffs:
             self._enter_handoff(handoff)
@@ -309,7 +338,8 @@ class LogState(Struct):
 
     def _account(self, process: int) -> Account:
         """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
-        return self.accounts.setdefault(process, Account(False, lost=True, ended_at=self.segments))
+        unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
+        return self.accounts.setdefault(process, unheard)
 
     def _book(self, account: Account, counts: dict[str, int]) -> None:
         account.holding += (more := counts.get("holding", 0))

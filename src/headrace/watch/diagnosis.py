@@ -160,6 +160,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if exits.resumed_at:  # a closed run's last surviving update is its checkpoint
         version, offered = exits.resumed_at
         in_vain |= run.status["samples"]["offered"] > offered and run.status["committed"] <= version
+    elif not run.exits and run.attendance:  # a launcher that restarts everything has not resumed the run
+        in_vain |= run.attendance.resumed_in_vain
     if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")

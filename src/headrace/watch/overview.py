@@ -22,6 +22,7 @@ from headrace.ledger.exits import Exits, recorded_exits
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.reading import Reading, read_records
 from headrace.ledger.source import ASK_S, ELECTION_S, MissingFile, Source, pointers_on_disk
+from headrace.protocol.log_state import FinalAttendance
 from headrace.watch import panels
 from headrace.watch.diagnosis import judge, out_of_touch, succeeded, unreadable
 from headrace.watch.situation import Situation
@@ -62,7 +63,8 @@ class Watcher:
         exits = (exits or recorded_exits(self.run)) if closed else None
         if self._has_news(source.pointer) or (closed and exits != self._exits):
             try:
-                self._last = _compose_reading(self.run, read_records(self.run, source, self._exact), exits)
+                reading = read_records(self.run, source, self._exact)
+                self._last = _compose_reading(self.run, reading, exits, source.pointer)
                 self._read_to, self._exits = source.pointer.segment if source.pointer else None, exits
             except MissingFile:
                 # With no disk in sight, files come from the keepers, which may exit before all are sent.
@@ -96,7 +98,7 @@ class Watcher:
         metrics_history = MetricsHistory.unpack(replies.answer.metrics_history)
         status["samples"]["unaccounted"] = metrics_history.current.unaccounted
         exits = recorded_exits(self.run) if status["phase"] == "closed" else None
-        self._last = compose(self.run, status, metrics_history, time.time(), exits)
+        self._last = compose(self.run, status, metrics_history, time.time(), exits, replies.answer.pointer)
         return self._last
 
     def _ask(self) -> Replies:
@@ -138,7 +140,9 @@ class Watcher:
         return seen if closed else seen | {"verdict": out_of_touch(seen, replies, self.run)}
 
 
-def _compose_reading(run: Run, reading: Reading, exits: Exits | None) -> Overview:
+def _compose_reading(
+    run: Run, reading: Reading, exits: Exits | None, pointer: CommitPointer | None
+) -> Overview:
     """The verdict is on the whole run, by the final totals. A folded ledger also knows what was used."""
     status, metrics_history, as_of, ledger = reading
     current, samples = metrics_history.current, dict(status["samples"])
@@ -149,7 +153,7 @@ def _compose_reading(run: Run, reading: Reading, exits: Exits | None) -> Overvie
         metrics_history.coverage = Coverage()
         for put, used in ledger.each_puts_use():
             metrics_history.coverage.add(put.step, put.rank, put.count, used)
-    return compose(run, status, metrics_history, as_of, exits)
+    return compose(run, status, metrics_history, as_of, exits, pointer)
 
 
 def compose(
@@ -158,10 +162,12 @@ def compose(
     metrics_history: MetricsHistory,
     as_of: float,
     exits: Exits | None = None,
+    pointer: CommitPointer | None = None,
 ) -> Overview:
     current, live, closed = metrics_history.current, status["live"], status["phase"] == "closed"
     grid = panels.grid(current, finished=closed)
-    situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits)
+    attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
+    situation = Situation(status, current, grid, run.config, metrics_history.since_opened, exits, attendance)
     rates = panels.rates(current.lately)
     if closed or not live:
         rates |= panels.average_rates(metrics_history.pace, status["samples"]["used"])

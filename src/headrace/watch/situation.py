@@ -8,6 +8,7 @@ from headrace.core.config import Config
 from headrace.core.metrics import ACTIVITIES, CurrentState, SinceOpened
 from headrace.core.records import Reason
 from headrace.ledger.exits import Exits
+from headrace.protocol.log_state import FinalAttendance
 from headrace.watch.panels import Cell
 
 
@@ -28,6 +29,7 @@ class Situation:
     config: Config
     since_opened: SinceOpened
     exits: Exits | None  # if the run has closed under a launcher
+    attendance: FinalAttendance | None = None  # if it has closed
 
     @property
     def finished(self) -> bool:
