@@ -87,3 +87,24 @@ def test_averages_leave_out_what_was_undone_and_the_time_for_which_the_run_was_c
         partials = [PartialSum(1, 1, 0, [], 10, 1000, b"")]
         metrics_history.enter(Version(Decision(1), partials, at) if at else PhaseChange(Phase.CLOSED, 15.0))
     assert panels.average_rates(metrics_history.pace, used=40) == {"used_bytes_s": 400.0, "versions_s": 0.5}
+
+
+@pytest.mark.parametrize("cause", ["frozen", "asleep"])
+def test_the_verdict_and_the_audit_agree_on_a_long_block(tmp_path, cause):
+    with headrace.LocalRun(tmp_path, env=ENV) as run:
+        until(lambda: run.status().get("feeders"))
+        argv = [sys.executable, "-c", FROZEN_RANK if cause == "frozen" else SLEEPING_RANK, tmp_path]
+        env = os.environ | ENV | {"HEADRACE_RUN": str(tmp_path), "HEADRACE_NODE": "feeder-0"}
+        with subprocess.Popen(argv, env=env) as rank:
+            if cause == "frozen":
+                os.waitpid(rank.pid, os.WUNTRACED)
+                time.sleep(0.7)
+                rank.send_signal(signal.SIGCONT)
+        live = see(run, lambda seen: any(period["blocked_ms"] > 700 for period in seen["periods"]))
+        headrace.stop(tmp_path, patience_s=0)
+        run.wait(PATIENCE_S)
+    ledger, closed = headrace.Ledger.open(tmp_path), headrace.overview(tmp_path)
+    assert bool(ledger.audit()) is (cause == "asleep")
+    assert (live["verdict"]["code"] == "blocked") is (cause == "asleep")
+    assert closed["blocks"]["unexcused_ms"] == pytest.approx(ledger.max_block_ms(raw=False), abs=0.01)
+    assert closed["max_block_ms"] > 700

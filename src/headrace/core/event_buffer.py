@@ -6,6 +6,7 @@ A batch is kept, and sent again now and then, until the leader says that it is d
 from collections import Counter, defaultdict, deque
 
 from headrace.core.records import (
+    NOT_BLOCKED,
     Correction,
     Dropped,
     Evaluated,
@@ -40,6 +41,7 @@ class EventBuffer:
         self.signed_off = False
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
+        self._unexcused = NOT_BLOCKED  # the longest of their blocks
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[EventBatch] = deque()
@@ -80,11 +82,14 @@ class EventBuffer:
         """See Correction."""
         self._corrections[feeder, once_filed].update(counts)
 
-    def note_put(self, rank: int, step: int, offered: int, kept: int, blocked_ms: float) -> None:
+    def note_put(
+        self, rank: int, step: int, offered: int, kept: int, blocked_ms: float, unexcused_ms: float
+    ) -> None:
         """For the metrics, which do not tell a step's kinds apart. Call it beside the put's rows."""
         _, _, more_offered, more_kept, worst_ms = self._puts.get((rank, step), (rank, step, 0, 0, 0.0))
         worst_ms = min(max(worst_ms, blocked_ms), MAX_BLOCKED_MS)
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
+        self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
 
     def sign_off(self) -> None:
         if not self.signed_off:
@@ -159,10 +164,12 @@ class EventBuffer:
                 Correction(feeder, dict(counts), filed)
                 for (feeder, filed), counts in self._corrections.items()
             ),
+            unexcused=self._unexcused if self._puts else None,
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
+        self._unexcused = NOT_BLOCKED
         self._handoffs.clear()
         self._corrections.clear()
         self.open_batch += 1

@@ -21,7 +21,17 @@ from pyroaring import BitMap
 
 from headrace.core.bounds import Amount, Int31, Name, Seconds
 from headrace.core.measures import keep_latest
-from headrace.core.records import Entry, EventBatch, Phase, PhaseChange, SavedMetrics, Version, inflate
+from headrace.core.records import (
+    NOT_BLOCKED,
+    Blocked,
+    Entry,
+    EventBatch,
+    Phase,
+    PhaseChange,
+    SavedMetrics,
+    Version,
+    inflate,
+)
 
 # What a stager reports.
 
@@ -62,19 +72,26 @@ USER_CURVE_BINS = 128  # fewer, since there may be many such curves
 MOST_RESTORES = 32
 MOST_PERIODS, SHORTEST_PERIOD_S = 300, 1.0
 
-Blocked = tuple[float, int, int]  # how long a rank was blocked: milliseconds, step, rank
-NOT_BLOCKED: Blocked = (0.0, 0, 0)
-
 
 class Blocks(Struct, array_like=True):
     """The longest that any rank was blocked, by step."""
 
     width: int = 1
     bins: dict[int, Blocked] = field(default_factory=dict)
+    unexcused: Blocked | None = None  # see worst_unexcused. Older runs do not say.
 
     @property
     def worst(self) -> Blocked:
         return max(self.bins.values(), default=NOT_BLOCKED)
+
+    @property
+    def worst_unexcused(self) -> Blocked:
+        """Less freezes and waits for a core: the figure that P1 is judged by."""
+        return self.unexcused or self.worst
+
+    def note_unexcused(self, block: Blocked) -> None:
+        """Call it before its raw time is added."""
+        self.unexcused = max(self.worst_unexcused, block)
 
     def add(self, blocked_ms: float, step: int, rank: int) -> None:
         self._keep_worst((blocked_ms, step, rank))
@@ -244,7 +261,7 @@ class Interval(Struct, array_like=True):
     counts: dict[str, int] = field(default_factory=dict)  # as LogState.counts, with "versions"
     spent_s: dict[Activity, float] = field(default_factory=dict)  # by all trainers together
     transit_s: float = 0.0  # the usual time from a put to a stager
-    blocked: Blocked = NOT_BLOCKED  # the worst
+    blocked: Blocked = NOT_BLOCKED  # the worst, less freezes and waits for a core
 
 
 class CurrentState(Struct):
@@ -312,6 +329,7 @@ class MetricsHistory(Struct):
             self.since_opened = SinceOpened()
         self.since_opened.enter(entry)
         if isinstance(entry, EventBatch):
+            self.blocks.note_unexcused(entry.longest_unexcused)
             for rank, step, offered, kept, blocked_ms in entry.puts:
                 self.blocks.add(blocked_ms, step, rank)
                 self.coverage.add(step, rank, offered, kept)

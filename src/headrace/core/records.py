@@ -203,6 +203,8 @@ Row = (
 
 
 Put = tuple[Int31, int, Tally, Tally, Amount]  # rank, step, samples offered and kept, milliseconds blocked
+Blocked = tuple[Amount, int, Int31]  # how long a rank was blocked: milliseconds, step, rank
+NOT_BLOCKED: Blocked = (0.0, 0, 0)
 
 
 class Handoff(Struct, array_like=True, gc=False):
@@ -245,6 +247,13 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
     handoffs: tuple[Handoff, ...] = ()
     corrections: tuple[Correction, ...] = ()
+    # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
+    unexcused: Blocked | None = None
+
+    @property
+    def longest_unexcused(self) -> Blocked:
+        raw = ((blocked_ms, step, rank) for rank, step, _, _, blocked_ms in self.puts)
+        return self.unexcused or max(raw, default=NOT_BLOCKED)
 
 
 # Entries, written by the leader.

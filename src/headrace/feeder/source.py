@@ -150,9 +150,9 @@ class RingSource:
             known_ms = self.blocked_ms if raw else self._unexcused_ms
             # Opening counts towards the first step, so it waits until that is known.
             if blocked_ms > known_ms and (last_chance or (step >= 0 and not self._event_buffer.full)):
-                self._note_block(blocked_ms, 0.0 if raw else blocked_ms)
+                self._note_block(blocked_ms, unexcused_ms := 0.0 if raw else blocked_ms)
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
-                self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms)
+                self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
 
     def confirm(self) -> None:
         """More of the event buffer has become durable."""
@@ -257,7 +257,7 @@ class RingSource:
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
-        self._note_block(entry.blocked_ms, entry.blocked_ms - entry.excused_ms)
+        self._note_block(entry.blocked_ms, unexcused_ms := entry.blocked_ms - entry.excused_ms)
         counts = {"offered": put.count, "offered_bytes": entry.nbytes}
         dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for chunk in chunks))
         for lo, hi, reason in (
@@ -271,7 +271,7 @@ class RingSource:
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
         if not reader.is_recorded(place):
             event_buffer.counts.update(counts)
-            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms)
+            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
             if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
                 undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
                 event_buffer.correct(earlier[0][0], undone, earlier)

@@ -18,9 +18,7 @@ from headrace.core.host import Host, Link, Receiver, new_id
 from headrace.core.messages import Trace, Unavailable, WantTrace
 from headrace.core.metrics import (
     ACTIVITIES,
-    NOT_BLOCKED,
     Activity,
-    Blocked,
     CurrentState,
     GoneTrainer,
     Interval,
@@ -31,6 +29,8 @@ from headrace.core.metrics import (
     StagerMetrics,
 )
 from headrace.core.records import (
+    NOT_BLOCKED,
+    Blocked,
     Entry,
     EventBatch,
     FileRef,
@@ -81,7 +81,8 @@ class MetricsCollector:
         self._heard: dict[int, StagerMetrics] = {}  # heard since the last measurement
         self._feeder_names: dict[int, str] = {}
         self._recent = RecentWindow()
-        self._blocked = NOT_BLOCKED  # the worst since the last measurement
+        self._blocked = NOT_BLOCKED  # the worst since the last measurement, less what is excused
+        self._raw_block_ms = 0.0  # and with it
         self._losses: list[float] = []  # of the versions since then
         self._began_at = self._saved_at = self._filed_at = clock()
         self._filed_in, self._filed_phase = (
@@ -117,7 +118,8 @@ class MetricsCollector:
             elif isinstance(entry, Version) and entry.decision.restores is None:
                 self._losses.append(entry.decision.loss)
             elif isinstance(entry, EventBatch) and entry.puts:
-                self._blocked = max(self._blocked, *((ms, step, rank) for rank, step, _, _, ms in entry.puts))
+                self._blocked = max(self._blocked, entry.longest_unexcused)
+                self._raw_block_ms = max(self._raw_block_ms, *(ms for *_, ms in entry.puts))
         last = self._recent.last
         if last is None or now >= last.at + max(MEASURE_EVERY_S, self._admission.every_s):
             self._measure(history, now)
@@ -237,7 +239,7 @@ class MetricsCollector:
         totals = Totals(now, counts, spent_s, transit_s, self._blocked)
         if last and counts.get("offered"):
             history.periods.add(self._period(current, last, totals))
-        self._losses = []
+        self._losses, self._raw_block_ms = [], 0.0
         current.lately, self._blocked = self._recent.add(totals, current.step_s), NOT_BLOCKED
 
     def _period(self, current: CurrentState, before: "Totals", after: "Totals") -> Period:
@@ -253,7 +255,7 @@ class MetricsCollector:
             measured_ms=length_ms,
             version=self._rounds.version,
             trainers=sum(trainer.state != "silent" for metrics in answering for trainer in metrics.trainers),
-            blocked_us=round(1000 * min(after.blocked[0], LONGEST_MS)),
+            blocked_us=round(1000 * min(self._raw_block_ms, LONGEST_MS)),
             offered=more("offered"),
             used=more("used"),
             versions=len(losses),

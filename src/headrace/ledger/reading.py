@@ -48,6 +48,8 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
     segments = _last_segments(source)
     entries = [entry for _, segment in segments for entry in segment.entries]
     metrics_history, time = MetricsHistory.recall(entries), segments[-1][1].time if segments else 0.0
+    for row in source.overruns():
+        metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
         status = _status_of_ledger(ledger)

@@ -218,7 +218,7 @@ class LogState(Struct):
         return 0
 
     def begin_term(self, term: int, version: int) -> None:
-        """A crash leaves no mark. So each term counts as following one, until a process from before writes."""
+        """A crash leaves no mark. So each term is taken to follow one, until an older process writes."""
         self.term = term
         if self.phase is Phase.RUNNING and self.accounts:
             self.outages = [*self.outages, Outage(term, version)][-MAX_OUTAGES:]

@@ -135,8 +135,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         yield Finding(
             "blocked",
             "The simulation was blocked too long",
-            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}",
-            "see that it has a core and memory to itself, or lower simulation.deadline_ms",
+            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
+            "see that it has memory to itself, or lower simulation.deadline_ms",
         )
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")

@@ -148,7 +148,7 @@ def _compose_reading(
     current, samples = metrics_history.current, dict(status["samples"])
     counts = {key: n for key, n in current.overall.counts.items() if not key.startswith("dropped/")}
     counts |= {f"dropped/{reason}": n for reason, n in samples.pop("dropped").items()} | samples
-    current.lately = replace(current.overall, counts=counts, blocked=metrics_history.blocks.worst)
+    current.lately = replace(current.overall, counts=counts, blocked=metrics_history.blocks.worst_unexcused)
     if ledger:
         metrics_history.coverage = Coverage()
         for put, used in ledger.each_puts_use():

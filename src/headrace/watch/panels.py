@@ -28,7 +28,12 @@ STATES = ("training", "waiting", "late", "catching_up", "gone", "finished")
 
 def blocks(worst: Blocks) -> dict[str, Any]:
     points = sorted((step, round(ms, 3), rank) for ms, step, rank in worst.bins.values())
-    return {"limit_ms": BLOCK_LIMIT_MS, "steps_each": worst.width, "points": [list(p) for p in points]}
+    return {
+        "limit_ms": BLOCK_LIMIT_MS,
+        "unexcused_ms": worst.worst_unexcused[0],
+        "steps_each": worst.width,
+        "points": [list(p) for p in points],
+    }
 
 
 def curves(metrics_history: MetricsHistory) -> dict[str, Any]:

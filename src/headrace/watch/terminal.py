@@ -90,14 +90,16 @@ def _printable(value: Any) -> Any:
 
 def _blocks(seen: Overview, room: int) -> Iterator[Text]:
     limit_ms, points = seen["blocks"]["limit_ms"], seen["blocks"]["points"]
-    worst = Text(f"worst block {seen['max_block_ms']:,.1f} ms, of {limit_ms} allowed")
+    raw_ms, unexcused_ms = seen["max_block_ms"], seen["blocks"]["unexcused_ms"]
+    less = f" ({unexcused_ms:,.1f} less freezes and waits for a core)" * (raw_ms > limit_ms)
+    worst = Text(f"worst block {raw_ms:,.1f} ms{less}, of {limit_ms} allowed")
     if not points:
         yield worst
         return
     yield worst + f"; {points[-1][1]:,.1f} ms in step {points[-1][0]:,}"
-    bars = Text()
+    bars, alarm = Text(), "bold white on red" if unexcused_ms > limit_ms else "yellow"
     for ms in _squeeze([ms for _, ms, _ in points], room - 20, max):
-        bars.append(*(("!", "bold white on red") if ms > limit_ms else (_pick(BARS, ms / limit_ms), "green")))
+        bars.append(*(("!", alarm) if ms > limit_ms else (_pick(BARS, ms / limit_ms), "green")))
     yield bars + Text(f" by step; █ is {limit_ms}", "dim")
 
 

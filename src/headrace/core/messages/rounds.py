@@ -1,6 +1,6 @@
 """The messages of a round: between the leader and the stagers, by way of relays, and among stagers."""
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Weight
 from headrace.core.layout import Layout, Member, ModelSpec
@@ -92,7 +92,7 @@ class Assignment(Message):
     trace: int = 0  # while it is not 0, record a timeline under this name
     returning: tuple[int, ...] = ()  # suspected members that answer again, and wait for the routes to change
     # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
-    checked: dict[int, bool] = {}
+    checked: dict[int, bool] = field(default_factory=dict)
 
 
 class Absent(Struct, array_like=True):

@@ -43,13 +43,14 @@ function drawVerdict({ level, headline, sentence, incidents, bottleneck }) {
   $("#icon").href = `data:image/svg+xml,${encodeURIComponent(new XMLSerializer().serializeToString(dot))}`;
 }
 
-function drawBlocks({ blocks: { points, limit_ms, steps_each }, max_block_ms }) {
-  const alarm = (ms) => (ms > limit_ms ? "color: var(--critical)" : "");
+function drawBlocks({ blocks: { points, limit_ms, unexcused_ms, steps_each }, max_block_ms }) {
+  const alarm = (ms) => (Math.min(ms, unexcused_ms) > limit_ms ? "color: var(--critical)" : "");
   const last = points.at(-1);
   put("#blocks small", `by its worst rank in each ${steps_each > 1 ? `${whole(steps_each)} steps` : "step"}`);
   put("#blocks .figures",
     last && figure(`${digits(last[1])} ms`, `step ${whole(last[0])}`, alarm(last[1])),
-    figure(`${digits(max_block_ms)} ms`, "worst of the run", alarm(max_block_ms)));
+    figure(`${digits(max_block_ms)} ms`, "worst of the run", alarm(max_block_ms)),
+    max_block_ms > limit_ms ? figure(`${digits(unexcused_ms)} ms`, "less freezes and waits for a core", alarm(unexcused_ms)) : undefined);
   if (!last) return put("#blocks .chart", html("p", {}, "No step yet"));
   // Blocks far below the limit would be a flat line, and those near it must be told apart.
   const log = points.filter(([, ms]) => ms > limit_ms / 10).length < points.length / 2;
