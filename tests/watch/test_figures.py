@@ -89,18 +89,43 @@ def test_averages_leave_out_what_was_undone_and_the_time_for_which_the_run_was_c
     assert panels.average_rates(metrics_history.pace, used=40) == {"used_bytes_s": 400.0, "versions_s": 0.5}
 
 
+# The kernel stops it 2 ms into a put.
+FROZEN_RANK = """
+import ctypes, signal, time, numpy, headrace
+x, out = numpy.ones((48, 1 << 18), "f4"), headrace.Producer(rank=0)
+out.reserve(3 * x.nbytes)
+out.put(0, x=x[:1])
+libc, timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
+libc.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, signal.SIGSTOP, 0), ctypes.byref(timer))
+libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 2_000_000), None)
+out.put(1, x=x)
+out.close()
+"""
+SLEEPING_RANK = """
+import time, numpy, headrace
+class Lazy:
+    def __array__(self, *_, **__):
+        time.sleep(0.8)
+        return numpy.ones(4)
+with headrace.Producer(rank=0) as out:
+    out.put(0, x=numpy.ones(4))
+    out.put(1, x=Lazy())
+"""
+
+
 @pytest.mark.parametrize("cause", ["frozen", "asleep"])
 def test_the_verdict_and_the_audit_agree_on_a_long_block(tmp_path, cause):
     with headrace.LocalRun(tmp_path, env=ENV) as run:
         until(lambda: run.status().get("feeders"))
-        argv = [sys.executable, "-c", FROZEN_RANK if cause == "frozen" else SLEEPING_RANK, tmp_path]
+        argv = [sys.executable, "-c", FROZEN_RANK if cause == "frozen" else SLEEPING_RANK]
         env = os.environ | ENV | {"HEADRACE_RUN": str(tmp_path), "HEADRACE_NODE": "feeder-0"}
         with subprocess.Popen(argv, env=env) as rank:
             if cause == "frozen":
                 os.waitpid(rank.pid, os.WUNTRACED)
                 time.sleep(0.7)
                 rank.send_signal(signal.SIGCONT)
-        live = see(run, lambda seen: any(period["blocked_ms"] > 700 for period in seen["periods"]))
+        periods = len(see(run, lambda seen: seen["blocks"]["points"][1:])["periods"])
+        live = see(run, lambda seen: len(seen["periods"]) > periods)  # the leader has summed it up since
         headrace.stop(tmp_path, patience_s=0)
         run.wait(PATIENCE_S)
     ledger, closed = headrace.Ledger.open(tmp_path), headrace.overview(tmp_path)

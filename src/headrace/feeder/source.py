@@ -179,7 +179,7 @@ class RingSource:
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
-        self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0)
+        self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)
         self._once_durable.append((self._tally_batch, partial(self.reader.mark_counted, *self._tallied)))
 
     def _write_unopened(self, counted: bool) -> None:
