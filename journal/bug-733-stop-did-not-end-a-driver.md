@@ -8,6 +8,10 @@
 
 **Fix.** Where the launcher has not chosen the member, the process has finished only if its rank has in every member.
 
-**Cost.** None. With `simulation.ranks` at 0, a driver that is between two members at the close cannot be told from one that has finished, and is waited for.
+**Cost.** None.
 
 **Test.** `test_a_stop_ends_a_driver_that_has_finished_only_its_first_member` in `tests/cli/test_last_exits.py`.
+
+**With `simulation.ranks` at 0.** A driver that is between two members at the close looks like one that has finished. But it shows itself as it opens the next member, which finds no feeder and leaves a note.
+The reaper now looks at the notes every second, and counts a rank that has just started, and that the run never saw end, as unfinished. That costs a listing of `logs/` a second, in such ensembles only.
+A driver that repeats members of an earlier launch is still waited for. The test is `test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared`.

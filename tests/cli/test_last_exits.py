@@ -2,7 +2,9 @@
 
 import os
 import shlex
+import shutil
 import signal
+import subprocess
 import sys
 
 import psutil
@@ -12,7 +14,7 @@ import headrace
 from headrace.core.errors import INCOMPLETE
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
-from tests.system.rig import PATIENCE_S, until
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
 DRIVER = """
 import itertools, time, headrace, numpy as np
@@ -61,6 +63,70 @@ def test_a_program_in_a_group_of_its_own_is_not_left_behind(tmp_path, is_stopped
             headrace.stop(tmp_path, 0)
             run.wait(PATIENCE_S)
     until(lambda: is_gone(python))
+
+
+@pytest.mark.parametrize("script_waits", [True, False])
+def test_a_busy_trainer_that_has_detached_itself_is_waited_for(tmp_path, monkeypatch, script_waits):
+    monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
+    monkeypatch.setattr("headrace.launch.reaper.IDLE_S", 1.5)
+    left, results = tmp_path / "left", tmp_path / "results"
+    work = "began = time.monotonic()\nwhile time.monotonic() < began + 5: pass"
+    busy = after_loop(training(), f"open('{left}', 'w')\n{work}\nopen('{results}', 'w')")
+    awaited = results if script_waits else left
+    script = (
+        f"setsid -f {shlex.join(busy)}; until [ -e {awaited} ]; do sleep 0.2; done; touch {tmp_path}/kept"
+    )
+    with headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=["sh", "-c", script]) as run:
+        run.wait(PATIENCE_S)
+        assert results.exists() and (tmp_path / "kept").exists()
+
+
+MPIRUN = "mpirun --allow-run-as-root --oversubscribe --bind-to none -n 1"
+
+
+@pytest.mark.parametrize(
+    ("wrapper", "ending"),
+    [
+        ("timeout 300", "kill"),
+        ("setsid -f", "kill"),
+        ("setsid -f", "stop"),
+        (MPIRUN, "kill"),
+        (MPIRUN, "stop"),
+    ],
+)
+def test_no_wrapper_lets_a_program_outlive_its_launcher(tmp_path, wrapper, ending):
+    if not shutil.which(wrapper.split()[0]):
+        pytest.skip(f"needs {wrapper.split()[0]}")
+    pid, directory = tmp_path / "pid", tmp_path / "run"
+    program = shlex.join(["sh", "-c", f"echo $$ > {pid}.new; mv {pid}.new {pid}; exec sleep 300"])
+    simulate = shlex.join(["sh", "-c", f"{wrapper} {program}; sleep 300"])
+    argv = [*HEADRACE, "run", directory, "--simulation", simulate, "--training", "sleep 300"]
+    with subprocess.Popen(argv, env=os.environ | ENV) as launcher:
+        try:
+            until(pid.exists)
+            wrapped = psutil.Process(int(pid.read_text()))
+            if ending == "stop":
+                headrace.stop(directory, 0)
+                launcher.wait(PATIENCE_S)
+        finally:
+            launcher.kill()
+    until(lambda: is_gone(wrapped))
+
+
+def test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared(tmp_path):
+    between = f"""
+    while not member and not os.path.exists("{tmp_path}/stopped"):
+        time.sleep(0.05)
+"""
+    driver = "import os" + DRIVER + between
+    programs = {"simulation": [sys.executable, "-c", driver], "training": training(batch=8)}
+    settings = {"simulation": {"ranks": 0, "ranks_per_member": 1}}
+    with headrace.LocalRun(tmp_path / "run", **programs, settings=settings) as run:
+        until(lambda: (seen := run.status()).get("version", 0) > 0 and seen["members"]["finished"]["count"])
+        headrace.stop(run.directory)
+        (tmp_path / "stopped").touch()
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
 def test_a_stop_ends_a_driver_that_has_finished_only_its_first_member(tmp_path):

@@ -3,7 +3,7 @@
 This file is run as a script, with no site packages, in two ways:
 
     parent_death.py LAUNCHER COMMAND...   asks the kernel for SIGKILL when it dies, then becomes COMMAND
-    parent_death.py LAUNCHER              kills the process groups named on its input at that time
+    parent_death.py LAUNCHER              kills at that time all that the commands on its input have started
 
 The first has no gap, but covers neither a command's own children nor one that changes its credentials.
 The second covers both. A script does this because code between fork and exec can deadlock among threads.
@@ -11,6 +11,7 @@ The second covers both. A script does this because code between fork and exec ca
 
 import contextlib
 import ctypes
+import importlib
 import os
 import select
 import signal
@@ -33,7 +34,9 @@ def become(launcher: int, command: list[str]) -> None:
 
 
 def guard(launcher: int) -> None:
-    """Kill process groups when the launcher dies. Each line of input adds one or, if negative, removes it."""
+    """The first line of input is the launcher's mark. Each other adds a group or, if negative, removes it."""
+    sys.path.append(os.path.dirname(__file__))
+    process_tree, mark = importlib.import_module("process_tree"), ""
     groups: set[int] = set()
     partial = b""
     while True:
@@ -42,11 +45,15 @@ def guard(launcher: int) -> None:
             if not (data := os.read(0, 65536)):
                 break
             *lines, partial = (partial + data).split(b"\n")
+            if lines and not mark:
+                mark = lines.pop(0).decode()
             for group in map(int, lines):
                 groups.add(group) if group > 0 else groups.discard(-group)
         elif os.getppid() != launcher:
             break
-    for group in groups:
+    if mark:
+        process_tree.kill_trees(groups, mark)
+    for group in groups:  # even if /proc cannot be read
         with contextlib.suppress(OSError):
             os.killpg(group, signal.SIGKILL)
 

@@ -7,62 +7,89 @@ comes here at once, so none may read the ledger.
 """
 
 import logging
+import math
 import time
 from pathlib import Path
 
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.run import Run
-from headrace.launch.process_tree import trees_of
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
 from headrace.ledger.source import Source, await_keepers
 from headrace.protocol.log_state import FinalAttendance
+from headrace.ring.notes import all_notes
 
 log = logging.getLogger(__name__)
 
 GRACE_S = 3.0
 IDLE_S = 20.0  # a process that missed the close, say while paused, is ended after idling this long
 BUSY_SHARE = 0.05
+LOOK_EVERY_S = 1.0
+CLOSING_S = 10.0  # from when feeders take no more rings, until the launcher has seen the close
 
 
 def reap(supervisor: Supervisor, run: Run) -> None:
     """Wait for or end every process, and return when none is left."""
-
-    def left_after(seconds: float) -> list[Child]:
-        deadline = time.monotonic() + seconds
-        while (
-            left := [c for c in supervisor.children.values() if c.process]
-        ) and time.monotonic() < deadline:
-            time.sleep(0.02)
-        return left
-
     supervisor.stop_restarting()
-    if not (left := left_after(GRACE_S)):
+    # Only a driver that goes from member to member can be between two ranks that nobody has declared.
+    may_drive = run.config.simulation.ranks_per_member and not run.config.simulation.ranks
+    earlier_starts = _noted(run, written_before=time.time() - CLOSING_S) if may_drive else set()
+    if not _left_after(supervisor, GRACE_S):
         return
     pointer = Source(run, await_keepers(run)).pointer
     attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
-    for child in left:
-        if not _did_its_part(child, attendance, run.config.simulation):
-            supervisor.end(child)
-    while left:
-        before = {child.name: _cpu_s(supervisor.pid(child)) for child in left}
-        for child in (left := left_after(IDLE_S)):
-            if abs(_cpu_s(supervisor.pid(child)) - before[child.name]) < BUSY_SHARE * IDLE_S:
-                log.warning("Ending %s, which has been idle for %.0f s since the close.", child.name, IDLE_S)
+    measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
+    while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
+        # A rank that opens a Producer now finds no feeder, and says so in a note.
+        late = {rank for rank, _ in _noted(run) - earlier_starts} if may_drive else set()
+        for child in left:
+            now = time.monotonic()
+            if child.name not in measured:
+                measured[child.name] = now, supervisor.cpu_s(child)
+            since, before_s = measured[child.name]
+            if not _did_its_part(child, attendance, run.config.simulation, late):
                 supervisor.end(child)
-                if child.ended:  # by doing its part, it has made up for an earlier start's failure
-                    child.failed_with = 0
-        left = left_after(0.1)
+            elif now >= since + IDLE_S:
+                measured[child.name] = now, (cpu_s := supervisor.cpu_s(child))
+                if abs(cpu_s - before_s) < BUSY_SHARE * IDLE_S:
+                    _end_idle(supervisor, child)
 
 
-def _did_its_part(child: Child, attendance: FinalAttendance | None, settings: SimulationSettings) -> bool:
+def _left_after(supervisor: Supervisor, seconds: float) -> list[Child]:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        if any(child.process for child in supervisor.children.values()):
+            time.sleep(0.02)
+        elif supervisor.at_work():  # which reads all of /proc
+            time.sleep(0.2)
+        else:
+            return []
+    return supervisor.at_work()
+
+
+def _noted(run: Run, written_before: float = math.inf) -> set[tuple[int, int]]:
+    notes = all_notes(run.directory, written_before)
+    return {(note.rank, note.incarnation) for note in notes if note.rank is not None}
+
+
+def _end_idle(supervisor: Supervisor, child: Child) -> None:
+    log.warning("Ending %s, which has been idle for %.0f s since the close.", child.name, IDLE_S)
+    supervisor.end(child)
+    if child.ended:  # by doing its part, it has made up for an earlier start's failure
+        child.failed_with = 0
+
+
+def _did_its_part(
+    child: Child, attendance: FinalAttendance | None, settings: SimulationSettings, late: set[int]
+) -> bool:
+    """`late` has the ranks that have lately started with no feeder."""
     if child.is_role:
         return False
     if attendance is None:  # with no closed commit pointer in sight, it is given the benefit of the doubt
         return True
     if "HEADRACE_RANKS" in child.env:
-        unfinished = attendance.unfinished_ranks(settings.ranks)
+        unfinished = attendance.unfinished_ranks(settings.ranks, late)
         first = int(child.env.get(MEMBER_VARIABLE, 0)) * settings.ranks_per_member
         if "HEADRACE_RANK" in child.env and settings.ranks_per_member and MEMBER_VARIABLE not in child.env:
             # It may be a driver that goes from member to member, so its place in each of them counts.
@@ -76,7 +103,3 @@ def _did_its_part(child: Child, attendance: FinalAttendance | None, settings: Si
     started = time.time() - (time.monotonic() - child.started_at)
     names = [child.env["HEADRACE_NAME"], *chosen_names(Path(child.env[NAMES_VARIABLE]))]
     return any(attendance.trained_at.get(name, 0.0) > started for name in names)
-
-
-def _cpu_s(leader: int | None) -> float:
-    return sum(process.cpu_s for process in trees_of([leader]))

@@ -4,8 +4,9 @@ A user's program that keeps failing is given up. A role is only tried less often
 a full disk, may pass. Neither ends any other process: policy.py says what follows for the run.
 
 One thread starts them all, because the kernel's parent-death signal follows the thread that forked.
-Each leads a process group, which is killed with it. They write straight to their log files, so a
-slow launcher never blocks one; the logs are cut back from here.
+Each leads a process group, which is killed with it. What it has started outside that group is killed if it
+fails, and otherwise at the end. They write straight to their log files, so a slow launcher never blocks one;
+the logs are cut back from here.
 """
 
 import contextlib
@@ -128,6 +129,8 @@ class Supervisor:
             bufsize=0,
             start_new_session=True,
         )
+        self._mark = process_tree.new_mark()
+        self._tell_guard(self._mark)
         self._thread = threading.Thread(target=self._supervise, name="headrace-supervisor", daemon=True)
         self._thread.start()
 
@@ -148,15 +151,24 @@ class Supervisor:
         with self._changed:
             return child.process.pid if child.process and not _has_exited(child.process) else None
 
+    def cpu_s(self, child: Child) -> float:
+        """With all that it has started."""
+        return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.name))
+
+    def at_work(self) -> list[Child]:
+        """The commands that have a process left, if only one that has detached itself."""
+        marked = process_tree.marked_commands(self._mark)
+        return [child for child in self.children.values() if child.process or child.name in marked]
+
     def stop_restarting(self) -> None:
         self._restarting = False
 
     def end(self, child: Child) -> None:
         with self._changed:
-            child.restart, child.ended = False, self.pid(child) is not None
-            tree = process_tree.trees_of([self.pid(child)])
+            child.restart = False
+            child.ended |= self.pid(child) is not None
+            process_tree.kill_trees([self.pid(child)], self._mark, child.name)
             _signal(child, signal.SIGKILL)
-            process_tree.kill(tree)
 
     def close(self) -> None:
         with self._changed:
@@ -188,6 +200,8 @@ class Supervisor:
     def _tend(self, child: Child) -> None:
         if child.process and _has_exited(child.process):
             self._reap(child)
+            if child.code and not child.is_role:  # or its next start would run beside what is left
+                process_tree.kill_trees([], self._mark, child.name)
             self._judge(child)
             _trim(child.log)
         if child.process or child.done:
@@ -222,7 +236,7 @@ class Supervisor:
             child.log_start = output.tell()
             child.process = subprocess.Popen(
                 [*self._guard_command, *argv],
-                env=child.env,
+                env=child.env | {self._mark: child.name},
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -265,7 +279,7 @@ class Supervisor:
 
     def _end_all(self) -> None:
         alive = [child for child in self.children.values() if child.process]
-        trees = process_tree.trees_of({child.process.pid for child in alive if child.process})
+        trees = process_tree.trees_of({child.process.pid for child in alive if child.process}, self._mark)
         for child in alive:
             _signal(child, signal.SIGTERM)
             _signal(child, signal.SIGCONT)
@@ -275,13 +289,14 @@ class Supervisor:
         for child in alive:
             self._reap(child)
         process_tree.kill(trees)
+        process_tree.kill_trees([], self._mark)
         self._guard.kill()
         self._guard.communicate()
 
-    def _tell_guard(self, group: int) -> None:
+    def _tell_guard(self, line: int | str) -> None:
         assert self._guard.stdin is not None
         with contextlib.suppress(BrokenPipeError):
-            self._guard.stdin.write(b"%d\n" % group)
+            self._guard.stdin.write(f"{line}\n".encode())
 
 
 def _has_exited(process: subprocess.Popen[bytes]) -> bool:

@@ -7,6 +7,7 @@ too. A start that is noted, and that the ledger names nowhere else, gives its ra
 A node's notes are one file, with a line for each start. It is never synced, so that no rank waits for a disk.
 """
 
+import math
 import os
 import re
 from collections.abc import Iterator
@@ -34,18 +35,20 @@ def notes_of_node(run: Run, node: str | None) -> list[Started]:
     return list(_read(_path(run, node)))
 
 
-def all_notes(directory: Path) -> list[Started]:
-    """Those of every node that shares the directory."""
-    return [note for path in directory.glob("logs/*.starts") for note in _read(path)]
+def all_notes(directory: Path, written_before: float = math.inf) -> list[Started]:
+    """Those of every node that shares the directory, and has written none since that time of day."""
+    return [note for path in directory.glob("logs/*.starts") for note in _read(path, written_before)]
 
 
 def _path(run: Run, node: str | None) -> Path:
     return run.directory / "logs" / f"{run.local_address('feeder', node).removeprefix('@')}.starts"
 
 
-def _read(path: Path) -> Iterator[Started]:
+def _read(path: Path, written_before: float = math.inf) -> Iterator[Started]:
     try:
         with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
+            if os.fstat(file.fileno()).st_mtime >= written_before:
+                return
             notes = file.read(MOST_BYTES) or b""
     except OSError:
         return
