@@ -20,3 +20,11 @@ The books of a broken link are kept for 2,000 segments.
 
 **Tried by a second tester.** After the check from outside's runs, the leader's totals were held against the ledger's. Nothing stayed in flight, and `lost` was exact wherever no sample was `open`.
 Otherwise it can also be too high by samples that the ledger calls `open` (by 1 in seed 90005), where a stager's count of an arrival was filed, but no row that names the sample. That is left as it is.
+
+**When a feeder and the stagers die together.** Most of what was missed had been passed on by a stager whose own count of it was never filed. The next stager's count was filed, and was taken out of a holding that never had it.
+A block between stagers now names the event batches that have counted it so far, and the receiver reports that as `PassedOn`. If none of those is ever filed, the samples are added as offered.
+Held to exact equality, 1 of the simulator's first 160 seeds now differs. It costs about 25 bytes a block, up to 32 more entries in an event batch, and as many in etcd until the feeder's batch is filed.
+The tests are the last two in `tests/protocol/test_losses.py`.
+
+Two cases are left, in which the live `lost` is too low and the ledger is right. Samples can be *used* before any count of them is filed (seed 117): their way would have to go into etcd with every version.
+And a stager reports no more than 32 ways in an event batch, since at the target's size there would be one for each block, more than a leader can read.

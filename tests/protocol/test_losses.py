@@ -1,11 +1,14 @@
 """The live counts of lost samples, in whatever order the leader hears of things."""
 
 from itertools import permutations
+from unittest.mock import patch
 
 import pytest
 
-from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost
+from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PassedOn
+from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, LogState
+from tests.protocol.script import story
 
 FEEDER, HEIR, STAGER = 1, 2, 3
 
@@ -90,3 +93,45 @@ def test_links_are_forgotten_and_their_losses_are_not():
     log_state.forget_the_long_gone()
     assert not log_state.balances and STAGER not in log_state.accounts
     assert log_state.figures()["samples"]["dropped"] == {"lost": 10}
+
+
+def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
+    """The feeder, the stager and the next stager die, each with or without its event batch filed."""
+    relay = 4
+    offer = batch(FEEDER, offered=4, holding=4)
+    arrival = batch(relay, Handoff(FEEDER, relay, 1, received=4, offered_in=1), holding=4)
+    last = batch(STAGER, Handoff(relay, STAGER, 1, received=4), holding=4)
+    last.passed_on = (PassedOn(((FEEDER, 1), (relay, 1)), 4),)
+    for filed in ([], [offer], [arrival], [offer, arrival]):
+        for order in permutations([*filed, last, Lost(FEEDER), Lost(relay)]):
+            log_state = after([Joined(relay, "stager", "c"), *order, Lost(STAGER)])
+            before = log_state.figures()["samples"]
+            assert (before["offered"], before["dropped"]) == (4, {"lost": 4}), order
+            log_state.segments += FORGET_AFTER_SEGMENTS + 1
+            log_state.forget_the_long_gone()
+            assert not log_state.accounts and log_state.figures()["samples"] == before
+
+
+@pytest.mark.parametrize("homes", [(0, 1, 2), (0,)], ids=["shuffled", "handed over"])
+@pytest.mark.parametrize("after_s", [0.1, 0.3, 0.5])
+def test_status_has_the_ledgers_losses_when_only_the_last_holder_was_heard(homes, after_s):
+    with story(homes=homes, stagers=3, lost_after_s=1.0) as run:
+        for trainer in run.site.of("trainer"):
+            run.withhold_batches(trainer.name)
+        run.wait(1.0)
+        heard = run.stager_id("stager-0")
+        with patch.object(CommitLog, "_take_batches", only_from(heard)):
+            run.wait(after_s + 0.5)
+            run.restart("feeder-0", "rank-0", "stager-0", "stager-1", "stager-2")
+            run.wait(0.1)
+        run.wait(4.0)
+        run.stop(drain=False)
+        checks, live = run.close_and_audit(), LogState()
+    for entry in (entry for segment in checks.segments for entry in segment.entries):
+        live.enter(entry)
+    assert live.figures()["samples"]["dropped"]["lost"] == checks.ledger.totals()["dropped"]["lost"] > 0
+
+
+def only_from(heard):
+    take = CommitLog._take_batches
+    return lambda log, writer, *rest: take(log, writer, *rest) if writer == heard else None

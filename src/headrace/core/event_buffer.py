@@ -7,11 +7,13 @@ from collections import Counter, defaultdict, deque
 
 from headrace.core.records import (
     NOT_BLOCKED,
+    Batches,
     Correction,
     Dropped,
     Evaluated,
     EventBatch,
     Handoff,
+    PassedOn,
     Put,
     RankClosed,
     RankOpened,
@@ -29,7 +31,8 @@ BATCH_OVERHEAD_BYTES = 512
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
-Batches = tuple[tuple[int, int], ...]  # each a writer and a number
+# Ways by which samples have come, in one event batch. The leader must do no work for each block.
+MOST_PASSED_ON = 32
 
 
 class EventBuffer:
@@ -43,6 +46,7 @@ class EventBuffer:
         self._puts: dict[tuple[int, int], Put] = {}
         self._unexcused = NOT_BLOCKED  # the longest of their blocks
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
+        self._passed_on: Counter[Batches] = Counter()
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[EventBatch] = deque()
         self._waiting_bytes = 0
@@ -77,6 +81,11 @@ class EventBuffer:
     def note_received(self, sender: int, link: int, samples: int, offered_in: int) -> None:
         self._handoff(sender, self.writer, link, offered_in).received += samples
         self.counts["holding"] += samples
+
+    def note_passed_on(self, counted_in: Batches, samples: int) -> None:
+        """Call it beside `note_received`. See PassedOn."""
+        if counted_in in self._passed_on or (counted_in and len(self._passed_on) < MOST_PASSED_ON):
+            self._passed_on[counted_in] += samples
 
     def correct(self, feeder: int, counts: dict[str, int], once_filed: Batches = ()) -> None:
         """See Correction."""
@@ -165,11 +174,13 @@ class EventBuffer:
                 for (feeder, filed), counts in self._corrections.items()
             ),
             unexcused=self._unexcused if self._puts else None,
+            passed_on=tuple(PassedOn(*each) for each in self._passed_on.items()),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._unexcused = NOT_BLOCKED
         self._handoffs.clear()
+        self._passed_on.clear()
         self._corrections.clear()
         self.open_batch += 1

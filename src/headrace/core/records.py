@@ -207,6 +207,9 @@ Blocked = tuple[Amount, int, Int31]  # how long a rank was blocked: milliseconds
 NOT_BLOCKED: Blocked = (0.0, 0, 0)
 
 
+Batches = tuple[tuple[int, Natural], ...]  # event batches, each by its writer and number
+
+
 class Handoff(Struct, array_like=True, gc=False):
     """How many samples have crossed one link, as one of its ends has seen it since its last event batch."""
 
@@ -219,13 +222,20 @@ class Handoff(Struct, array_like=True, gc=False):
     offered_in: Natural = 0  # as in Block, for those received
 
 
+class PassedOn(Struct, array_like=True, gc=False):
+    """Samples that the writer has had from another stager, while no earlier count of them may be filed."""
+
+    counted_in: Batches  # as in Block
+    samples: Tally
+
+
 class Correction(Struct, array_like=True):
     """Counts to add in the name of a dead feeder, whose heir has taken over some of its puts."""
 
     feeder: int
     counts: dict[Name, Tally]
     # Feeders and their event batches. If there are any, the counts apply once, as soon as one is filed.
-    once_filed: tuple[tuple[int, Natural], ...] = ()
+    once_filed: Batches = ()
 
 
 class EventBatch(Record, tag="Page"):  # the tag is its name on disk
@@ -249,6 +259,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     corrections: tuple[Correction, ...] = ()
     # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
     unexcused: Blocked | None = None
+    passed_on: tuple[PassedOn, ...] = ()
 
     @property
     def longest_unexcused(self) -> Blocked:

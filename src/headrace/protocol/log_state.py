@@ -8,7 +8,7 @@ rewrites only the figures.
 import math
 import zlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -21,6 +21,7 @@ from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import (
+    Batches,
     Commit,
     Correction,
     Entry,
@@ -29,6 +30,7 @@ from headrace.core.records import (
     Handoff,
     Joined,
     Lost,
+    PassedOn,
     Phase,
     PhaseChange,
     Reason,
@@ -92,9 +94,10 @@ class FinalAttendance(Struct, array_like=True):
     def unpack(packed: bytes) -> "FinalAttendance":
         return msgpack.decode(inflate(packed), type=FinalAttendance)
 
-    def unfinished_ranks(self, declared: int) -> BitMap:
-        """Those that are still open, or that were declared and never heard of."""
-        never_ended = BitMap(range(declared)) - BitMap.deserialize(self.ended_ranks)
+    def unfinished_ranks(self, declared: int, started: Iterable[int] = ()) -> BitMap:
+        """Those that are still open, or that were declared or `started`, and never heard of."""
+        expected = BitMap(range(declared)) | BitMap(rank for rank in started if rank < 1 << 31)
+        never_ended = expected - BitMap.deserialize(self.ended_ranks)
         return never_ended | BitMap.deserialize(self.running_ranks)
 
 
@@ -123,6 +126,8 @@ class Account(Struct, array_like=True, gc=False):
     has_heir: bool = False  # which counts such puts in its place
     strays: int = 0  # those that `_count_strays` has booked
     term: int = 0  # in which it was first heard of
+    # As `ahead`, for samples that a stager has passed on before its own count of them was filed.
+    passed_on: list[PassedOn] = field(default_factory=list)
 
     @property
     def live(self) -> bool:
@@ -191,7 +196,9 @@ class LogState(Struct):
 
     def figures(self) -> dict[str, Any]:
         """The running totals, under the keys of `headrace.status`."""
-        counts, score = self.counts, self.score
+        counts, score = dict(self.counts), self.score
+        if strays := sum(map(self._passed_on_strays, self.accounts.values())):
+            counts |= {key: counts.get(key, 0) + strays for key in ("offered", LOST)}
         dropped = {key.split("/")[1]: n for key, n in counts.items() if key.startswith("dropped/") and n > 0}
         samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
         in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
@@ -298,8 +305,11 @@ class LogState(Struct):
             or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
         }
         needed = members | {end for link in self.balances for end in link[:2]}
+        for account in self.accounts.values():
+            account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
         for process, account in list(self.accounts.items()):
             if not account.live and account.ended_at < horizon and process not in needed:
+                self._add(dict.fromkeys(("offered", LOST), self._passed_on_strays(account)))
                 del self.accounts[process]
         self.attendance.forget_names(keep=set(self.last_applied))
 
@@ -315,6 +325,10 @@ class LogState(Struct):
         for handoff in batch.handoffs:
             self._enter_handoff(handoff)
         self._count_strays(account)
+        account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
+        for passed_on in batch.passed_on:
+            if passed_on.counted_in and not self._is_filed(passed_on.counted_in):
+                self._account(passed_on.counted_in[0][0]).passed_on.append(passed_on)
         for correction in [each for each in account.corrections if self._is_due(each)]:
             for feeder in {feeder for feeder, _ in correction.once_filed}:
                 with suppress(ValueError):  # that account has been forgotten
@@ -363,6 +377,20 @@ class LogState(Struct):
         strays = sum(account.ahead.values()) if account.lost and not account.has_heir else 0
         more, account.strays = strays - account.strays, strays
         self._book(account, {"offered": more, "holding": more})
+
+    def _passed_on_strays(self, feeder: Account) -> int:
+        """As `_count_strays`, for those that outlived the record of their arrival too.
+
+        Any stager's event batch can change this, so it is worked out only when it is shown.
+        """
+        if not feeder.lost or feeder.has_heir:
+            return 0
+        return sum(each.samples for each in feeder.passed_on if not self._is_filed(each.counted_in))
+
+    def _is_filed(self, batches: Batches) -> bool:
+        """Whether any of them is."""
+        accounts = self.accounts
+        return any(writer in accounts and accounts[writer].last_batch >= number for writer, number in batches)
 
     def _count_losses(self, links: list[LinkId], sign: int) -> None:
         for link in links:

@@ -21,7 +21,7 @@ from headrace.core.config import Config
 from headrace.core.host import Memory
 from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages import Part
-from headrace.core.records import Reason
+from headrace.core.records import Batches, Reason
 from headrace.core.samples import Span
 from headrace.stager.sampling import DrawOrder, Thresholds, threshold_for
 
@@ -51,6 +51,7 @@ class StoredBlock:
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0
+    counted_in: Batches = ()  # see Block
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""
@@ -247,13 +248,22 @@ class ReplayBuffer:
     def reservoir_fill(self) -> float:
         return self._reservoir.nbytes / self._reservoir.capacity
 
-    def add(self, span: Span, columns: Columns, hop: int, born: float, chance: float = 1.0) -> None:
+    def add(
+        self,
+        span: Span,
+        columns: Columns,
+        hop: int,
+        born: float,
+        chance: float = 1.0,
+        counted_in: Batches = (),
+    ) -> None:
         put, random = span.put, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind)
         block = StoredBlock(
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
+        block.counted_in = counted_in
         self.schemas[put.kind] = columns.schema
         self._count_ready(block, len(span))
         self._add_unseen(block)

@@ -22,7 +22,7 @@ from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Stocking, Taken
-from headrace.core.records import Doubted, Held, Reason
+from headrace.core.records import Batches, Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.eval_buffer import EvalBuffer
 from headrace.stager.gate import Gate
@@ -35,6 +35,7 @@ WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
 TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
 REDIAL_S = 0.2
+LONGEST_WAY = 4  # of Block.counted_in
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
@@ -91,9 +92,16 @@ class Inlet(Receiver):
 
     def take(self, block: Block) -> None:
         self._view.event_buffer.note_received(self._sender, self._number, len(block.span), block.offered_in)
+        self._view.event_buffer.note_passed_on(block.counted_in, len(block.span))
         if self._taken == self._answered:
             self._view.host.after(0, self._answer)
         self._taken += 1
+
+    def counted_in(self, block: Block) -> Batches:
+        """As Block.counted_in, for a block that is taken now and may go further."""
+        earlier = ((self._sender, block.offered_in),) if block.offered_in else block.counted_in
+        own = self._view.event_buffer.writer, self._view.event_buffer.open_batch
+        return (*earlier, own) if 0 < len(earlier) < LONGEST_WAY else ()
 
     def _answer(self) -> None:
         self._answered, self._window = self._taken, self._shuffler.window
@@ -277,6 +285,7 @@ class Shuffler:
                 continue
             block = arrival.block
             onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False, offered_in=0)
+            onward.counted_in = arrival.inlet.counted_in(block)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take(block)
 
@@ -337,7 +346,8 @@ class Shuffler:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         if not self.eval_buffer.claim(block.span, arrival.columns):
-            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance)
+            counted_in = arrival.inlet.counted_in(block)
+            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
         self._on_samples()
@@ -360,6 +370,8 @@ class Shuffler:
                 parts = stored.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
+                if stored.counted_in and stored.counted_in[-1][1] > view.event_buffer.durable:
+                    block.counted_in = stored.counted_in
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
+from headrace.core.records import Batches
 from headrace.core.samples import Span
 
 # Each kind of traffic has links of its own, so that none queues behind another.
@@ -53,6 +54,9 @@ class Block(Cargo):
     direct: bool = False  # its feeder goes round every stager, so it need not be shuffled
     chance: Chance = 1.0  # that each sample had of being kept so far
     offered_in: Natural = 0  # from a feeder: its event batch that counts the put, which may never be filed
+    # From a stager: that event batch, and those that count the block's arrival at each stager so far. Empty
+    # once one of them is known to be filed.
+    counted_in: Batches = ()
 
 
 class Taken(Message):
