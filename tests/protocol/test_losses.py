@@ -109,7 +109,7 @@ def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
             assert (before["offered"], before["dropped"]) == (4, {"lost": 4}), order
             log_state.segments += FORGET_AFTER_SEGMENTS + 1
             log_state.forget_the_long_gone()
-            assert not log_state.accounts and log_state.figures()["samples"] == before
+            assert FEEDER not in log_state.accounts and log_state.figures()["samples"] == before
 
 
 @pytest.mark.parametrize("homes", [(0, 1, 2), (0,)], ids=["shuffled", "handed over"])

@@ -1,6 +1,12 @@
 """Keepers exit when the run has closed, and each says truly whether its copy is whole."""
 
+from functools import partial
+from unittest.mock import patch
+
+from headrace.core.host import Receiver
+from headrace.core.messages import FileChunk, WantFile
 from headrace.core.records import Phase
+from headrace.keeper.keeper import Keeper
 from tests.protocol.script import KEEPERS, story
 
 
@@ -65,3 +71,26 @@ def test_a_keeper_whose_disk_stays_full_says_that_its_copy_is_not_whole():
         keepers = close(run)
         await_exits(run)
         assert [keeper.incomplete for keeper in keepers] == [disk is full for disk in run.site.platters]
+
+
+def test_a_keeper_stays_for_as_long_as_its_files_are_being_read():
+    with story() as run:
+        close(run)
+        for _ in range(8):
+            link = run.site.client._process.dial("keeper-1:7400", Receiver())
+            link.send(WantFile(run.pointer.commit.file, for_reader=True))
+            run.next(FileChunk, lambda chunk: chunk.file.kind == "checkpoint", sender="keeper-1")
+            run.wait(5.0)
+        await_exits(run)
+
+
+def test_keepers_that_are_started_by_hand_on_a_closed_run_wait_for_a_reader_and_then_exit():
+    with story() as run, patch("tests.simulator.site.Keeper", partial(Keeper, by_hand=True)):
+        close(run)
+        await_exits(run)
+        for name in KEEPERS:
+            run.site.posts[name].retired = False
+        run.start(*KEEPERS)
+        run.wait(15.0)
+        assert all(run.site.posts[name].alive for name in KEEPERS) and run.pointer.phase is Phase.CLOSED
+        await_exits(run)

@@ -42,6 +42,9 @@ from headrace.storage.repair import CheckpointRepair, LedgerRepair
 
 log = logging.getLogger(__name__)
 
+# How long the keeper of a closed run stays for a reader's next file, or for a reader to come.
+NEXT_FILE_S, FIRST_READER_S = 7.0, 20.0
+
 
 class Keeper(Receiver):
     """Listen with it at the keeper's address. `on_closed` is called once the run is over."""
@@ -61,8 +64,12 @@ class Keeper(Receiver):
         mend_store: Callable[[], None] = lambda: None,
         store_waiting: Callable[[], str] = lambda: "",
         high_water: int = 0,
+        by_hand: bool = False,
     ) -> None:
-        """Without a `compactor`, segments are not compacted while this keeper is in charge."""
+        """Without a `compactor`, segments are not compacted while this keeper is in charge.
+
+        One that is started `by_hand` on a closed run, and not to `resume` it, may be there to be read.
+        """
         self._compactor, self._store_waiting = compactor, store_waiting
         self._store_error, self._held_open = store_error, held_open
         self._host, self._config, self._on_closed = host, config, on_closed
@@ -75,6 +82,8 @@ class Keeper(Receiver):
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
+        is_for_readers = by_hand and not resume and self._peers.noted.phase is Phase.CLOSED
+        self._awaits_readers_until = host.now() + FIRST_READER_S * is_for_readers
         self._closed_at: float | None = None  # when we learnt that the run had closed
         self._tick()
 
@@ -105,7 +114,10 @@ class Keeper(Receiver):
     def _tick(self) -> None:
         leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
-        self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, self._store.own_is_sound))
+        is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
+        self._step(
+            KeeperTicked(resigned, deaf, self._is_whole(), progress, self._store.own_is_sound, is_read)
+        )
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
 

@@ -49,10 +49,10 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
         check_identity(run, index)
         record_identity(run, index)  # a keeper whose disk is full must still start
         settle(run, index)
-        _serve(run, index, resume, lambda: hold is not None and os.path.exists(hold))
+        _serve(run, index, resume, hold)
 
 
-def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
+def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
     held = run.keeper_lock(index).stat()
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
@@ -68,11 +68,12 @@ def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) ->
         resume,
         world.stop,
         lambda: member.error,
-        held_open,
+        lambda: hold is not None and os.path.exists(hold),
         compactor,
         mend_store=member.replace_member,
         store_waiting=lambda: member.waiting,
         high_water=high_water(run),
+        by_hand=hold is None,  # a launcher always names one
     )
     HighWaterWriter(run, index, world, lambda: keeper.pointer)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)

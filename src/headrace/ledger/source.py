@@ -286,7 +286,7 @@ class Source:
         if index not in self._connections:
             self._connections[index] = Connection(self._run, self._run.config.run.keepers[index], ASK_S)
         connection = self._connections[index]
-        connection.send(WantFile(file))
+        connection.send(WantFile(file, for_reader=True))
         data = bytearray()
         while len(data) < file.nbytes:
             reply = connection.receive(FETCH_S)

@@ -9,6 +9,7 @@ It is always safe to try, because the swap that names a new leader fences the ol
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
 
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
+Each also stays while it is being read.
 """
 
 import logging
@@ -61,6 +62,7 @@ class KeeperTicked:
     caught_up: bool  # our disk has the latest checkpoint and the whole ledger
     progress: int = 0  # grows for as long as it gets on with that
     member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
+    is_read: bool = False  # a reader is fetching our files, or may be about to
 
 
 @dataclass(slots=True)
@@ -161,7 +163,7 @@ class Election:
             self._lacked_at = now
         if (progress := tick.progress + peers.progress) > self._progress:
             self._progress, self._progress_at = progress, now
-        if self._is_time_to_exit(now):
+        if self._is_time_to_exit(now) and not tick.is_read:
             effects.append(ExitKeeper(tick.caught_up))
         return effects
 

@@ -39,6 +39,7 @@ class BlobStore:
         self._host, self._disk, self._peers = host, disk, peers
         self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
         self._writing: set[FileServer] = set()
+        self.read_until = float("-inf")  # by when the last file that a reader asked for should have arrived
 
     def put(
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
@@ -81,8 +82,11 @@ class BlobStore:
             done(None, denials > len(self._peers.others), False)
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
-        link.receiver = FileServer(self._host, self._disk, self._writing)
+        link.receiver = FileServer(self._host, self._disk, self._writing, self._note_reader)
         link.receiver.on_message(link, message, payload)
+
+    def _note_reader(self, file: FileRef) -> None:
+        self.read_until = max(self.read_until, self._host.now() + transfer_time_s(file.nbytes))
 
 
 @dataclass
@@ -131,9 +135,12 @@ class Replication:
 class FileServer(Receiver):
     """Serves one link on which files are asked for or handed in."""
 
-    def __init__(self, host: Host, disk: Disk, writing: "set[FileServer]") -> None:
+    def __init__(
+        self, host: Host, disk: Disk, writing: "set[FileServer]", on_reader: Callable[[FileRef], None]
+    ) -> None:
         """`writing` is shared by all the servers of one disk."""
         self._host, self._disk, self._writing = host, disk, writing
+        self._on_reader = on_reader
         self._assembly: Assembly | None = None
         self._reading = False
 
@@ -142,7 +149,7 @@ class FileServer(Receiver):
             return link.close()
         if isinstance(message, WantFile):
             self._reading = True
-            return self._disk.read(message.file, partial(self._hand_out, link, message.file))
+            return self._disk.read(message.file, partial(self._hand_out, link, message))
         if not isinstance(message, FileChunk) or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
             return link.close()
         try:
@@ -162,11 +169,13 @@ class FileServer(Receiver):
         self._writing.discard(self)
         link.send(Stored(file) if ok else Unavailable())
 
-    def _hand_out(self, link: Link, file: FileRef, data: Bytes | None) -> None:
-        self._reading = False
+    def _hand_out(self, link: Link, wanted: WantFile, data: Bytes | None) -> None:
+        self._reading, file = False, wanted.file
         if data is None:
             link.send(Unavailable())
         else:
+            if wanted.for_reader:
+                self._on_reader(file)
             send_file(self._host, link, file, data)
 
 

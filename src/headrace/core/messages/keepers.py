@@ -45,6 +45,7 @@ class WantFile(Message):
     """Any keeper answers, with the file's chunks in order or with Unavailable."""
 
     file: FileRef
+    for_reader: bool = False  # and not for another keeper. The keeper of a closed run then stays for more.
 
 
 class Ask(Message):
