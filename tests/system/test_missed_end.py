@@ -38,6 +38,24 @@ def test_those_frozen_while_the_run_closes_end_by_themselves(rig):
         assert ["closed without this trainer" in note.error for note in rig.notes.read("refusal")] == [True]
 
 
+def test_a_feeder_with_no_disk_in_common_that_is_frozen_while_the_run_closes_ends_by_itself(tmp_path):
+    (far := tmp_path / "far").mkdir(0o700)
+    with headrace.LocalRun(tmp_path / "run", feeders=0, stagers=0, settings=QUICK) as run:
+        for name in ("run.toml", "secret"):
+            shutil.copy(run.directory / name, far)
+        command = [*HEADRACE, "feeder", far, "--node", "far", "--host", "127.0.0.1"]
+        with subprocess.Popen(command, env=os.environ | ENV) as feeder:
+            try:
+                until(lambda: run.status().get("feeders"))
+                feeder.send_signal(signal.SIGSTOP)
+                headrace.stop(run.directory)
+                run.wait(PATIENCE_S)
+                feeder.send_signal(signal.SIGCONT)
+                assert feeder.wait(PATIENCE_S) == 0
+            finally:
+                feeder.kill()
+
+
 def test_a_role_started_on_a_closed_run_says_so_and_waits_for_the_resume(tmp_path):
     close_empty_run(tmp_path)
     command = [*HEADRACE, "stager", str(tmp_path), "--node", "early"]

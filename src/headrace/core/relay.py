@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
+    Farewell,
     FeederAssignment,
     FeederJoin,
     FeederReport,
@@ -20,8 +21,10 @@ from headrace.core.messages import (
     Message,
     Redirect,
 )
+from headrace.core.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
+MOST_SILENT = 4  # links that are kept only for a Farewell
 
 
 def patience_s(every_s: float) -> float:
@@ -41,6 +44,8 @@ class Children(Receiver):
     def __init__(self, host: Host, fanout: int, on_reports: Callable[[list[FeederReport]], None]) -> None:
         self._host, self._fanout, self._on_reports = host, fanout, on_reports
         self._children: dict[Link, _Child] = {}
+        # Those of children that may only be paused. Nobody will be left to ask if the run closes meanwhile.
+        self._silent: dict[Link, None] = {}
         self._routes: dict[int, tuple[Link, float]] = {}  # for each feeder below: which way, and since when
         self._last: FeederAssignment | None = None
         self._turn = 0
@@ -70,7 +75,12 @@ class Children(Receiver):
         self._broadcast_at, self._last = now, assignment
         horizon = self._awake_s - 3 * patience_s(assignment.every_s)
         for silent in [link for link, child in self._children.items() if child.heard_at < horizon]:
-            self._drop(silent)
+            del self._children[silent]
+            self._silent[silent] = None
+        for oldest in list(self._silent)[:-MOST_SILENT]:
+            self._drop(oldest)
+        if assignment.phase is Phase.CLOSED:
+            self._hang_up_on_the_silent(Farewell())
 
         durable: dict[Link, dict[int, int]] = {link: {} for link in self._children}
         for feeder, (link, heard_at) in list(self._routes.items()):
@@ -87,12 +97,13 @@ class Children(Receiver):
         """Hang up on every child, after delivering what it has been sent."""
         for link in self._children:
             link.finish()
+        self._hang_up_on_the_silent(Redirect(""))
         self._children.clear()
         self._routes.clear()
         self._last = None
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        if not isinstance(message, FeederReports):
+        if not isinstance(message, FeederReports) or link in self._silent:
             self._drop(link)
             return
         self._children[link].heard_at = self._awake_s
@@ -103,10 +114,17 @@ class Children(Receiver):
 
     def on_down(self, link: Link) -> None:
         self._children.pop(link, None)
+        self._silent.pop(link, None)
 
     def _drop(self, link: Link) -> None:
         link.close()
-        del self._children[link]
+        self.on_down(link)
+
+    def _hang_up_on_the_silent(self, last_word: Message) -> None:
+        while self._silent:
+            link, _ = self._silent.popitem()
+            link.send(last_word)
+            link.finish()
 
     def _send(self, link: Link, assignment: FeederAssignment, durable: dict[int, int]) -> None:
         child = self._children[link]

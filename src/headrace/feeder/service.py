@@ -49,7 +49,8 @@ def _serve(run: Run, node: str | None, host: str | None, detector: CloseDetector
     real = RealHost(run)
     service = FeederService(real, run, node, own_address(run, host), real.stop)
     service.collect_rings()
-    detector.watch(real, lambda: not service.feeder.uplink.searching, real.stop)
+    uplink = service.feeder.uplink
+    detector.watch(real, lambda: not uplink.searching, real.stop, lambda: uplink.has_had_farewell)
     try:
         real.run()
     finally:

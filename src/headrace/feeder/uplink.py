@@ -14,6 +14,7 @@ from headrace.core.columns import Bytes
 from headrace.core.event_buffer import BATCH_OVERHEAD_BYTES, EventBuffer
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
+    Farewell,
     FeederAssignment,
     FeederJoin,
     FeederReport,
@@ -48,6 +49,7 @@ class FeederUplink(Receiver):
         self._relayed_bytes = 0
         self._parent: Link | None = None
         self._joined = self.rooted = self._stopped = False
+        self.has_had_farewell = False  # and no assignment since
         self._layout: bytes | None = None  # the last that the parent sent
         self._news: FeederAssignment | None = None
         self._every_s = FIRST_EVERY_S
@@ -85,6 +87,7 @@ class FeederUplink(Receiver):
             self._leave_parent()
             self._ask(message.address)
         else:
+            self.has_had_farewell |= isinstance(message, Farewell)  # the run may have been resumed since
             self._start_over()
 
     def on_down(self, link: Link) -> None:
@@ -112,7 +115,7 @@ class FeederUplink(Receiver):
         ):
             self._event_buffer.resend(self._host.now())
         self.rooted, self._news, self._every_s = True, assignment, assignment.every_s
-        self._no_news_s, self._failures = 0.0, 0
+        self._no_news_s, self._failures, self.has_had_farewell = 0.0, 0, False
         self._on_news(assignment)
 
     def _heartbeat(self) -> None:

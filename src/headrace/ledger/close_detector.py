@@ -56,11 +56,15 @@ class CloseDetector:
     def heard(self) -> None:
         self._looks = 0
 
-    def missed_the_end(self) -> bool:
-        """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard."""
+    def missed_the_end(self, was_told: bool = False) -> bool:
+        """Whether the run has closed meanwhile. Call it every LOOK_EVERY_S while nothing is heard.
+
+        `was_told` says that a link had word of a close, which counts as one on the disk does.
+        """
         close = last_close(self._run)
         # A keeper that still answers may only be catching up with an old close, on its way to a resume.
-        if close not in (None, self._earlier_close) and not ask(self._run, Ask(), REPLY_S).alive:
+        has_closed = was_told or close not in (None, self._earlier_close)
+        if has_closed and not ask(self._run, Ask(), REPLY_S).alive:
             log.warning("The run closed while this process was out of touch")
             return True
         self._looks += 1
@@ -73,13 +77,19 @@ class CloseDetector:
             log.warning("Still waiting for %s. %s", self._waiting_for, advice)
         return False
 
-    def watch(self, host: Host, in_touch: Callable[[], bool], on_closed: Callable[[], None]) -> None:
+    def watch(
+        self,
+        host: Host,
+        in_touch: Callable[[], bool],
+        on_closed: Callable[[], None],
+        was_told: Callable[[], bool] = lambda: False,
+    ) -> None:
         """Check on a timer, for a process with an event loop, and call `on_closed` if the run has closed."""
 
         def look() -> None:
             if in_touch():
                 self.heard()
-            elif self.missed_the_end():
+            elif self.missed_the_end(was_told()):
                 return on_closed()
             host.after(LOOK_EVERY_S, look)
 

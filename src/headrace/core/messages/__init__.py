@@ -16,7 +16,14 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
-from headrace.core.messages.relay import FeederJoin, FeederAssignment, FeederReport, FeederReports, Redirect
+from headrace.core.messages.relay import (
+    Farewell,
+    FeederJoin,
+    FeederAssignment,
+    FeederReport,
+    FeederReports,
+    Redirect,
+)
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
     Absent,
@@ -100,6 +107,7 @@ __all__ = [
     "EventBatches",
     "Exhausted",
     "Expelled",
+    "Farewell",
     "FeederAssignment",
     "FeederJoin",
     "FeederReport",

@@ -20,6 +20,10 @@ class Redirect(Message):
     address: str
 
 
+class Farewell(Message):
+    """The run has closed. It is left for a child that has fallen silent, which may read it much later."""
+
+
 class FeederAssignment(Message):
     term: int
     path: list[int]  # the feeders that it came through; one that finds itself there is in a loop
