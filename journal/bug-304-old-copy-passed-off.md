@@ -12,3 +12,14 @@ with a sentence that the others have more if the run was resumed without this ke
 **Cost.** Reading a crashed run on one keeper's machine needs `--at-hand`.
 
 **Test.** `test_the_copy_of_a_keeper_that_dropped_out_is_read_only_on_request` in `tests/ledger/test_reading.py`.
+
+**A closed copy that a resume left out: not fixed.** Three keepers close a run. In one case that is all. In the other, two of them resume it without the third, close it again and exit. The third machine has the same bytes
+in both, and nobody answers it in either. So a reader there gives the same answer in both, and one of three things that are promised has to go.
+
+| Give up | |
+|---|---|
+| Reading a closed run on one keeper's machine | Tried: it takes dropping one condition in `Source.with_records`. The stale export is then refused. So is every sound one on separate machines, which [the guide](../docs/guides/machines.md) ends with, and the control of the case that first showed this bug fails. Users would pass `--at-hand` always, and so lose the refusal of a copy that has not closed. |
+| Resuming without a keeper | A machine that is gone for good would end the run. A replacement with an empty directory leaves the old copy just as stale. |
+| That exit 0 means the latest checkpoint | As now: the command says that the others have more if the run was resumed without this keeper. |
+
+A sure answer needs no copying any more: start the keepers, which [now wait for a reader](bug-726-closed-run-could-not-be-read.md).
