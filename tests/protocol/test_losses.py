@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from headrace.core.messages import Stored
 from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PassedOn
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, LogState
@@ -135,3 +136,19 @@ def test_status_has_the_ledgers_losses_when_only_the_last_holder_was_heard(homes
 def only_from(heard):
     take = CommitLog._take_batches
     return lambda log, writer, *rest: take(log, writer, *rest) if writer == heard else None
+
+
+def test_a_restore_rolls_back_only_what_a_slow_commit_left_out():
+    with story(homes=(0,), checkpoint_every_s=2.0, compute_s=0.01, step_s=0.03) as run:
+        stored = run.hold(Stored, lambda stored: stored.file.kind == "checkpoint")
+        run.until("a checkpoint is on its way", lambda: stored.caught)
+        run.train(260, within_s=20)
+        stored.release()
+        run.until("it is committed", lambda: run.committed > 0)
+        assert run.version - run.committed > 256
+        run.restart("trainer-0")
+        run.until("it is restored", lambda: run.restores, 10)
+        checks, live = run.close_and_audit(), LogState()
+    for entry in (entry for segment in checks.segments for entry in segment.entries):
+        live.enter(entry)
+    assert live.counts["dropped/rolled_back"] == checks.ledger.totals()["dropped"]["rolled_back"]

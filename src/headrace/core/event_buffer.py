@@ -45,6 +45,7 @@ class EventBuffer:
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
         self._unexcused = NOT_BLOCKED  # the longest of their blocks
+        self._unasked: set[int] = set()
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
         self._passed_on: Counter[Batches] = Counter()
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
@@ -99,6 +100,10 @@ class EventBuffer:
         worst_ms = min(max(worst_ms, blocked_ms), MAX_BLOCKED_MS)
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
         self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
+
+    def note_unasked(self, rank: int) -> None:
+        """It ended before it was told of a stop. Call it beside the RankClosed row."""
+        self._unasked.add(rank)
 
     def sign_off(self) -> None:
         if not self.signed_off:
@@ -175,11 +180,13 @@ class EventBuffer:
             ),
             unexcused=self._unexcused if self._puts else None,
             passed_on=tuple(PassedOn(*each) for each in self._passed_on.items()),
+            failed_unasked=tuple(sorted(failed & self._unasked)),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._unexcused = NOT_BLOCKED
+        self._unasked.clear()
         self._handoffs.clear()
         self._passed_on.clear()
         self._corrections.clear()

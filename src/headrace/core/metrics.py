@@ -288,7 +288,7 @@ class SinceOpened(Struct, array_like=True):
 
     offered: bool = False
     updated: bool = False  # a gradient was applied, and has not been undone
-    stopping: bool = False  # the stream has ended, so a rank that is killed now has not failed
+    stopping: bool = False  # the stream has ended, so a rank that is killed once it knows has not failed
     failed: bytes = BitMap().serialize()
     first_update: int = 0  # the version that made `updated` true
 
@@ -302,7 +302,9 @@ class SinceOpened(Struct, array_like=True):
             self.offered |= entry.counts.get("offered", 0) > 0
             if entry.opened_ranks or entry.finished_ranks or entry.failed_ranks:
                 failed = BitMap.deserialize(self.failed) - BitMap(entry.opened_ranks + entry.finished_ranks)
-                self.failed = (failed | BitMap(() if self.stopping else entry.failed_ranks)).serialize()
+                self.failed = (
+                    failed | BitMap(entry.failed_unasked if self.stopping else entry.failed_ranks)
+                ).serialize()
         elif isinstance(entry, Version):
             if entry.decision.restores is not None:
                 self.updated &= entry.decision.restores >= self.first_update

@@ -260,6 +260,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
     unexcused: Blocked | None = None
     passed_on: tuple[PassedOn, ...] = ()
+    failed_unasked: tuple[Int31, ...] = ()  # those of `failed_ranks` that had not been told of a stop
 
     @property
     def longest_unexcused(self) -> Blocked:
@@ -369,6 +370,7 @@ class Commit(Record):
     file: FileRef
     state: int
     time: float
+    used_since: int | None = None  # fresh samples in the later versions so far, if its leader saw them all
 
 
 class PhaseChange(Record):

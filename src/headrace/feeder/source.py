@@ -65,6 +65,7 @@ class RingSource:
         self.ended = False  # nothing more will be read
         self._windows = Windows(backlog, config)
         self._stopped = False
+        self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
@@ -90,6 +91,8 @@ class RingSource:
         return self.demand.step_bytes or self.reader.reserved_bytes
 
     def steer(self, keep_rate: float, stopped: bool, resumes: int = 0) -> None:
+        if stopped and not self._stopped:
+            self._was_told = not (self.reader.ending or self.hung_up or self.has_gone())
         self._stopped, self._awaits_news = stopped, False
         self.reader.note_resumes(resumes)
         self.reader.steer(keep_rate, stopped)
@@ -121,6 +124,8 @@ class RingSource:
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
                 self._close(self._incarnation, ending or "died")
+                if not self._was_told:
+                    self._event_buffer.note_unasked(reader.rank)
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
         elif self._stopped:

@@ -13,9 +13,10 @@ This machine alone changes the log state (log_state.py). The leader's other mach
 changes through effects that are events here.
 """
 
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import dataclass
 from enum import Enum, auto
+from itertools import islice
 
 from msgspec import msgpack
 from msgspec.structs import replace
@@ -121,6 +122,7 @@ class CommitLog:
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
         self.filed_bytes = 0  # of this term's segments
         self.states: OrderedDict[int, int] = OrderedDict()  # the digests of the versions before, if seen here
+        self._fresh: deque[int] = deque(maxlen=MAX_STATES)  # the fresh samples of each of the latest versions
         self._news: list[Entry] = []
         # The next segment.
         self._entries: list[Entry] = []
@@ -169,6 +171,11 @@ class CommitLog:
         """The latest terms of a stop would not yet outlive this leader."""
         segment = self.published.pointer.segment if self.published else None
         return self._stop_in > (segment.number if segment else 0)
+
+    def used_since(self, version: int) -> int | None:
+        """See Commit."""
+        later = max(0, self.version - version)
+        return sum(islice(reversed(self._fresh), later)) if later <= len(self._fresh) else None
 
     def take_news(self) -> list[Entry]:
         """The entries since the last call, for the metrics. Nothing is decided by them."""
@@ -233,6 +240,8 @@ class CommitLog:
         self._entries.append(entry)
         self._news.append(entry)
         self.log_state.enter(entry)
+        if isinstance(entry, Version):
+            self._fresh.append(sum(partial.fresh for partial in entry.partials))
         if isinstance(entry, Version) and entry.decision.base_state:
             self.states[entry.decision.version - 1] = entry.decision.base_state
             if len(self.states) > MAX_STATES:

@@ -283,8 +283,11 @@ class LogState(Struct):
                 self._set_lost(process, True)
             case Version():
                 self._enter_version(entry)
-            case Commit(file):
+            case Commit(file, used_since=used_since):
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
+                if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
+                    (first, _), *rest = self.uncommitted
+                    self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
             case PhaseChange(phase):
                 self.resumes += self.closed and phase is Phase.RUNNING
@@ -462,7 +465,7 @@ class LogState(Struct):
             self.applied_at.pop(oldest, None)
         self._add(counts)
         self.uncommitted.append((number, counts["used"]))
-        if len(self.uncommitted) > 256:  # a checkpoint is always of a recent version
+        if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
             (_, first), (later, second), *rest = self.uncommitted
             self.uncommitted = [(later, first + second), *rest]
 
