@@ -6,11 +6,14 @@ A batch is kept, and sent again now and then, until the leader says that it is d
 from collections import Counter, defaultdict, deque
 
 from headrace.core.records import (
+    NOT_BLOCKED,
+    Batches,
     Correction,
     Dropped,
     Evaluated,
     EventBatch,
     Handoff,
+    PassedOn,
     Put,
     RankClosed,
     RankOpened,
@@ -28,7 +31,8 @@ BATCH_OVERHEAD_BYTES = 512
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
-Batches = tuple[tuple[int, int], ...]  # each a writer and a number
+# Ways by which samples have come, in one event batch. The leader must do no work for each block.
+MOST_PASSED_ON = 32
 
 
 class EventBuffer:
@@ -40,7 +44,10 @@ class EventBuffer:
         self.signed_off = False
         self._rows: list[Row] = []
         self._puts: dict[tuple[int, int], Put] = {}
+        self._unexcused = NOT_BLOCKED  # the longest of their blocks
+        self._unasked: set[int] = set()
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
+        self._passed_on: Counter[Batches] = Counter()
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
         self._waiting: deque[EventBatch] = deque()
         self._waiting_bytes = 0
@@ -76,15 +83,27 @@ class EventBuffer:
         self._handoff(sender, self.writer, link, offered_in).received += samples
         self.counts["holding"] += samples
 
+    def note_passed_on(self, counted_in: Batches, samples: int) -> None:
+        """Call it beside `note_received`. See PassedOn."""
+        if counted_in in self._passed_on or (counted_in and len(self._passed_on) < MOST_PASSED_ON):
+            self._passed_on[counted_in] += samples
+
     def correct(self, feeder: int, counts: dict[str, int], once_filed: Batches = ()) -> None:
         """See Correction."""
         self._corrections[feeder, once_filed].update(counts)
 
-    def note_put(self, rank: int, step: int, offered: int, kept: int, blocked_ms: float) -> None:
+    def note_put(
+        self, rank: int, step: int, offered: int, kept: int, blocked_ms: float, unexcused_ms: float
+    ) -> None:
         """For the metrics, which do not tell a step's kinds apart. Call it beside the put's rows."""
         _, _, more_offered, more_kept, worst_ms = self._puts.get((rank, step), (rank, step, 0, 0, 0.0))
         worst_ms = min(max(worst_ms, blocked_ms), MAX_BLOCKED_MS)
         self._puts[rank, step] = rank, step, offered + more_offered, kept + more_kept, worst_ms
+        self._unexcused = max(self._unexcused, (min(max(0.0, unexcused_ms), MAX_BLOCKED_MS), step, rank))
+
+    def note_unasked(self, rank: int) -> None:
+        """It ended before it was told of a stop. Call it beside the RankClosed row."""
+        self._unasked.add(rank)
 
     def sign_off(self) -> None:
         if not self.signed_off:
@@ -159,10 +178,16 @@ class EventBuffer:
                 Correction(feeder, dict(counts), filed)
                 for (feeder, filed), counts in self._corrections.items()
             ),
+            unexcused=self._unexcused if self._puts else None,
+            passed_on=tuple(PassedOn(*each) for each in self._passed_on.items()),
+            failed_unasked=tuple(sorted(failed & self._unasked)),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
+        self._unexcused = NOT_BLOCKED
+        self._unasked.clear()
         self._handoffs.clear()
+        self._passed_on.clear()
         self._corrections.clear()
         self.open_batch += 1

@@ -8,7 +8,7 @@ rewrites only the figures.
 import math
 import zlib
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any, NamedTuple
 
@@ -21,6 +21,7 @@ from headrace.core.layout import Layout
 from headrace.core.measures import keep_latest
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import (
+    Batches,
     Commit,
     Correction,
     Entry,
@@ -29,6 +30,7 @@ from headrace.core.records import (
     Handoff,
     Joined,
     Lost,
+    PassedOn,
     Phase,
     PhaseChange,
     Reason,
@@ -72,11 +74,12 @@ class Attendance(Struct, array_like=True):
         for trainer in [trainer for trainer in self.names if trainer not in keep][:excess]:
             del self.names[trainer]
 
-    def at_close(self, applied_at: dict[int, float]) -> bytes:
+    def at_close(self, applied_at: dict[int, float], resumed_in_vain: bool = False) -> bytes:
         """`applied_at` is the time of the last version that each trainer contributed to."""
         by_time = sorted((at, self.names[id]) for id, at in applied_at.items() if id in self.names)
         trained_at = {name: at for at, name in by_time}
-        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, bool(self.ranks.failed))
+        any_failed = bool(self.ranks.failed)
+        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, any_failed, resumed_in_vain)
         return zlib.compress(msgpack.encode(final), 1)
 
 
@@ -85,14 +88,16 @@ class FinalAttendance(Struct, array_like=True):
     ended_ranks: bytes
     trained_at: dict[str, float]  # by a trainer's name: the time of the last version with its gradient
     any_failed: bool = False  # some rank's latest incarnation aborted or died
+    resumed_in_vain: bool = False  # see LogState.is_resumed_in_vain
 
     @staticmethod
     def unpack(packed: bytes) -> "FinalAttendance":
         return msgpack.decode(inflate(packed), type=FinalAttendance)
 
-    def unfinished_ranks(self, declared: int) -> BitMap:
-        """Those that are still open, or that were declared and never heard of."""
-        never_ended = BitMap(range(declared)) - BitMap.deserialize(self.ended_ranks)
+    def unfinished_ranks(self, declared: int, started: Iterable[int] = ()) -> BitMap:
+        """Those that are still open, or that were declared or `started`, and never heard of."""
+        expected = BitMap(range(declared)) | BitMap(rank for rank in started if rank < 1 << 31)
+        never_ended = expected - BitMap.deserialize(self.ended_ranks)
         return never_ended | BitMap.deserialize(self.running_ranks)
 
 
@@ -102,6 +107,7 @@ LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 ATTENDANCE_KEY = "books/attendance"
 FORGET_AFTER_SEGMENTS = 2000
 MAX_TRAINERS_REMEMBERED = 8192
+MAX_OUTAGES = 16
 
 
 class Account(Struct, array_like=True, gc=False):
@@ -119,10 +125,21 @@ class Account(Struct, array_like=True, gc=False):
     ahead: dict[int, int] = field(default_factory=dict)
     has_heir: bool = False  # which counts such puts in its place
     strays: int = 0  # those that `_count_strays` has booked
+    term: int = 0  # in which it was first heard of
+    # As `ahead`, for samples that a stager has passed on before its own count of them was filed.
+    passed_on: list[PassedOn] = field(default_factory=list)
 
     @property
     def live(self) -> bool:
         return not self.lost and not self.signed_off
+
+
+class Outage(Struct, array_like=True):
+    """A change of leader that no feeder or stager is known to have outlived: a crash of everything."""
+
+    term: int  # that followed it
+    version: int  # the latest before it
+    offered: bool = False  # whether samples have been, since
 
 
 class RankCounts(NamedTuple):
@@ -158,6 +175,8 @@ class LogState(Struct):
     # Nodes whose stagers died, with the latest version that their trainers may hold, until that is saved.
     lost_nodes: dict[str, int] = field(default_factory=dict)
     resumes: int = 0  # how often the run has closed and been opened again
+    term: int = 0
+    outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
 
     @property
     def closed(self) -> bool:
@@ -177,7 +196,9 @@ class LogState(Struct):
 
     def figures(self) -> dict[str, Any]:
         """The running totals, under the keys of `headrace.status`."""
-        counts, score = self.counts, self.score
+        counts, score = dict(self.counts), self.score
+        if strays := sum(map(self._passed_on_strays, self.accounts.values())):
+            counts |= {key: counts.get(key, 0) + strays for key in ("offered", LOST)}
         dropped = {key.split("/")[1]: n for key, n in counts.items() if key.startswith("dropped/") and n > 0}
         samples = {key: counts.get(key, 0) for key in ("offered", "staged", "used", "held_out")}
         in_flight = samples["offered"] - samples["used"] - samples["held_out"] - sum(dropped.values())
@@ -202,6 +223,16 @@ class LogState(Struct):
         if base < self.forgotten_through:  # I5: a trainer that was forgotten is not taken to have missed
             return FORGOTTEN
         return 0
+
+    def begin_term(self, term: int, version: int) -> None:
+        """A crash leaves no mark. So each term is taken to follow one, until an older process writes."""
+        self.term = term
+        if self.phase is Phase.RUNNING and self.accounts:
+            self.outages = [*self.outages, Outage(term, version)][-MAX_OUTAGES:]
+
+    def is_resumed_in_vain(self, committed: int) -> bool:
+        """Whether samples came after the last crash, and no gradient. Sure only once all have signed off."""
+        return any(outage.offered and committed <= outage.version for outage in self.outages[-1:])
 
     def count_ranks(self) -> RankCounts:
         opened, finished = BitMap.deserialize(self.opened_ranks), BitMap.deserialize(self.finished_ranks)
@@ -244,15 +275,19 @@ class LogState(Struct):
             case EventBatch():
                 self._enter_batch(entry)
             case Joined(process, role, _):
-                self.accounts.setdefault(process, Account(role == "stager")).is_stager = role == "stager"
+                account = self.accounts.setdefault(process, Account(role == "stager", term=self.term))
+                account.is_stager = role == "stager"
                 self._set_lost(process, False)
             case Lost(process):
                 self.accounts[process].ended_at = self.segments
                 self._set_lost(process, True)
             case Version():
                 self._enter_version(entry)
-            case Commit(file):
+            case Commit(file, used_since=used_since):
                 self.uncommitted = [(version, n) for version, n in self.uncommitted if version > file.number]
+                if self.uncommitted and used_since is not None:  # the first may stand for committed ones too
+                    (first, _), *rest = self.uncommitted
+                    self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
             case PhaseChange(phase):
                 self.resumes += self.closed and phase is Phase.RUNNING
@@ -261,6 +296,7 @@ class LogState(Struct):
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
+                    self.outages = []
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -272,8 +308,11 @@ class LogState(Struct):
             or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
         }
         needed = members | {end for link in self.balances for end in link[:2]}
+        for account in self.accounts.values():
+            account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
         for process, account in list(self.accounts.items()):
             if not account.live and account.ended_at < horizon and process not in needed:
+                self._add(dict.fromkeys(("offered", LOST), self._passed_on_strays(account)))
                 del self.accounts[process]
         self.attendance.forget_names(keep=set(self.last_applied))
 
@@ -282,10 +321,17 @@ class LogState(Struct):
         account.last_batch = batch.number
         if batch.last:
             account.signed_off, account.ended_at = True, self.segments
+        self.outages = [outage for outage in self.outages if outage.term <= account.term]
+        for outage in self.outages:
+            outage.offered |= batch.counts.get("offered", 0) > 0
         self._book(account, batch.counts)
         for handoff in batch.handoffs:
             self._enter_handoff(handoff)
         self._count_strays(account)
+        account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
+        for passed_on in batch.passed_on:
+            if passed_on.counted_in and not self._is_filed(passed_on.counted_in):
+                self._account(passed_on.counted_in[0][0]).passed_on.append(passed_on)
         for correction in [each for each in account.corrections if self._is_due(each)]:
             for feeder in {feeder for feeder, _ in correction.once_filed}:
                 with suppress(ValueError):  # that account has been forgotten
@@ -309,7 +355,8 @@ class LogState(Struct):
 
     def _account(self, process: int) -> Account:
         """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
-        return self.accounts.setdefault(process, Account(False, lost=True, ended_at=self.segments))
+        unheard = Account(False, lost=True, ended_at=self.segments, term=self.term)
+        return self.accounts.setdefault(process, unheard)
 
     def _book(self, account: Account, counts: dict[str, int]) -> None:
         account.holding += (more := counts.get("holding", 0))
@@ -333,6 +380,20 @@ class LogState(Struct):
         strays = sum(account.ahead.values()) if account.lost and not account.has_heir else 0
         more, account.strays = strays - account.strays, strays
         self._book(account, {"offered": more, "holding": more})
+
+    def _passed_on_strays(self, feeder: Account) -> int:
+        """As `_count_strays`, for those that outlived the record of their arrival too.
+
+        Any stager's event batch can change this, so it is worked out only when it is shown.
+        """
+        if not feeder.lost or feeder.has_heir:
+            return 0
+        return sum(each.samples for each in feeder.passed_on if not self._is_filed(each.counted_in))
+
+    def _is_filed(self, batches: Batches) -> bool:
+        """Whether any of them is."""
+        accounts = self.accounts
+        return any(writer in accounts and accounts[writer].last_batch >= number for writer, number in batches)
 
     def _count_losses(self, links: list[LinkId], sign: int) -> None:
         for link in links:
@@ -404,7 +465,7 @@ class LogState(Struct):
             self.applied_at.pop(oldest, None)
         self._add(counts)
         self.uncommitted.append((number, counts["used"]))
-        if len(self.uncommitted) > 256:  # a checkpoint is always of a recent version
+        if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
             (_, first), (later, second), *rest = self.uncommitted
             self.uncommitted = [(later, first + second), *rest]
 

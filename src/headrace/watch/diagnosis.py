@@ -137,8 +137,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         yield Finding(
             "blocked",
             "The simulation was blocked too long",
-            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}",
-            "see that it has a core and memory to itself, or lower simulation.deadline_ms",
+            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
+            "see that it has memory to itself, or lower simulation.deadline_ms",
         )
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
@@ -165,6 +165,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if exits.resumed_at:  # a closed run's last surviving update is its checkpoint
         version, offered = exits.resumed_at
         in_vain |= run.status["samples"]["offered"] > offered and run.status["committed"] <= version
+    elif not run.exits and run.attendance:  # a launcher that restarts everything has not resumed the run
+        in_vain |= run.attendance.resumed_in_vain
     if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
