@@ -65,6 +65,7 @@ class RingSource:
         self.ended = False  # nothing more will be read
         self._windows = Windows(backlog, config)
         self._stopped = False
+        self._was_told = False  # of the stop, while the rank still ran
         self._held_puts = 0
         self._once_durable: deque[tuple[int, Callable[[], None]]] = deque()  # by event batch
         self._predecessor = reader.take_over(event_buffer.writer)
@@ -90,6 +91,8 @@ class RingSource:
         return self.demand.step_bytes or self.reader.reserved_bytes
 
     def steer(self, keep_rate: float, stopped: bool, resumes: int = 0) -> None:
+        if stopped and not self._stopped:
+            self._was_told = not (self.reader.ending or self.hung_up or self.has_gone())
         self._stopped, self._awaits_news = stopped, False
         self.reader.note_resumes(resumes)
         self.reader.steer(keep_rate, stopped)
@@ -121,6 +124,8 @@ class RingSource:
             self._write_unopened(counted=tally is not None)
             if reader.complete and self._opened:
                 self._close(self._incarnation, ending or "died")
+                if not self._was_told:
+                    self._event_buffer.note_unasked(reader.rank)
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
         elif self._stopped:
@@ -150,9 +155,9 @@ class RingSource:
             known_ms = self.blocked_ms if raw else self._unexcused_ms
             # Opening counts towards the first step, so it waits until that is known.
             if blocked_ms > known_ms and (last_chance or (step >= 0 and not self._event_buffer.full)):
-                self._note_block(blocked_ms, 0.0 if raw else blocked_ms)
+                self._note_block(blocked_ms, unexcused_ms := 0.0 if raw else blocked_ms)
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
-                self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms)
+                self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
 
     def confirm(self) -> None:
         """More of the event buffer has become durable."""
@@ -179,7 +184,7 @@ class RingSource:
         more = max(0, tally.samples - (self._tallied[1] if serial == self._tallied[0] else 0))
         self._tallied, self._tally_batch = (serial, tally.samples), self._event_buffer.open_batch
         self._event_buffer.counts.update({"offered": more, f"dropped/{Reason.RING_FULL}": more})
-        self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0)
+        self._event_buffer.note_put(self.reader.rank, tally.first_step, more, 0, 0.0, 0.0)
         self._once_durable.append((self._tally_batch, partial(self.reader.mark_counted, *self._tallied)))
 
     def _write_unopened(self, counted: bool) -> None:
@@ -257,7 +262,7 @@ class RingSource:
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
-        self._note_block(entry.blocked_ms, entry.blocked_ms - entry.excused_ms)
+        self._note_block(entry.blocked_ms, unexcused_ms := entry.blocked_ms - entry.excused_ms)
         counts = {"offered": put.count, "offered_bytes": entry.nbytes}
         dropped_bytes = max(0, entry.nbytes - sum(chunk.nbytes for chunk in chunks))
         for lo, hi, reason in (
@@ -271,7 +276,7 @@ class RingSource:
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
         if not reader.is_recorded(place):
             event_buffer.counts.update(counts)
-            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms)
+            event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
             if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
                 undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
                 event_buffer.correct(earlier[0][0], undone, earlier)

@@ -6,6 +6,7 @@ import gc
 import os
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -27,6 +28,7 @@ from headrace.storage.identity import (
     is_outdated,
     note_high_water,
     record_identity,
+    unused_mark,
 )
 from headrace.transport.host import RealHost
 from headrace.transport.logs import start_logging
@@ -47,12 +49,14 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
         check_identity(run, index)
+        with suppress(OSError):
+            unused_mark(run, index).unlink()
         record_identity(run, index)  # a keeper whose disk is full must still start
         settle(run, index)
-        _serve(run, index, resume, lambda: hold is not None and os.path.exists(hold))
+        _serve(run, index, resume, hold)
 
 
-def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) -> None:
+def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
     held = run.keeper_lock(index).stat()
     world, member = RealHost(run), EtcdSupervisor(run, index)
     disk = FileDisk(run.keeper_directory(index), world)
@@ -68,11 +72,12 @@ def _serve(run: Run, index: int, resume: bool, held_open: Callable[[], bool]) ->
         resume,
         world.stop,
         lambda: member.error,
-        held_open,
+        lambda: hold is not None and os.path.exists(hold),
         compactor,
         mend_store=member.replace_member,
         store_waiting=lambda: member.waiting,
         high_water=high_water(run),
+        by_hand=hold is None,  # a launcher always names one
     )
     HighWaterWriter(run, index, world, lambda: keeper.pointer)
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
