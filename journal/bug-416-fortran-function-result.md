@@ -1,6 +1,6 @@
 # Bug 416: in Fortran, a field of a function's result sent freed memory
 
-**How it showed.** `headrace_field("e", energies())` compiled, and the trainer got what the allocator had left there. Trying other
+**How it showed.** `headrace_field("e", energies())` compiled, and the trainer got what the allocator had left there. So did a field of a `matmul` that was stored for a later statement. Trying other
 things that have no variable showed that a single number's expression, as in `headrace_field("t", step*dt)`, sent a dead part of the stack under `-O2`.
 
 **Who found it.** Independent review and testing. The project's own developers found the single number.

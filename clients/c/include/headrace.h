@@ -145,7 +145,7 @@ int64_t headrace_index(const headrace_receipt *receipt, int64_t priority);
 headrace_status headrace_close(headrace *out, headrace_ending how);
 
 /* Optional: forgets the producer, aborting it if it is open. Unmapping gigabytes is slow, so this has no
- * deadline. */
+ * deadline. Without it, later opens unmap a closed producer's ring, and only the handle stays. */
 void headrace_free(headrace *out);
 
 /* One sentence that names the fix for this thread's last failed call. */

@@ -20,17 +20,21 @@
 #define MIN_CAPACITY_BYTES (64 * MB)
 #define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
 #define RETRY_S 0.01
+#define UNMAPPING_S 0.02 /* of an open, for the rings of closed producers */
+#define UNMAPPED_AT_ONCE_BYTES (32 * MB)
 #define LIMIT_US 500000
 
 struct headrace {
     headrace *next;
     const char *refusal; /* why it is no longer open */
+    atomic_bool is_closed; /* and its close has returned, so any thread may unmap its ring under the lock */
+    bool has_feeder;       /* as it closed */
     Handover handover;
     Footprint footprint;
     Rank rank;
 };
 
-static headrace *producers;
+static headrace *producers; /* whose rings are mapped */
 static pthread_mutex_t producers_lock = PTHREAD_MUTEX_INITIALIZER;
 static pthread_once_t fork_watch = PTHREAD_ONCE_INIT;
 
@@ -117,6 +121,37 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     return HEADRACE_OK;
 }
 
+/* Unmaps from the end, until `stop_at`. The tables stay while a receipt could still turn staged.
+ * Returns whether all is gone. */
+static bool unmap_closed(headrace *out, double stop_at) {
+    Handover *handover = &out->handover;
+    Writer *writer = &out->rank.writer;
+    int64_t data_at = offsetof(Ring, data);
+    while (handover->bytes > data_at && now_s() < stop_at) {
+        int64_t touched = MIN(handover->bytes - data_at - 1, writer->extents.capacity); /* the rest is quick */
+        int64_t left = data_at + touched / UNMAPPED_AT_ONCE_BYTES * UNMAPPED_AT_ONCE_BYTES;
+        munmap(handover->memory + left, (size_t)(handover->bytes - left));
+        handover->bytes = left;
+    }
+    hr_reclaim(writer);
+    if (handover->bytes > data_at || (writer->live_count && out->has_feeder)) return false;
+    munmap(handover->memory, (size_t)handover->bytes);
+    handover->memory = NULL;
+    writer->ring = NULL;
+    return true;
+}
+
+/* A driver that opens one producer after another, and frees none, would run out of address space. */
+static void unmap_closed_rings(void) {
+    double stop_at = now_s() + UNMAPPING_S;
+    lock();
+    for (headrace **link = &producers, *out; (out = *link) && now_s() < stop_at;) {
+        if (out->is_closed && unmap_closed(out, stop_at)) *link = out->next;
+        else link = &out->next;
+    }
+    unlock();
+}
+
 static void destroy(headrace *out) {
     if (out->handover.memory) {
         hr_hang_up(&out->handover);
@@ -145,6 +180,8 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
                        "Compile again: this program was built for version %d of libheadrace's interface, but "
                        "runs with %d.",
                        abi, HEADRACE_ABI);
+    pthread_once(&fork_watch, watch_forks);
+    unmap_closed_rings();
     headrace *out = calloc(1, sizeof *out);
     if (!out) return hr_no_memory();
     out->rank.stopwatch = stopwatch;
@@ -153,7 +190,6 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
         destroy(out);
         return status;
     }
-    pthread_once(&fork_watch, watch_forks);
     lock();
     out->next = producers;
     *opened = producers = out;
@@ -226,7 +262,11 @@ headrace_status headrace_put_at(headrace *out, int64_t step, const char *kind, c
 
 bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
     if (!out || !receipt) return false;
-    if (hr_is_staged(&out->rank.writer, receipt->serial, receipt->slot)) return true;
+    bool is_closed = out->is_closed;
+    if (is_closed) lock();
+    bool is_staged = hr_is_staged(&out->rank.writer, receipt->serial, receipt->slot);
+    if (is_closed) unlock();
+    if (is_staged) return true;
     hr_ring_doorbell(&out->handover); /* its feeder may be a new one */
     return false;
 }
@@ -239,17 +279,19 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (!out) return status;
     double give_up_at = hr_start(&out->rank.stopwatch) + hr_left_s(out) - 2 * RETRY_S;
     store(&out->rank.writer.ring->header.closed, how);
-    while (!hr_ring_doorbell(&out->handover) && now_s() < give_up_at) {
+    while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at) {
         hr_may_sleep(false); /* so short a nap is never taken for a freeze */
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);
     }
     spend(&out->rank);
     hr_may_sleep(true);
-    /* The memory stays mapped: unmapping gigabytes would break the deadline. The feeder empties it. */
+    /* The memory stays mapped until a later open: unmapping gigabytes would break the deadline.
+     * The feeder empties it. */
     out->refusal = "This producer is closed: put before closing it, or open a new one.";
     hr_hang_up(&out->handover);
     spend(&out->rank);
     note_overrun(&out->rank);
+    out->is_closed = true;
     return status;
 }
 
@@ -258,8 +300,8 @@ void headrace_free(headrace *out) {
     headrace_close(out, HEADRACE_ABORTED);
     lock();
     headrace **link = &producers;
-    while (*link != out) link = &(*link)->next;
-    *link = out->next;
+    while (*link && *link != out) link = &(*link)->next;
+    if (*link) *link = out->next;
     unlock();
     destroy(out);
 }

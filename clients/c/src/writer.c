@@ -245,5 +245,5 @@ bool hr_is_staged(const Writer *writer, int64_t serial, int64_t slot) {
     if (serial < 1 || serial > writer->serial || slot < 0 || slot >= SLOTS) return false;
     if (writer->serial - serial >= REMEMBERED_SERIALS) return false;
     return writer->staged[serial % REMEMBERED_SERIALS / 8] >> serial % 8 & 1 ||
-           load(&writer->ring->table[slot].staged) == serial;
+           (writer->ring && load(&writer->ring->table[slot].staged) == serial);
 }

@@ -25,7 +25,7 @@ typedef struct Unopened {
 } Unopened;
 
 typedef struct {
-    Ring *ring;
+    Ring *ring; /* NULL once a closed one is unmapped */
     int64_t data_bytes;
     int64_t incarnation, recorded_incarnation;
     int64_t serial, releases, names_used;
