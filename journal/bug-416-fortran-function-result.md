@@ -29,5 +29,7 @@ refuses any other field that was made among those it forgot.
 
 **What is left.** A program that is linked by hand without `--wrap=free`, and whose `free` comes from another allocator ahead of this library, is not seen.
 Nor is a result that outlives the making of 16 later fields, as when 17 are arguments of one function of the user's.
+And when optimizing, gfortran puts a `matmul` of fixed size in a variable of its own on the stack, which ends with the statement and is never freed. A field of that,
+if it is stored for a later statement, may read other values. It cannot be told from a field of the program's own local array, which must be read at the put.
 
 **Test.** `test_a_fortran_function_result_is_refused_and_an_expression_arrives` in `tests/clients/test_programs.py`.
