@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import psutil
+import pytest
 
 from headrace.core.records import CommitPointer
 from headrace.keeper import compactor
@@ -24,6 +25,20 @@ def test_a_compactor_that_takes_too_much_memory_is_ended(tmp_path, monkeypatch):
     host.run()
     assert outcomes == [None]
     assert not psutil.wait_procs(set(psutil.Process().children()) - others, timeout=30)[1]
+
+
+@pytest.mark.parametrize(("work", "is_ended"), [("time.sleep(600)", True), ("while True: pass", False)])
+def test_a_compactor_that_hangs_is_ended_and_a_slow_one_is_not(tmp_path, monkeypatch, caplog, work, is_ended):
+    monkeypatch.setattr(compactor, "STUCK_S", 2.0)
+    monkeypatch.setattr(compactor, "LEAST_WORK_S", 0.015)
+    run, outcomes = stored(Book(), tmp_path / "run"), []
+    process = compactor.CompactorProcess(run, 0, host := RealHost(run))
+    process._command = [sys.executable, "-c", f"import time\n{work}"]
+    process.start(CommitPointer(), lambda generation: (outcomes.append(generation), host.stop()))
+    host.after(60 if is_ended else 5, host.stop)
+    host.run()
+    process.close()
+    assert outcomes == [None] * is_ended and ("has hung" in caplog.text) == is_ended
 
 
 def test_a_compactor_that_is_not_yet_listening_does_not_outlive_its_keeper(tmp_path):

@@ -45,6 +45,7 @@ from tests.ledger.book import FEEDER, NEIGHBOUR, PUT, SEED, STAGER, Book, span
 from tests.ledger.test_export import eventful, stored
 from tests.simulator.compactor import records_of
 from tests.simulator.storage import Platter
+from tests.system.rig import HEADRACE
 
 
 def random_book(seed, honest):
@@ -234,6 +235,23 @@ def test_a_reader_outlives_the_deletion_of_files_that_it_has_opened(archived, mo
             file.unlink()
     assert puts + sum(len(judged.claims.puts) for judged in batches) == len(expected["lots"])
     assert ledger.totals() == expected["totals"]
+
+
+def test_an_open_ledger_outlasts_the_parts_that_shrinking_replaces(archived, monkeypatch):
+    monkeypatch.setattr(facts, "BATCH_WEIGHT", 1)
+    run, expected = archived
+    settings = {"run": {"keepers": run.config.run.keepers, "seed": SEED}, "ledger": {"shrink_after_s": 60}}
+    create_run(run.directory, settings)
+    ledger = Ledger.open(run.directory)
+    for path in [path for part in ledger._facts.parts for path in run.directory.rglob(part.claims.name)]:
+        path.unlink()
+    assert ledger._facts.parts and answers(ledger) == expected
+
+
+def test_an_archive_is_read_in_a_login_nodes_address_space(archived):
+    limited = ["prlimit", f"--as={4 << 30}", *HEADRACE, "audit", archived[0].directory]
+    done = subprocess.run(limited, capture_output=True, text=True)
+    assert "The audit passed" in done.stdout, done.stderr
 
 
 def test_a_forked_child_can_go_on_with_its_parents_reader(archived, monkeypatch):

@@ -4,6 +4,7 @@ import re
 import subprocess
 import sys
 import tracemalloc
+from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -182,6 +183,14 @@ def test_a_damaged_ledger_is_named_and_the_earlier_export_stays(tmp_path):
     with pytest.raises(HeadraceError, match="no good copy of segment 1"):
         export(run)
     assert {file: file.read_bytes() for file in (tmp_path / "out").iterdir()} == before
+
+
+def test_a_relative_path_with_a_colon_is_no_uri(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    exporter.export(
+        stored(Book(), tmp_path / "run"), out := Path("at-19:56:00/out"), Selection.parse(), False
+    )
+    assert (out / "samples.parquet").exists()
 
 
 def test_the_command_says_what_is_wrong_in_a_sentence(tmp_path):

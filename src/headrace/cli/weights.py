@@ -8,7 +8,7 @@ import os
 import tempfile
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 from headrace.core.errors import HeadraceError
 
@@ -29,7 +29,7 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
                 if path.suffix == ".safetensors":
                     file.write(_as_safetensors(weights))
                 else:
-                    torch.save(dict(weights), file)
+                    _save(dict(weights), file)
                 file.flush()
                 os.fsync(descriptor)  # or a power cut could leave an empty file in an earlier export's place
             os.replace(draft, path)
@@ -38,6 +38,15 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
                 os.unlink(draft)
     except OSError as error:
         raise HeadraceError(f"Cannot write {path} ({error.strerror}): choose another --output.") from None
+
+
+def _save(weights: dict[str, Any], file: BinaryIO) -> None:
+    try:
+        torch.save(weights, file)
+    except RuntimeError as error:  # PyTorch trips over a failed write as it closes the archive
+        if isinstance(error.__context__, OSError):
+            raise error.__context__ from None
+        raise
 
 
 def _as_safetensors(weights: dict[str, Any]) -> bytes:
@@ -55,4 +64,11 @@ def _separate_tensors(weights: dict[str, Any]) -> dict[str, torch.Tensor]:
             raise HeadraceError(
                 f"safetensors cannot hold {name!r}, which is no tensor: export to a .pt file."
             )
+        try:
+            safetensors.torch.save({name: value.new_zeros(1) if value.layout is torch.strided else value})
+        except (KeyError, ValueError, RuntimeError):
+            what = value.dtype if value.layout is torch.strided else value.layout
+            raise HeadraceError(
+                f"safetensors cannot hold {name!r}, which is {what}: export to a .pt file."
+            ) from None
     return {name: value.clone(memory_format=torch.contiguous_format) for name, value in weights.items()}

@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.02
 IDLE_S = 15.0
+STUCK_S, LEAST_WORK_S = 30.0, 0.1  # with less processor time than the second in the first, it hangs
 # The compactor keeps well under this by design. The limit is for records that no honest writer makes, such
 # as an event batch that inflates to a gigabyte, which must not take the memory of the keeper's machine.
 MOST_MEMORY_BYTES = 4 << 30
@@ -51,10 +52,12 @@ class CompactorProcess:
         self._job = job = object()
         idle, self._idle = self._idle, None
 
+        pulse = _Pulse()
+
         def watch(process: Process | None, said: bytes = b"") -> None:
             if self._job is not job:
                 return self._end(process)
-            if process and process.poll() is None and _within_its_memory(process):
+            if process and process.poll() is None and _within_its_memory(process) and pulse.beats(process):
                 said += _read(process)
                 if not said.endswith(b"\n"):
                     return self._host.after(LOOK_EVERY_S, lambda: watch(process, said))
@@ -105,9 +108,33 @@ class CompactorProcess:
     def _end(self, process: Process | None) -> None:
         if process:
             process.kill()
-            self._host.in_thread(process.wait, lambda _: None)
+            self._collect(process)
             for pipe in filter(None, (process.stdin, process.stdout)):
                 pipe.close()
+
+    def _collect(self, process: Process) -> None:
+        """With no thread, since one that waits for a hung disk may never exit."""
+        if process.poll() is None:
+            self._host.after(10 * LOOK_EVERY_S, lambda: self._collect(process))
+
+
+class _Pulse:
+    """Tells a compactor that hangs from one that is slow. It counts looks, in case we were paused."""
+
+    def __init__(self) -> None:
+        self._looks, self._cpu_s = 0, 0.0
+
+    def beats(self, process: Process) -> bool:
+        self._looks += 1
+        if self._looks > 1 and self._looks % round(STUCK_S / LOOK_EVERY_S):
+            return True
+        with suppress(OSError), open(f"/proc/{process.pid}/stat", "rb") as stat:
+            ticks = sum(map(int, stat.read().rpartition(b")")[2].split()[11:13]))
+            before, self._cpu_s = self._cpu_s, ticks / os.sysconf("SC_CLK_TCK")
+            if self._looks > 1 and self._cpu_s - before < LEAST_WORK_S:
+                log.error("Ending the ledger's compactor, which has hung for %.0f s: check the disk", STUCK_S)
+                return False
+        return True
 
 
 def _within_its_memory(process: Process) -> bool:

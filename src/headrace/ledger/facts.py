@@ -175,7 +175,7 @@ class Facts:
                 yield running.popleft().result()
 
     def pin(self) -> None:
-        """Keeps open the parts that keepers may replace with shrunk ones, so that a long pass can finish."""
+        """Keeps open the parts that keepers may replace with shrunk ones, so that they can still be read."""
         room = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2
         for part in [part for part in self.parts if not part.shrunk][:room]:
             with self._lock, suppress(OSError):

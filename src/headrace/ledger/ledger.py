@@ -114,7 +114,14 @@ class Ledger:
         A run that has not closed, and of whose keepers' directories too few are in sight to be sure of the
         latest records, is read only with `at_hand`.
         """
-        return Source.with_records(Run.open(run_dir), at_hand).follow(Ledger.of)
+
+        def read(source: Source) -> Ledger:
+            ledger = Ledger.of(source)
+            if source.config.ledger.shrink_after_s:  # it may be asked long after keepers have replaced parts
+                ledger._facts.pin()
+            return ledger
+
+        return Source.with_records(Run.open(run_dir), at_hand).follow(read)
 
     @staticmethod
     def of(source: Source, only_rank: int | None = None) -> "Ledger":

@@ -5,11 +5,12 @@ small, so DuckDB finds one put by their statistics without reading the rest. A l
 imports this module, which saves its reader the two libraries' start-up.
 """
 
+import ctypes
 import glob
 import os
+import resource
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -27,6 +28,7 @@ ROW_GROUP_WEIGHT = 1 << 16
 ENGINE_MEMORY = "2GB"
 ENGINE_THREADS = 8  # by default it starts one for each core of the machine, and waits for each as it exits
 SORTING_THREADS = 3
+M_ARENA_MAX = -8
 
 _PUT = {
     "rank": pa.int64(),
@@ -46,7 +48,11 @@ _REPETITIVE = ["kind", *(f"{name}.list.element" for name in _LISTS)]
 def write_claims(path: Path, batches: Iterable[Claims]) -> None:
     """Give the batches in order of step and rank."""
     with pq.ParquetWriter(
-        path, _SCHEMA, compression="zstd", use_dictionary=_REPETITIVE, write_statistics=["step", "rank"]
+        path.absolute(),
+        _SCHEMA,
+        compression="zstd",
+        use_dictionary=_REPETITIVE,
+        write_statistics=["step", "rank"],
     ) as writer:
         for claims in batches:
             if claims.puts:
@@ -97,10 +103,12 @@ class Engine:
                 "temp_directory": "",
                 "autoinstall_known_extensions": False,
             }
+            if int(duckdb.__version__.partition(".")[0]) >= 2:  # or it starts four more for each core
+                settings["async_threads"] = settings["threads"]
+            if resource.getrlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY:
+                ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)  # or glibc reserves 64 MB for each thread
             database = duckdb.connect(config={**settings})  # type: ignore[dict-item]
             database.execute("SET GLOBAL enable_external_file_cache = false")
-            with suppress(duckdb.CatalogException):  # DuckDB 2 starts four more for each core of the machine
-                database.execute(f"SET GLOBAL async_threads = {settings['threads']}")
             database = self._databases.setdefault(os.getpid(), database)
         return database
 

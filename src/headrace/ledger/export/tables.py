@@ -46,7 +46,8 @@ class Table:
 
     def __init__(self, directory: Path, name: str) -> None:
         self.schema, self.written = pa.schema(COLUMNS[name]), 0
-        self._writer = pq.ParquetWriter(directory / f"{name}.parquet", self.schema, compression="zstd")
+        path = directory.absolute() / f"{name}.parquet"  # pyarrow takes a relative one with a colon for a URI
+        self._writer = pq.ParquetWriter(path, self.schema, compression="zstd")
         self._rows: list[tuple[Any, ...]] = []
 
     def extend(self, rows: Iterable[tuple[Any, ...]]) -> None:
