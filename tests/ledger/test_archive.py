@@ -251,7 +251,7 @@ def test_an_open_ledger_outlasts_the_parts_that_shrinking_replaces(archived, mon
 def test_an_archive_is_read_in_a_login_nodes_address_space(archived):
     limited = ["prlimit", f"--as={4 << 30}", *HEADRACE, "audit", archived[0].directory]
     done = subprocess.run(limited, capture_output=True, text=True)
-    assert "The audit passed" in done.stdout, done.stderr
+    assert f"with {len(archived[1]['audit'])} violation" in done.stdout and not done.stderr
 
 
 def test_a_forked_child_can_go_on_with_its_parents_reader(archived, monkeypatch):
