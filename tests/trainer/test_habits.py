@@ -150,6 +150,18 @@ def test_other_hyperparameters_take_effect_with_the_next_update(before, after):
     )
 
 
+@pytest.mark.parametrize(("dtype", "unit"), [(torch.bfloat16, 1), (torch.float16, 1), (torch.float32, 1e20)])
+def test_running_statistics_keep_their_precision_in_a_converted_model(dtype, unit):
+    model = nn.Sequential(norm := RunningNorm(1), nn.Linear(1, 1)).to(dtype)
+    torch.manual_seed(0)
+    seen = [((torch.randn(256, 1) + step / 40) * unit).to(dtype) for step in range(600)]
+    for x in seen:
+        assert model(x).isfinite().all()
+    variance, mean = torch.var_mean(torch.cat(seen).double(), correction=0)
+    assert [norm.mean.item(), norm.variance.item()] == pytest.approx([mean.item(), variance.item()])
+    assert model.to("meta", torch.float32)[0].mean.is_meta and norm.mean.dtype == torch.float64
+
+
 def test_a_rate_follows_the_progress_and_never_goes_back():
     optimizer, replica = build(
         schedule=lambda optimizer: ProgressLR(optimizer, lambda done: 2 - done, samples=4)

@@ -5,7 +5,8 @@ variance, and the version averages those changes by the trainers' counts. An ave
 minimum, so new records take another way. See `Count` and `Extreme` in buffers.py.
 """
 
-from typing import Literal
+from collections.abc import Callable
+from typing import Literal, Self
 
 import torch
 from torch import Tensor, nn
@@ -14,7 +15,8 @@ from torch import Tensor, nn
 class RunningNorm(nn.Module):
     """A layer that normalises by running statistics, taken over the batches of all trainers.
 
-    Make it part of the model, so that it is saved with that.
+    Make it part of the model, so that it is saved with that. Its statistics stay in float64 if the model is
+    converted. In a model of half precision, it gives its output in that precision.
 
     Args:
         channels: How many channels the input has.
@@ -27,12 +29,14 @@ class RunningNorm(nn.Module):
     variance: Tensor
     minimum: Tensor
     maximum: Tensor
+    _model_dtype = torch.float32  # for one that was pickled without it
 
     def __init__(self, channels: int, dim: int = 1, by: Literal["moments", "range"] = "moments") -> None:
         super().__init__()
         if by not in ("moments", "range"):
             raise ValueError(f'Give RunningNorm by="moments" or by="range", not {by!r}.')
         self.dim, self.by = dim, by
+        self._model_dtype = torch.get_default_dtype()
         self.register_buffer("count", torch.zeros((), dtype=torch.float64))
         for name, first in {
             "mean": 0.0,
@@ -51,12 +55,23 @@ class RunningNorm(nn.Module):
         if self.training and update and x.numel():
             self._add(x)
         centre, scale = self._centre_and_scale(x)
-        return (x - centre) / scale
+        y = (x - centre) / scale
+        return y.to(self._model_dtype) if self._model_dtype.itemsize < torch.float32.itemsize else y
 
     def inverse(self, y: Tensor) -> Tensor:
         """Go back to the input's units."""
         centre, scale = self._centre_and_scale(y)
         return y * scale + centre
+
+    def _apply(self, fn: Callable[[Tensor], Tensor], recurse: bool = True) -> Self:
+        """Behind `to`, `float` and the like. bfloat16 cannot count past 256, nor float32 square 1e20."""
+        before = {name: getattr(self, name) for name in ("count", "mean", "variance", "minimum", "maximum")}
+        super()._apply(fn, recurse)  # type: ignore[no-untyped-call]
+        for name, exact in before.items():
+            if (converted := getattr(self, name)).dtype != exact.dtype:
+                setattr(self, name, exact.to(converted.device))
+        self._model_dtype = fn(torch.empty(0, dtype=self._model_dtype, device="cpu")).dtype
+        return self
 
     @torch.no_grad()
     def _add(self, x: Tensor) -> None:

@@ -6,6 +6,7 @@ scheduler that `prepare` returns never step the real ones: the trainer does that
 
 import math
 import os
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import Any
@@ -14,6 +15,7 @@ import torch
 from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
+from headrace.trainer.frameworks import origin
 from headrace.trainer.loader import Loader
 from headrace.trainer.optimizing import NEEDS_CLOSURE, parameters_of
 from headrace.trainer.trainer import Trainer
@@ -124,7 +126,33 @@ class _PreparedLoader:
             yield item
 
 
-class _PreparedOptimizer(AcceleratedOptimizer):  # type: ignore[misc]
+class _KnowingOrigin:
+    """Marks a `state_dict` with its run (see origin.py), whether for `save_state` or for the script itself.
+
+    The mark is an attribute, as a module's `_metadata` is. So it is saved, and plain PyTorch passes over it.
+    """
+
+    _accelerator: Accelerator
+    _began_with: Any = None
+
+    def state_dict(self) -> dict[str, Any]:
+        state: Any = OrderedDict(super().state_dict())  # type: ignore[misc]
+        if trainer := self._accelerator.trainer:
+            state.headrace_origin = origin.id_of(trainer._run), self._began_with
+        return state  # type: ignore[no-any-return]
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        run_id, began_with = getattr(state_dict, "headrace_origin", (None, None))
+        state: Any = dict(state_dict)
+        if self._accelerator.trainer is None:
+            if origin.is_own(run_id, self._accelerator._trainer_options.get("run")):
+                state = began_with
+            self._began_with = origin.kept(state)
+        if state is not None:
+            super().load_state_dict(state)  # type: ignore[misc]
+
+
+class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[misc]
     def __init__(self, accelerator: Accelerator, optimizer: Any) -> None:
         super().__init__(optimizer, accelerator.device_placement)
         self._accelerator = accelerator
@@ -133,12 +161,17 @@ class _PreparedOptimizer(AcceleratedOptimizer):  # type: ignore[misc]
         accelerator = self._accelerator
         if closure is not None:
             raise HeadraceError(NEEDS_CLOSURE)
+        if accelerator.trainer and not isinstance(accelerator._loss, torch.Tensor):
+            raise HeadraceError(
+                "This step has no loss for the ledger and the scheduler: call accelerator.backward(loss) "
+                "before it, in place of loss.backward()."
+            )
         if accelerator.trainer is None:
             raise HeadraceError("This step has no batch from Headrace: loop over a prepared headrace.Loader.")
         self._is_overflow = not accelerator.trainer.step(accelerator._loss, metrics=metrics).applied
 
 
-class _PreparedScheduler(AcceleratedScheduler):  # type: ignore[misc]
+class _PreparedScheduler(_KnowingOrigin, AcceleratedScheduler):  # type: ignore[misc]
     def __init__(self, accelerator: Accelerator, scheduler: Any) -> None:
         super().__init__(scheduler, accelerator._optimizers)
         self._accelerator = accelerator

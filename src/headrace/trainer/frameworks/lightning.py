@@ -6,10 +6,8 @@ clipping and the schedulers. Lightning's count of steps is set to the version, a
 trainer is the main one. journal/frameworks.md has the reasons.
 """
 
-import logging
 import os
 import signal
-import sys
 from collections import deque
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -20,12 +18,10 @@ from torch.optim import Optimizer
 
 from headrace.core.errors import HeadraceError
 from headrace.core.measures import MOST_METRICS
-from headrace.core.run import Run
-from headrace.trainer import optimizing
 from headrace.trainer.batch import Batch
+from headrace.trainer.frameworks import origin
 from headrace.trainer.loader import Loader
 from headrace.trainer.metrics import is_metric_name
-from headrace.trainer.progress import ProgressLR, decision_being_applied
 from headrace.trainer.trainer import Trainer
 
 try:
@@ -40,12 +36,15 @@ try:
     from lightning.pytorch.utilities import GradClipAlgorithmType, rank_zero_only
     from lightning.pytorch.utilities.exceptions import SIGTERMException
     from lightning.pytorch.utilities.model_helpers import is_overridden
+
+    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+    from headrace.trainer.frameworks.lightning_schedules import Schedules, count_steps
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
 
-log = logging.getLogger(__name__)
-
-RUN_KEY = "headrace_run"  # in a checkpoint of Lightning's
+# In a checkpoint of Lightning's: see origin.py.
+RUN_KEY, BEGAN_WITH_KEY = "headrace_run", "headrace_began_with"
+OPTIMIZING_KEYS = ("optimizer_states", "lr_schedulers")
 
 
 class LightningStrategy(SingleDeviceStrategy):
@@ -67,8 +66,18 @@ class LightningStrategy(SingleDeviceStrategy):
         self._fetched: deque[Batch] = deque()  # Lightning fetches a batch ahead, and trains on them in order
         self._batch: Batch | None = None  # that of the present training step
         self._has_been_main = False
+        self._main_id = 0  # of the latest version that came with its decision
         self._run_id = ""  # of the run that it has trained
         self._in_charge: list[Any] = []  # the optimizer and the schedulers that the Trainer steps
+        self._schedules: Schedules | None = None
+        self._lists: CheckpointLists | None = None
+        self._began_with: dict[str, Any] = {}  # the optimizer and the schedulers of another run's checkpoint
+        self._has_computed = False  # `training_step` has run on the present batch
+        self._loss: Any = None  # on which its backward pass ran
+        self._logged_before: dict[str, Any] = {}  # as the present batch began
+        self._reported: dict[str, Any] = {}  # the logged values that a version has had
+        self._is_over = False  # for every trainer: the stream has drained
+        self._has_failed = False
 
     @property
     def root_device(self) -> torch.device:
@@ -90,6 +99,8 @@ class LightningStrategy(SingleDeviceStrategy):
         if self._module.trainer.state.fn == "fit":
             _check_supported(self._module)
             self._set_main(False)  # before any logger opens a file
+            self._lists, self._began_with, self._is_over, self._has_failed = None, {}, False, False
+            self._module.trainer.callbacks.insert(0, _Hooks(self))  # type: ignore[attr-defined]
 
     def process_dataloader(self, dataloader: object) -> object:
         if not isinstance(dataloader, Loader):
@@ -110,10 +121,19 @@ class LightningStrategy(SingleDeviceStrategy):
         """Lightning calls this once as it begins on each batch, whether or not that comes to a step."""
         if self._module.trainer.training and self.trainer and self._fetched:
             _check_supported(self._module)  # a callback may have changed the settings
-            if self._batch is not None:
-                self.trainer.skip(self._batch)
-            self._batch = self._fetched.popleft()
+            self._skip_unstepped()
+            self._batch, self._has_computed, self._loss = self._fetched.popleft(), False, None
+            if self._schedules:
+                self._logged_before = dict(self._module.trainer.callback_metrics)
         return super().batch_to_device(batch, device, dataloader_idx)
+
+    def training_step(self, *arguments: Any, **options: Any) -> Any:
+        self._has_computed, self._loss = True, None
+        return super().training_step(*arguments, **options)
+
+    def pre_backward(self, closure_loss: torch.Tensor) -> None:
+        """A module may run the closure by itself, and then the step is not told the loss."""
+        self._loss = closure_loss.detach()
 
     def optimizer_step(
         self, optimizer: Optimizer, closure: Callable[[], Any], model: Any = None, **kwargs: Any
@@ -128,7 +148,13 @@ class LightningStrategy(SingleDeviceStrategy):
                 "Another optimizer or scheduler cannot take over during a fit: configure one scheduler for "
                 "all phases, such as a SequentialLR, or stop the run and start it again with other settings."
             )
-        loss, self._batch = closure(), None
+        returned = closure()
+        if returned is None and not self._has_computed:
+            raise HeadraceError(
+                "This step has no gradient, since training_step has not run: in optimizer_step, call "
+                "optimizer.step(closure=optimizer_closure), or else optimizer_closure() before the step."
+            )
+        loss, self._batch = self._loss if returned is None else returned, None
         if 0 <= lightning.max_steps <= trainer.version:  # the others got there while this batch was fetched
             trainer._put_back([batch])
         elif loss is None:
@@ -138,38 +164,91 @@ class LightningStrategy(SingleDeviceStrategy):
                 scaler.unscale_(optimizer)
             call._call_callback_hooks(lightning, "on_before_optimizer_step", optimizer)
             call._call_lightning_module_hook(lightning, "on_before_optimizer_step", optimizer)
-            trainer.step(loss, batch, metrics=self._metrics())
-        self._count_steps(trainer.version - 1)  # Lightning is about to add one
-        return loss
+            logged = dict(lightning.callback_metrics)
+            if trainer.step(loss, batch, metrics=self._metrics(logged)).applied:
+                self._reported = logged
+        count_steps(lightning, trainer.version - 1)  # Lightning is about to add one
+        return returned
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
-        super().save_checkpoint({**checkpoint, RUN_KEY: self._run_id}, *arguments, **options)
+        began_with = self._began_with if "optimizer_states" in checkpoint else {}
+        marks = {RUN_KEY: self._run_id, BEGAN_WITH_KEY: began_with}
+        super().save_checkpoint(checkpoint | marks, *arguments, **options)
+        if self.trainer:
+            self._share_lists(self.trainer.version)
 
-    def load_checkpoint(self, *arguments: Any, **options: Any) -> dict[str, Any]:
-        """The run has a later optimizer and schedule than any checkpoint of it, and gives those on joining.
+    def remove_checkpoint(self, filepath: Any) -> None:
+        """A main trainer that has been replaced without knowing it must spare its successor's files."""
+        if not (self.trainer and self._lists and self._lists.is_listed(filepath)):
+            super().remove_checkpoint(filepath)
 
-        Restored here, they would be taken for the settings with which the script begins.
-        """
-        checkpoint = super().load_checkpoint(*arguments, **options)
-        is_fit = self._module.trainer.state.fn == "fit"
-        if is_fit and checkpoint.get(RUN_KEY) == _id_of(Run.open(self._options.get("run"))):
-            return {**checkpoint, "optimizer_states": [], "lr_schedulers": []}
+    def load_checkpoint(self, checkpoint_path: Any, *arguments: Any, **options: Any) -> dict[str, Any]:
+        checkpoint = self._read_checkpoint(checkpoint_path, *arguments, **options)
+        if self._module.trainer.state.fn != "fit":
+            return checkpoint
+        if origin.is_own(checkpoint.get(RUN_KEY), self._options.get("run")):
+            self._began_with = origin.kept(checkpoint.get(BEGAN_WITH_KEY, {}))
+            return {**checkpoint, **{key: [] for key in OPTIMIZING_KEYS}, **origin.kept(self._began_with)}
+        self._began_with = origin.kept({key: checkpoint[key] for key in OPTIMIZING_KEYS if key in checkpoint})
         return checkpoint
+
+    def _read_checkpoint(self, path: Any, *arguments: Any, **options: Any) -> dict[str, Any]:
+        """If this trainer stopped early, the main one goes on, and may have replaced the best file."""
+        try:
+            return super().load_checkpoint(path, *arguments, **options)
+        except FileNotFoundError:
+            if not self._lists or str(path) not in (known := self._lists.best_files):
+                raise
+            self._lists.adopt()
+            if (later := self._lists.best_files[known.index(str(path))]) in ("", str(path)):
+                raise
+        return self._read_checkpoint(later, *arguments, **options)
 
     def on_exception(self, exception: BaseException) -> None:
         if isinstance(exception, SIGTERMException):  # it would exit with 0, as a trainer that has finished
             exception.code = 128 + signal.SIGTERM
+        self._has_failed = True
         super().on_exception(exception)
 
     def teardown(self) -> None:
-        if self.trainer:
-            self.trainer.close()  # first, since Lightning moves the model off its GPU
-            self.trainer = None
-        super().teardown()
+        trainer, lists, lightning = self.trainer, self._lists, self._module.trainer
+        try:
+            if trainer:
+                trainer.close()  # first, since Lightning moves the model off its GPU
+                self.trainer = None
+                if self._schedules:
+                    self._schedules.close()
+            super().teardown()
+            if trainer and lists and not self._has_failed:
+                # Otherwise this trainer has stopped by itself, and the main one may go on for long.
+                if self._is_over or 0 <= lightning.max_steps <= trainer.version:
+                    lists.await_end_of(self._main_id, lambda: lightning.received_sigterm)
+                self._refresh_lists()
+                self._share_lists(trainer.version)
+        finally:
+            callbacks = lightning.callbacks  # type: ignore[attr-defined]
+            callbacks[:] = [each for each in callbacks if not isinstance(each, _Hooks)]
+            if lists:
+                lists.close()
+
+    def _refresh_lists(self) -> None:
+        if self._lists and self.is_global_zero:
+            self._lists.refresh()
+
+    def _share_lists(self, version: int) -> None:
+        if self._lists and self.is_global_zero:
+            self._lists.publish(version)
+        elif self._lists:
+            self._lists.adopt()
 
     def _batches(self, loader: Loader) -> Iterator[Any]:
+        lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
-        self._run_id = _id_of(self.trainer._run)
+        self._lists = self._lists or CheckpointLists(
+            self.trainer._run, lightning.checkpoint_callbacks, self.trainer.id
+        )
+        self._run_id = origin.id_of(self.trainer._run)
+        self._count_versions()
         fetched = self._fetched = deque()
         self._batch = None
         for batch, item in loader.with_batches(self.trainer):
@@ -180,9 +259,24 @@ class LightningStrategy(SingleDeviceStrategy):
                     "Another loop took a batch from the Loader during an epoch: look at the batch that a "
                     "hook such as on_train_batch_end is given."
                 )
-        lightning = self._module.trainer
+            self._count_versions()  # updates may come during the next fetch
+        self._is_over = True
         lightning.should_stop = True  # any further epoch would be empty
         lightning.fit_loop.min_epochs = lightning.fit_loop.epoch_loop.min_steps = None  # or it would not stop
+
+    def _skip_unstepped(self) -> None:
+        """For a batch that a hook passed over. Lightning may have counted a step for it all the same."""
+        self._count_versions()
+        trainer, batch, self._batch = self.trainer, self._batch, None
+        if trainer is None or batch is None:
+            return
+        machine = trainer._driver.machine
+        if self._has_computed and machine.has_version and trainer._replica.digest() != machine._state:
+            raise HeadraceError(
+                "The weights or the optimizer changed with no step that the trainers share: in "
+                "optimizer_step, call step on the optimizer that it is given, not on the one inside that."
+            )
+        trainer.skip(batch)
 
     def _optimizing(self) -> list[Any]:
         return [*self.optimizers, *(config.scheduler for config in self.lr_scheduler_configs)]
@@ -205,41 +299,47 @@ class LightningStrategy(SingleDeviceStrategy):
             )
         elif limit:
             options["clip_norm"] = limit
-        schedules = _Schedules(module, self.lr_scheduler_configs) if self.lr_scheduler_configs else None
+        configs, is_ahead = self.lr_scheduler_configs, bool(options.get("step_ahead"))
+        self._schedules = Schedules(module, configs, optimizer, is_ahead) if configs else None
         scaler = getattr(self.precision_plugin, "scaler", None)
-        return Trainer(module, optimizer, schedules, scaler=scaler, on_version=self._follow, **options)
+        return Trainer(module, optimizer, self._schedules, scaler=scaler, on_version=self._follow, **options)
 
-    def _metrics(self) -> dict[str, Any]:
-        """The first few numbers that the module has logged, beginning with any that a scheduler watches."""
-        logged = self._module.trainer.callback_metrics
-        watched = [config.monitor for config in self.lr_scheduler_configs if config.monitor in logged]
+    def _metrics(self, logged: dict[str, Any]) -> dict[str, Any]:
+        """The first few numbers that no version has had yet, beginning with any that a scheduler watches.
+
+        Lightning keeps a value until its name is logged again, and then has another tensor for it.
+        """
+        logged = {name: value for name, value in logged.items() if _is_number(value)}
+        new = {name: value for name, value in logged.items() if not _is_same(value, self._reported.get(name))}
+        before = {name: value for name, value in self._logged_before.items() if _is_number(value)}
+        watched = self._schedules.metrics(before, logged, new) if self._schedules else {}
         # A value that is logged by step and by epoch is there three times.
-        plain = [
-            name
-            for name in logged
+        plain = {
+            name: value
+            for name, value in new.items()
             if name.removesuffix("_step").removesuffix("_epoch") not in logged.keys() - {name}
-        ]
-        names = [name for name in dict.fromkeys([*watched, *plain]) if is_metric_name(name)]
-        return {name: logged[name] for name in names[:MOST_METRICS] if name and logged[name].numel() == 1}
+        }
+        named = [(name, value) for name, value in (watched | plain).items() if is_metric_name(name)]
+        return dict(named[:MOST_METRICS])
 
     def _follow(self, version: int, how: str) -> None:
         assert self.trainer is not None
-        self._count_steps(version)
+        count_steps(self._module.trainer, version)
+        self._main_id = self.trainer._decision.main or self._main_id
         if self.trainer.is_main != self.is_global_zero:
             self._set_main(self.trainer.is_main)
         if self._on_version:
             self._on_version(version, how)
 
-    def _count_steps(self, steps: int) -> None:
-        """`global_step`, and the step that loggers are given."""
-        loop = self._module.trainer.fit_loop.epoch_loop
-        loop.automatic_optimization.optim_progress.optimizer.step.total.completed = steps
-        loop._batches_that_stepped = steps
+    def _count_versions(self) -> None:
+        if self.trainer and self.trainer.version >= 0:
+            count_steps(self._module.trainer, self.trainer.version)
 
     def _set_main(self, main: bool) -> None:
         self.global_rank = rank_zero_only.rank = 0 if main else 1  # type: ignore[attr-defined]
         if not main:
             return
+        self._refresh_lists()
         lightning = self._module.trainer
         for logger in lightning.loggers:
             # It would delete what the last main trainer wrote.
@@ -258,55 +358,30 @@ class _Iterable:
         return self._start()
 
 
-class _Schedules:
-    """A module's schedulers as one, which is stepped with each version and steps each at its own interval."""
+class _Hooks(pl.Callback):
+    """The first of the callbacks: a strategy's own hooks come after the module's, or not at all."""
 
-    def __init__(self, module: pl.LightningModule, configs: list[Any]) -> None:
-        self._module, self._configs = module, configs
-        self._intervals = [_versions_between_steps(config, module.trainer) for config in configs]
-        self._unseen: set[str] = set()
-        self.last_epoch = 0  # PyTorch's name for the count of steps
-        for config in configs:
-            config.frequency = sys.maxsize  # Lightning still monitors and saves it, but never steps it
+    def __init__(self, strategy: LightningStrategy) -> None:
+        self._strategy = strategy
 
-    def step(self) -> None:
-        self.last_epoch += 1
-        decision = decision_being_applied()
-        metrics = dict(decision.metrics) if decision else {}
-        for config, interval in zip(self._configs, self._intervals, strict=True):
-            if self.last_epoch % interval:
-                continue
-            if not config.reduce_on_plateau:
-                self._module.lr_scheduler_step(config.scheduler, None)
-            elif config.monitor in metrics:
-                self._module.lr_scheduler_step(config.scheduler, metrics[config.monitor])
-            elif decision and decision.samples and config.monitor not in self._unseen:
-                self._unseen.add(config.monitor)
-                log.warning("A scheduler stands still until %r is logged.", config.monitor)
+    def on_train_start(self, *_: Any) -> None:
+        self._strategy._count_versions()
 
-    def state_dict(self) -> dict[str, Any]:
-        states = [(type(c.scheduler).__name__, c.scheduler.state_dict()) for c in self._configs]
-        return {"last_epoch": self.last_epoch, "intervals": self._intervals, "schedulers": states}
+    def on_train_batch_end(self, *_: Any) -> None:
+        if self._strategy._batch is not None:
+            self._strategy._skip_unstepped()
+        self._strategy._refresh_lists()
 
-    def load_state_dict(self, saved: dict[str, Any]) -> None:
-        self.last_epoch = saved["last_epoch"]
-        for config, (_, state) in zip(self._configs, saved["schedulers"], strict=True):
-            optimizing.load_scheduler(config.scheduler, state)
+    def on_validation_end(self, *_: Any) -> None:
+        self._strategy._refresh_lists()
 
 
-def _id_of(run: Run) -> str:
-    return str(run.config.run.id or run.directory)
+def _is_number(value: Any) -> bool:
+    return isinstance(value, torch.Tensor) and value.numel() == 1
 
 
-def _versions_between_steps(config: Any, lightning: pl.Trainer) -> int:
-    if config.interval == "step" or isinstance(config.scheduler, ProgressLR):
-        return int(config.frequency)
-    if isinstance(lightning.limit_train_batches, int):
-        return int(config.frequency) * lightning.limit_train_batches
-    raise HeadraceError(
-        f"A stream is one long epoch, so {type(config.scheduler).__name__} would never step: give it "
-        '"interval": "step", or give Lightning limit_train_batches as the length of an epoch.'
-    )
+def _is_same(value: torch.Tensor, earlier: Any) -> bool:
+    return isinstance(earlier, torch.Tensor) and value.data_ptr() == earlier.data_ptr()
 
 
 def _check_supported(module: pl.LightningModule) -> None:

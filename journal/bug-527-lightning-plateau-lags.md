@@ -1,0 +1,13 @@
+# Bug 527: Lightning's plateau was one validation behind
+
+**How it showed.** A `ReduceLROnPlateau` that stepped by epoch was given the validation of the epoch before. For a metric logged by step and by epoch, it was given the last batch's value and not the mean.
+
+**Who found it.** A tester from outside.
+
+**Cause.** It was stepped with the epoch's last version, which is decided before the validation runs.
+
+**Fix.** Each trainer sends the value that Lightning would have used with its next gradient, as `plateau/NAME`. A hook steps the plateau just before the optimizer takes that gradient, so a lone trainer's weights are those of Lightning alone. Trainers whose epochs end at other versions each send their latest value.
+
+**Cost.** One of the 16 metrics in those versions. With such a plateau the optimizer has a step hook, so the mean gradient is copied before the step. The cut shows in the rate one version later than in Lightning alone; with `step_ahead`, which steps before any metric is known, it also takes effect one version later. If no trainer has a value, as just after a resume, that step of the plateau is left out.
+
+**Test.** `test_a_plateau_is_given_what_lightning_alone_gives_it` in `tests/system/test_frameworks_as_alone.py`.

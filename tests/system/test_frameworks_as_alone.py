@@ -1,0 +1,236 @@
+"""Lightning and Accelerate scripts do here what they do alone. The trainer is in the test's own process."""
+
+import threading
+from pathlib import Path
+
+import lightning as L
+import pytest
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+from torch import nn, optim
+from torch.optim import lr_scheduler as schedules
+from torch.utils.data import DataLoader
+
+import headrace
+from headrace import HeadraceError
+from headrace.core.run import Run
+from tests.system.test_lightning_options import QUIET, Module
+from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+SAME_BATCHES = DataLoader([{"x": torch.ones(2)}] * 4 * BATCHES, 4)
+VALIDATION = DataLoader([1.0])
+
+
+@pytest.fixture
+def run(site):  # noqa: F811
+    return site
+
+
+def seeded(kind, *arguments):
+    torch.manual_seed(0)
+    return kind(*arguments)
+
+
+def alone(module, *loaders, **options):
+    L.Trainer(**QUIET | {"max_epochs": -1, "max_steps": BATCHES} | options).fit(
+        module, SAME_BATCHES, *loaders
+    )
+    return module
+
+
+def test_a_module_that_runs_the_closure_itself_is_trained(run):
+    class Looking(Module):
+        def optimizer_step(self, epoch, index, optimizer, closure):
+            self.moves.append(float(closure()))
+            if index != 2:
+                optimizer.step()
+
+    counts = []
+    counting = after_each_batch(lambda fitter, _: counts.append(fitter.global_step))
+    run.fitter(callbacks=[counting]).fit(module := seeded(Looking), headrace.Loader(4))
+    expected, ledger = alone(seeded(Looking)), run.ledger()
+    assert torch.equal(module.layer.weight, expected.layer.weight)
+    assert ledger.totals()["dropped"] == {"skipped": 4} and counts[:4] == [1, 2, 2, 3]
+    losses = [version.loss for version in ledger.versions() if version.version]
+    assert losses == pytest.approx(expected.moves[:2] + expected.moves[3:])
+
+
+def test_a_step_that_cannot_be_shared_is_refused(run):
+    steps = {
+        "training_step has not run": lambda optimizer, closure: (optimizer.step(), closure()),
+        "not on the one inside": lambda optimizer, closure: optimizer.optimizer.step(closure),
+    }
+    for words, step in steps.items():
+
+        class Stepping(Module):
+            def optimizer_step(self, epoch, index, optimizer, closure, step=step):
+                step(optimizer, closure)
+
+        with pytest.raises(HeadraceError, match=words):
+            run.fitter().fit(Stepping(), headrace.Loader(4))
+
+
+def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
+    class ByCounters(Module):
+        def training_step(self, batch):
+            rate = self.optimizers().param_groups[0]["lr"]
+            self.moves.append((self.global_step, self.current_epoch, rate))
+            return super().training_step(batch)
+
+        def lr_scheduler_step(self, scheduler, metric):
+            scheduler.optimizer.param_groups[0]["lr"] = 0.5**self.current_epoch / (1 + self.global_step)
+
+    def module():
+        return ByCounters(lambda _, optimizer: [schedules.StepLR(optimizer, 1)])
+
+    run.fitter(limit_train_batches=3, max_steps=7).fit(module(), headrace.Loader(4))
+    run.fitter(limit_train_batches=3).fit(second := module(), headrace.Loader(4))
+    expected = alone(module(), limit_train_batches=3).moves
+    assert second.moves[:5] == expected[7:]
+
+
+class Validated(Module):
+    """Its error is least at step 4."""
+
+    def validation_step(self, batch):
+        self.log("error", float(abs(self.global_step - 4)))
+
+    test_step = validation_step
+
+
+def test_a_version_has_only_the_metrics_that_were_logged_for_it(run):
+    seen = {}
+    strategy = headrace.LightningStrategy(
+        **run.options, on_version=lambda version, _: seen.update({version: strategy.trainer.metrics})
+    )
+    fitter = L.Trainer(strategy=strategy, max_epochs=-1, val_check_interval=5, **QUIET)
+    fitter.fit(Validated(), headrace.Loader(4), VALIDATION)
+    assert {version: each["error"] for version, each in seen.items() if "error" in each} == {6: 1, 11: 6}
+    assert all(seen[version]["level"] == 1 for version in range(1, BATCHES + 1))
+
+
+@pytest.mark.parametrize("monitor", ["error", "wobble"])
+def test_a_plateau_is_given_what_lightning_alone_gives_it(run, monitor):
+    class Watched(Validated):
+        def training_step(self, batch):
+            self.log("wobble", float(self.global_step % 3), on_step=True, on_epoch=True, batch_size=4)
+            return super().training_step(batch)
+
+        def lr_scheduler_step(self, scheduler, metric):
+            self.moves.append((self.global_step, float(metric)))
+            scheduler.step(metric)
+
+    def plateau(_, optimizer):
+        return [{"scheduler": schedules.ReduceLROnPlateau(optimizer, patience=0), "monitor": monitor}]
+
+    run.fitter(limit_train_batches=2).fit(module := seeded(Watched, plateau), headrace.Loader(4), VALIDATION)
+    expected = alone(seeded(Watched, plateau), VALIDATION, limit_train_batches=2)
+    assert module.moves == expected.moves[:5]  # no step follows the last
+    assert torch.equal(module.layer.weight, expected.layer.weight)
+
+
+def test_every_trainer_knows_the_best_checkpoint_whoever_wrote_it(run, tmp_path, monkeypatch):
+    def fit(steps):
+        best = ModelCheckpoint(tmp_path / "saved", "{step}", monitor="error")
+        fitter = run.fitter(
+            max_steps=steps, val_check_interval=2, enable_checkpointing=True, callbacks=[best]
+        )
+        fitter.fit(module := Validated(), headrace.Loader(4), VALIDATION)
+        fitter.test(module, VALIDATION, ckpt_path="best", verbose=False)
+        return Path(best.best_model_path).name
+
+    assert fit(4) == "step=4.ckpt"
+    with monkeypatch.context() as patch:
+        patch.setattr(headrace.Trainer, "is_main", False)
+        assert fit(8) == "step=4.ckpt"
+    assert fit(12) == "step=4.ckpt"  # it took over, and has only seen worse
+    assert [path.name for path in (tmp_path / "saved").iterdir()] == ["step=4.ckpt"]
+
+
+def test_the_lists_of_checkpoints_wait_for_the_main_trainer_and_ignore_a_former_one(run, tmp_path):
+    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+
+    callbacks = [ModelCheckpoint(tmp_path) for _ in range(3)]
+    former, main, other = (
+        CheckpointLists(Run.open(run.options["run"]), [each], number) for number, each in enumerate(callbacks)
+    )
+    is_waiting = threading.Event()
+
+    def end_fit():
+        other.await_end_of(1, is_waiting.set)
+        other.adopt()
+
+    (thread := threading.Thread(target=end_fit)).start()
+    assert is_waiting.wait(60)
+    for lists, callback, version in [(main, callbacks[1], 9), (former, callbacks[0], 5)]:
+        callback.best_model_path = f"step={version}"
+        lists.publish(version)
+    main.close()
+    thread.join(60)  # though the former one, which is frozen, keeps its lock
+    assert [callback.best_model_path for callback in callbacks] == ["step=9"] * 3
+    former.close()
+    other.close()
+
+
+def test_lightning_resumes_a_run_that_began_from_the_checkpoint_of_another(run, tmp_path):
+    def module():
+        return Module(lambda _, o: [{"scheduler": schedules.ExponentialLR(o, 0.5), "interval": "step"}])
+
+    path = tmp_path / "last.ckpt"
+    for fitter, loader, start in [
+        (L.Trainer(max_steps=2, **QUIET), SAME_BATCHES, None),
+        (run.fitter(max_steps=5), headrace.Loader(4), path),
+        (run.fitter(), headrace.Loader(4), path),
+    ]:
+        fitter.fit(module(), loader, ckpt_path=start)
+        fitter.save_checkpoint(path)
+    assert fitter.optimizers[0].param_groups[0]["lr"] == 0.5 ** (2 + BATCHES)
+
+
+def prepared(run):
+    model, accelerator = nn.Linear(2, 1), headrace.Accelerator(trainer_options=run.options)
+    optimizer = optim.Adam(model.parameters(), 1.0)
+    scheduler = schedules.ExponentialLR(optimizer, 0.5)
+    return accelerator, *accelerator.prepare(model, optimizer, headrace.Loader(4), scheduler)
+
+
+@pytest.mark.parametrize("earlier_steps", [0, 2])
+def test_accelerate_goes_on_from_its_own_state(run, tmp_path, earlier_steps):
+    state, specs = tmp_path / "state", []
+    if earlier_steps:  # of another run
+        accelerator, model, optimizer, _, scheduler = prepared(run)
+        for _ in range(earlier_steps):
+            model(torch.ones(2)).backward()
+            optimizer.optimizer.step()
+            scheduler.scheduler.step()
+        accelerator.save_state(state)
+    for last in (3, 6, 9):
+        accelerator, model, optimizer, loader, scheduler = prepared(run)
+        if state.exists():
+            accelerator.load_state(state)
+        for batch in loader:
+            accelerator.backward(model(batch["x"]).mean())
+            optimizer.step()
+            scheduler.step()
+            if accelerator.trainer.version == last:
+                break
+        accelerator.save_state(state)
+        accelerator.trainer.close()
+        specs.append(accelerator.trainer._replica.spec)
+        assert optimizer.param_groups[0]["lr"] == 0.5 ** (earlier_steps + last)
+    assert specs[0] == specs[1] == specs[2]  # or a trainer that restarts beside its peers is refused
+    plain = optim.Adam(model.parameters())
+    plain.load_state_dict(torch.load(state / "optimizer.bin"))
+    assert plain.param_groups[0]["lr"] == 0.5 ** (earlier_steps + 9)
+
+
+def test_accelerate_refuses_a_step_whose_loss_it_was_not_given(run):
+    accelerator, model, optimizer, loader, _ = prepared(run)
+    model(next(iter(loader))["x"]).mean().backward()
+    try:
+        with pytest.raises(HeadraceError, match=r"call accelerator\.backward"):
+            optimizer.step()
+    finally:
+        accelerator.trainer.close()
+    assert accelerator.trainer.version == 0
