@@ -14,6 +14,9 @@ if(CMAKE_Fortran_COMPILER)
   set(found_fortran ON)
 endif()
 option(HEADRACE_FORTRAN "Build the Fortran module" ${found_fortran})
+# Through the plugin, a paused feeder held a 64 MB step for 62 ms; through SST, a paused bridge held it for
+# 1,625. It is off because it must be built against the simulation's own ADIOS2. Turn it on if the simulation
+# writes with ADIOS2 or openPMD. See journal/adios2-plugin.md.
 option(HEADRACE_ADIOS2 "Build the ADIOS2 engine plugin" OFF)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE RelWithDebInfo)

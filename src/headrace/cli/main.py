@@ -38,6 +38,8 @@ Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
 ]
 Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
+# It finds damage and losses further back than the running totals show. It is off because it takes as long as
+# an audit: 2.7 s in place of 0.6 for 19 MB. Use it after a crash of everything. See journal/watching.md.
 Exact = Annotated[bool, Option("--exact", help="Read all the ledger of a run that is down, however large.")]
 ROLES = "One role each, for separate machines"
 
@@ -128,6 +130,7 @@ def run(
     trainers: Annotated[int, Option(min=1)] = 1,
     stagers: Annotated[int, Option(min=1)] = 1,
     keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
+    # Off by default: see `restart_ranks` in launch/local.py for why.
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
     members: Annotated[int, Option(min=0, help="Run an ensemble: the simulation this many times.")] = 0,

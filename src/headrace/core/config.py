@@ -26,6 +26,9 @@ class RunSettings(Section, frozen=True):
     keepers: tuple[str, ...] = ("127.0.0.1:7400",)  # each keeper's etcd member takes the next two ports
     seed: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0
     lost_after_s: Annotated[float, Meta(ge=1, le=1e6)] = 5.0
+    # With "all", nobody who can read or alter packets gets at samples or gradients. It is off because it
+    # doubles the processor time for samples (1.3-1.45 to 2.7-3.0 s a GB), and a 64 MB round took 304-454 ms
+    # in place of 131-139. Turn it on where others share the network. See journal/relay-and-tls.md.
     tls: Literal["control", "all"] = "control"  # "all" also encrypts samples and gradients
     id: Annotated[int, Meta(ge=0, le=(1 << 63) - 1)] = 0  # drawn as the run is made; 0 if it has none
 
@@ -62,9 +65,15 @@ class SimulationSettings(Section, frozen=True):
 
 
 class DropSettings(Section, frozen=True):
+    # "weighted" keeps more of some kinds or ranks under overload. Its gain in learning was not measured. It
+    # is off because it biases the mix on purpose: turn it on if a rare kind or region matters most. See
+    # journal/promises.md for how it is checked; it has no entry of its own.
     policy: Literal["uniform", "weighted"] = "uniform"
     kind_weights: dict[str, Weight] = field(default_factory=dict)
     rank_weights: dict[str, Weight] = field(default_factory=dict)  # keys such as "7" or "0-63"
+    # A limit keeps stale samples out of training. Its gain was not measured. It is off because it drops
+    # samples even under a light load: set it if only the latest state is worth learning. See
+    # journal/promises.md for how it is checked; it has no entry of its own.
     max_age_s: Annotated[float, Meta(ge=0)] = 0.0  # 0 means no limit
 
     def __post_init__(self) -> None:
@@ -87,6 +96,10 @@ class StagingSettings(Section, frozen=True):
     feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
     held_out_mb: Size = 0.0
     memory_mb: Size = 0.0  # for all that Headrace allocates on a trainer node
+    # "memory" sheds nothing until the buffers are full: in one ensemble, no window in place of 56%. It is off
+    # because a lasting overload then favours early steps (0.68 of the first was used, and 0.01 of the last).
+    # Turn it on for bursts, or to train on all of a short run. See journal/examples.md and
+    # journal/fair-over-time.md.
     stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
 
     def __post_init__(self) -> None:
@@ -98,13 +111,23 @@ class TrainingSettings(Section, frozen=True):
     checkpoint_every_s: Positive = 30.0
     update_log_mb: Size = 0.0
     grace_ms: Annotated[float, Meta(ge=0, le=1e6)] = 10.0  # the least that a round waits for a straggler
+    # "bfloat16" halves the bytes: with 32 trainers and 64 MB, a round took 207 ms in place of 295. It is off
+    # because it rounds gradients, and on one machine it made no more versions (1.00 of float32's). Turn it on
+    # if a step is mostly exchange. See journal/bf16.md.
     wire_dtype: Literal["float32", "bfloat16"] = "float32"
+    # This, and `held_out_members`, give a loss on samples that were never trained on. That is no gain that
+    # could be measured. They are off because those samples are lost to training, and the script needs an
+    # `evaluate`: set one to see whether the model generalises. See journal/held-out.md and
+    # journal/ensembles.md.
     held_out_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     held_out_steps: Annotated[int, Meta(ge=1, le=1 << 62)] = 1  # consecutive ones that are held out together
     held_out_members: tuple[Count, ...] = ()
     evaluate_every: Annotated[int, Meta(ge=1, lt=1 << 31)] = 20  # versions
     leave_timeout_s: Positive = 300.0  # that `Trainer.close` waits for a commit, beyond the save's own time
     max_replays: Annotated[float, Meta(ge=0, le=1e9)] = 32.0  # for each fresh sample; stager/batching.py
+    # These two finish a schedule after the stream. With the sampler alone, 299 more versions took a loss from
+    # 65.1 to 52.6; the gain in a real run was not measured. They are off because the job then outlasts its
+    # simulation: set one if the stream ends while the learning rate is high. See journal/learning.md.
     train_on_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0
     train_on_versions: Count = 0
     wait_for_trainer_s: Positive = 1800.0  # that lives and does not answer; protocol/absences.py
@@ -121,6 +144,9 @@ class TrainingSettings(Section, frozen=True):
 
 class LedgerSettings(Section, frozen=True):
     compact_after_mb: Annotated[float, Meta(gt=0, le=1024)] = 32.0
+    # Shrinking takes a full-size archive from 10 GB an hour to 0.58, in a benchmark that flatters it. It is
+    # off because old samples lose their versions, and compaction has less headroom. Turn it on for a run
+    # whose ledger would fill the keepers' disks. See journal/compaction.md.
     shrink_after_s: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # 0 keeps all detail
     scrub_mb_s: Positive = 20.0
 

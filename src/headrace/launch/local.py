@@ -100,6 +100,9 @@ class LocalRun:
         keepers: int = 1,
         settings: Settings | None = None,
         env: Mapping[str, str] | None = None,
+        # A failed rank goes on without a new launch. The gain was not measured. It is off because most ranks
+        # cannot start again alone: turn it on if yours are independent, or have restart files. See
+        # journal/launcher.md.
         restart_ranks: bool = False,
         mpi: bool = False,
         members: int = 0,

@@ -127,8 +127,14 @@ class Trainer:
         scheduler: Any = None,
         *,
         clip_norm: float | None = None,
+        # A moving average of the weights, for `export --ema`. Its gain was not measured. It is off because it
+        # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
+        # journal/habits.md.
         ema_decay: float | None = None,
         scaler: Any = None,
+        # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
+        # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
+        # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
         step_ahead: bool = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,

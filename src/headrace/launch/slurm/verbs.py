@@ -82,10 +82,15 @@ def slurm(
     ] = 0,
     trainer_nodes: Annotated[int, Option(min=1, help="The other nodes simulate.")] = 1,
     trainers_per_node: Annotated[int, Option(min=1, help="They share out the node's GPUs.")] = 1,
+    # A spare lets the simulation go on after a node's failure with no wait in the queue. The gain was not
+    # measured. There is none by default because it idles: have one where the queue is long. See
+    # journal/slurm.md.
     spare_nodes: Annotated[int, Option(min=0, help="To replace simulation nodes that fail.")] = 0,
     address: Annotated[
         str, Option(metavar="PATTERN", help="A node's name on the network to use, such as {node}-ib0.")
     ] = "",
+    # It lets the ranks write a restart file before a requeue. The gain was not measured. It is off because
+    # the signal kills a program that does not handle it: turn it on if yours does. See journal/slurm.md.
     warn: Annotated[
         str,
         Option(metavar="USR1|USR2", help="Send the ranks this signal before a requeue, and let them exit."),
@@ -95,6 +100,9 @@ def slurm(
     ] = 30,
     restarts: Annotated[int, Option(min=0, help="How often to restart a simulation that fails.")] = 3,
     requeues: Annotated[int, Option(min=0, help="How often the job may requeue itself.")] = 20,
+    # It lets a job run on a file system whose locks stop at the node, and gains nothing elsewhere. It is off
+    # because two jobs could then write in one keeper's directory. Turn it on only if the job refuses to start
+    # without. See journal/slurm.md.
     no_locks: Annotated[
         bool,
         Option(
