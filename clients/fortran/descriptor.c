@@ -20,7 +20,15 @@ typedef struct {
     char name[MAX_NAME + 2], dtype[5];
     int mistake;
     const void *data, *offsets;
-    int64_t ndim, shape[MAX_RANK], strides[MAX_RANK], samples;
+    int64_t ndim, shape[MAX_RANK];
+    union {
+        int64_t strides[MAX_RANK];
+        struct {
+            const void *data;
+            size_t bytes;
+        } original; /* of a single number that was copied to `scalar` */
+    };
+    int64_t samples;
     int64_t number; /* above 0 if it has a copy, and negated if its array is watched instead */
     int8_t scalar[16];
 } Field;
@@ -35,25 +43,18 @@ typedef struct Copy {
 static _Thread_local Copy *copies;
 static _Atomic int64_t last_number;
 
-/* gfortran counts a temporary's elements from 0, and those of any variable that it passes from 1.
- * Nothing tells a single number's expression from a variable, so both count as temporaries. */
-static size_t temporary_bytes(const CFI_cdesc_t *array) {
 #ifdef PASSES_TEMPORARIES
-    size_t bytes = array->elem_len;
+/* gfortran counts a temporary's elements from 0, and those of any variable that it passes from 1. */
+static size_t temporary_bytes(const CFI_cdesc_t *array) {
+    size_t bytes = array->rank ? array->elem_len : 0;
     for (int axis = 0; axis < array->rank; axis++) {
         const CFI_dim_t *own = &array->dim[axis];
-        if (own->lower_bound || own->extent <= 0) return 0;
+        if (own->lower_bound || own->sm < 0) return 0;
         bytes += (size_t)(own->extent - 1) * (size_t)own->sm;
-        if (own->sm < 0) return 0;
     }
     return bytes;
-#else
-    (void)array;
-    return 0;
-#endif
 }
 
-#ifdef PASSES_TEMPORARIES
 /* How gfortran's own descriptor has begun since version 8. Strides count in spans, which are whole records. */
 typedef struct {
     void *data;
@@ -65,7 +66,6 @@ typedef struct {
 void headrace_check_span_(const OwnDescriptor *array, int *is_unsure) {
     *is_unsure = array->span > (ptrdiff_t)array->element_bytes;
 }
-#endif
 
 static bool keep_copy(Field *field, size_t bytes) {
     Copy *copy = malloc(sizeof *copy + bytes);
@@ -76,6 +76,27 @@ static bool keep_copy(Field *field, size_t bytes) {
     field->number = copy->number;
     return true;
 }
+
+/* Whatever could be gone by the time of the put is copied, or watched. */
+static bool guard(Field *field, const CFI_cdesc_t *array) {
+    for (int axis = 0; axis < field->ndim; axis++)
+        if (!field->shape[axis]) return true; /* nothing of it will be read */
+    size_t bytes = temporary_bytes(array);
+    if (bytes) return keep_copy(field, bytes);
+    /* A single number's expression lies in a caller's frame, where nothing tells it from a variable. */
+    if (!array->rank && (uintptr_t)field->data > (uintptr_t)__builtin_frame_address(0)) {
+        field->original.data = field->data;
+        field->original.bytes = array->elem_len;
+        memcpy(field->scalar, field->data, array->elem_len);
+        field->data = NULL;
+        field->number = ++last_number;
+    } else {
+        field->number = -++last_number;
+        hr_watch_array(field->data, -field->number);
+    }
+    return true;
+}
+#endif
 
 /* Those that have had their step, unless it is `*step`. */
 static void free_copies_but(const int64_t *step) {
@@ -93,16 +114,26 @@ void headrace_free_copies(void) { free_copies_but(NULL); }
 
 bool headrace_copies_are_fresh(const Field *fields, int count, int64_t step) {
     static _Thread_local int64_t latest_step = -1; /* a step may have thousands of puts, and of copies */
-    if (step != latest_step) free_copies_but(&step);
+    static _Thread_local int64_t made_by_latest_put, made_by_earlier_step;
+    if (step != latest_step) {
+        free_copies_but(&step);
+        made_by_earlier_step = made_by_latest_put;
+    }
     latest_step = step;
+    made_by_latest_put = last_number;
     for (Copy *copy = copies; copy && !copy->has_step; copy = copy->next) {
         copy->has_step = true;
         copy->step = step;
     }
     for (const Field *field = fields; field < fields + count; field++) {
-        const Copy *copy = copies;
-        while (field->number > 0 && copy && copy->number != field->number) copy = copy->next;
-        if (field->number > 0 && !copy) return false;
+        if (field->number <= 0) continue;
+        if (field->data) {
+            const Copy *copy = copies;
+            while (copy && copy->number != field->number) copy = copy->next;
+            if (!copy) return false;
+        } else if (field->number <= made_by_earlier_step) { /* a single number will do until it changes */
+            if (memcmp(field->scalar, field->original.data, field->original.bytes)) return false;
+        }
     }
     return true;
 }
@@ -111,7 +142,7 @@ bool headrace_arrays_exist(const Field *fields, int count) {
 #ifdef PASSES_TEMPORARIES
     hr_stop_watching();
     for (const Field *field = fields; field < fields + count; field++)
-        if (field->number < 0 && hr_was_freed(-field->number)) return false;
+        if (field->number < 0 && hr_was_freed(field->data, -field->number)) return false;
 #endif
     return true;
 }
@@ -127,10 +158,8 @@ static int describe(Field *field, const CFI_cdesc_t *array, const CFI_cdesc_t *o
         field->shape[axis] = own->extent < 0 ? 0 : own->extent; /* as that of `x(5:2)` is */
         field->strides[axis] = own->sm;
     }
-    size_t bytes = temporary_bytes(array);
-    if (bytes && !keep_copy(field, bytes)) return NO_MEMORY;
 #ifdef PASSES_TEMPORARIES
-    if (!bytes) field->number = -++last_number, hr_watch_array(field->data, -field->number);
+    if (!guard(field, array)) return NO_MEMORY;
 #endif
     if (!offsets) return NONE;
     if (!offsets->base_addr) return BAD_OFFSETS;

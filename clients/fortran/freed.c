@@ -12,7 +12,7 @@
 #include <stdlib.h>
 
 /* A result is freed at the end of the call or array element that its field is made in, so few need watching. */
-enum { WATCHED = 16, REMEMBERED = 1024 };
+enum { WATCHED = 16, BUCKETS = 16381 };
 
 /* In any other model, the first use in a thread could itself call `free`. */
 #define OWN static _Thread_local __attribute__((tls_model("initial-exec")))
@@ -20,8 +20,16 @@ OWN const void *arrays[WATCHED];
 OWN int64_t numbers[WATCHED];
 OWN size_t watched;
 
-static _Atomic int64_t freed[REMEMBERED], first_forgotten = INT64_MAX, last_forgotten;
-static _Atomic size_t freed_count;
+/* Every field up to `last` whose array was at that address is void. Allocators reuse addresses, so these are few.
+ * They are only ever added, which needs no lock that a fork could leave held. */
+typedef struct Freed {
+    struct Freed *next;
+    const void *data;
+    _Atomic int64_t last;
+} Freed;
+
+static Freed *_Atomic buckets[BUCKETS];
+static Freed anywhere; /* for want of memory, since that errs on the safe side */
 
 void hr_watch_array(const void *data, int64_t number) {
     arrays[watched % WATCHED] = data;
@@ -30,27 +38,36 @@ void hr_watch_array(const void *data, int64_t number) {
 
 void hr_stop_watching(void) { watched = 0; }
 
-/* All between the first and the last that were forgotten are taken for freed, since that errs on the safe side. */
-static void forget(int64_t number) {
-    for (int64_t first = first_forgotten; number < first;)
-        if (atomic_compare_exchange_weak(&first_forgotten, &first, number)) break;
-    for (int64_t last = last_forgotten; number > last;)
-        if (atomic_compare_exchange_weak(&last_forgotten, &last, number)) break;
+static Freed *_Atomic *bucket_of(const void *data) { return &buckets[(uintptr_t)data % BUCKETS]; }
+
+static Freed *find(const void *data) {
+    Freed *freed = *bucket_of(data);
+    while (freed && freed->data != data) freed = freed->next;
+    return freed;
 }
 
-bool hr_was_freed(int64_t number) {
-    for (size_t at = 0; at < REMEMBERED && at < freed_count; at++)
-        if (freed[at] == number) return true;
-    return first_forgotten <= number && number <= last_forgotten;
+bool hr_was_freed(const void *data, int64_t number) {
+    const Freed *freed = find(data);
+    return number <= anywhere.last || (freed && number <= freed->last);
+}
+
+/* The allocator does not have the array back yet, so no other thread can be noting the same address. */
+static void note_freed(const void *data, int64_t number) {
+    Freed *freed = find(data);
+    if (!freed && (freed = calloc(1, sizeof *freed))) {
+        freed->data = data;
+        while (!atomic_compare_exchange_weak(bucket_of(data), &freed->next, freed)) continue;
+    }
+    if (!freed) freed = &anywhere;
+    for (int64_t last = freed->last; number > last;)
+        if (atomic_compare_exchange_weak(&freed->last, &last, number)) break;
 }
 
 static void notice(const void *data) {
     for (size_t at = 0; data && at < WATCHED && at < watched; at++) {
         if (arrays[at] != data) continue;
-        _Atomic int64_t *oldest = &freed[freed_count++ % REMEMBERED];
-        if (*oldest) forget(*oldest);
-        *oldest = numbers[at];
         arrays[at] = NULL;
+        note_freed(data, numbers[at]);
     }
 }
 

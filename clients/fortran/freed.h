@@ -7,5 +7,5 @@
 /* Until this thread's next put. Each field has a number of its own, above 0. */
 void hr_watch_array(const void *data, int64_t number);
 void hr_stop_watching(void);
-bool hr_was_freed(int64_t number);
+bool hr_was_freed(const void *data, int64_t number);
 #pragma GCC visibility pop

@@ -277,3 +277,17 @@ def test_a_fortran_function_result_is_refused_and_an_expression_arrives(world, c
     assert {row.put.step: world.delivered(row.put) for row in world.keeper.of(Offered)} == {
         step: {0: sample, 1: sample} for step, sample in enumerate(samples)
     }
+
+
+def test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one(world, clients):
+    need("gfortran", "pkg-config")
+    program = world.directory / "sound"
+    flags = [f"-J{world.directory}", *clients.flags("headrace-fortran")]
+    run("gfortran", "-O2", HERE / "sound.f90", "-o", program, *flags)
+    assert finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
+    world.until(lambda: world.keeper.counts["staged"] == 3)
+    puts = [row.put for row in world.keeper.of(Offered) if row.put.count]
+    values = [{"u": step, "time": step / 2, "heat": step + 7, "dt": 0.5} for step in (1, 2, 3)]
+    assert [world.delivered(put) for put in puts] == [
+        {0: {name: np.float32(value).tobytes() for name, value in sample.items()}} for sample in values
+    ]
