@@ -2,10 +2,12 @@
 
 import pytest
 
-from headrace.core.records import Phase, RankClosed, RankOpened, SignedOff, Started
+from headrace.core.config import Config, SimulationSettings
+from headrace.core.records import Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Started
 from headrace.core.run import Run
 from headrace.launch.members import FINISHED_FILE, MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.members import complete_members
 from tests.ledger.book import FEEDER, SEED, Book, span
 
 
@@ -25,3 +27,14 @@ def test_a_member_is_run_again_if_one_of_its_ranks_may_have_put_unheard(
         book.update(span(0, 6)).commit().turn(Phase.CLOSED).store(run.keeper_directory(0))
         (tmp_path / FINISHED_FILE).write_text("0 0\n")
         assert bool(MemberQueue(run, 1)) == runs_again
+
+
+@pytest.mark.parametrize("is_lost_earlier", [True, False])
+def test_a_feeder_that_was_lost_before_a_members_launch_does_not_count_against_it(is_lost_earlier):
+    book, other = Book().add(Joined(77, "feeder", "feeder-1")), Lost(77)
+    launched_after = book.add(*[other] * is_lost_earlier).now
+    book.write(FEEDER, RankOpened(2, 7), RankClosed(2, 7, "finished"), SignedOff())
+    ledger = book.add(*[other] * (not is_lost_earlier)).turn(Phase.CLOSED).read()
+    config = Config(simulation=SimulationSettings(ranks=4, ranks_per_member=2))
+    complete = complete_members(config, ledger.summary, ledger.judged(), {1: launched_after})
+    assert complete == ({1} if is_lost_earlier else set())

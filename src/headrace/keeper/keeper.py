@@ -91,6 +91,10 @@ class Keeper(Receiver):
     def pointer(self) -> CommitPointer:
         return self._peers.pointer
 
+    @property
+    def pointer_on_disk(self) -> CommitPointer:
+        return self._peers.machine.noted
+
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         match message:
             case Heartbeat():

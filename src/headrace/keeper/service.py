@@ -79,7 +79,7 @@ def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
         high_water=high_water(run),
         by_hand=hold is None,  # a launcher always names one
     )
-    HighWaterWriter(run, index, world, lambda: keeper.pointer)
+    HighWaterWriter(run, index, world, lambda: (keeper.pointer, keeper.pointer_on_disk))
     world.listen(run.config.run.keepers[index], keeper, limit=MAX_LINKS)
     GarbageCollector(world, lambda: keeper.leader.commit_log.pointer.term if keeper.leader else None)
     _exit_without(run.keeper_lock(index), held, world, keeper)
@@ -130,29 +130,34 @@ def _exit_without(lock: Path, held: os.stat_result, world: RealHost, keeper: Kee
 
 
 MARK_LOOK_EVERY_S, MARK_EVERY_S = 0.05, 1.0
+Pointers = tuple[CommitPointer, CommitPointer]  # the newest that a keeper knows, and that in its head.json
 
 
 class HighWaterWriter:
     """Notes how far the run has got, beside the keeper's directory: at each commit, and once a second."""
 
-    def __init__(self, run: Run, index: int, world: RealHost, pointer: Callable[[], CommitPointer]) -> None:
+    def __init__(self, run: Run, index: int, world: RealHost, pointers: Callable[[], Pointers]) -> None:
         # By its descriptor, so as never to write in a backup that is moved to the run's path.
         self._run = replace(run, directory=Path(f"/proc/self/fd/{os.open(run.directory, os.O_RDONLY)}"))
-        self._index, self._world, self._pointer = index, world, pointer
-        self._last, self._due_at = pointer(), 0.0
-        self._serial = max(high_water(run, [index]), self._last.serial)
+        self._index, self._world, self._pointers = index, world, pointers
+        self._last, self._due_at = pointers(), 0.0
+        self._serial = max(high_water(run, [index]), self._last[0].serial)
         self._look()
 
     def _look(self) -> None:
-        pointer, now = self._pointer(), self._world.now()
-        is_urgent = (pointer.commit, pointer.phase) != (self._last.commit, self._last.phase)
-        if pointer.serial <= self._serial or not (is_urgent or now >= self._due_at):
+        pointers, now = self._pointers(), self._world.now()
+        is_urgent = any(
+            (a.commit, a.phase) != (b.commit, b.phase) for a, b in zip(pointers, self._last, strict=True)
+        )
+        serial = pointers[0].serial
+        is_due = serial >= self._serial if is_urgent else serial > self._serial and now >= self._due_at
+        if not is_due:
             return self._world.after(MARK_LOOK_EVERY_S, self._look)
-        self._last, self._due_at = pointer, now + MARK_EVERY_S
-        self._world.in_thread(lambda: note_high_water(self._run, self._index, pointer), self._noted)
+        self._last, self._due_at = pointers, now + MARK_EVERY_S
+        self._world.in_thread(lambda: note_high_water(self._run, self._index, *pointers), self._noted)
 
     def _noted(self, ok: bool) -> None:
-        self._serial = self._last.serial if ok else self._serial
+        self._serial = self._last[0].serial if ok else self._serial
         self._look()
 
 

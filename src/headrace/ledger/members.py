@@ -74,7 +74,7 @@ def complete_members(
 
     All their ranks that were heard of closed their Producers, no sample met with a mishap, and unless there
     were none, some were trained on or held out. A rank that was not heard of need not have had a Producer,
-    so it counts against its member only if a start of it was noted, or a feeder was lost.
+    so it counts against its member only if a start of it was noted, or a feeder was lost since then.
     """
     member_of = config.simulation.member_of
 
@@ -85,10 +85,11 @@ def complete_members(
     wanting = {member_of(rank) for rank, life in lives.items() if life.closed != "finished"}
     size, heard_of = config.simulation.ranks_per_member, set(map(member_of, lives))
     noted = {rank for rank, _ in summary.started}
-    may_be_any = None in noted or bool(summary.feeders.keys() - summary.signed_off)
+    unfinished = summary.feeders.keys() - summary.signed_off
+    lost_at = max((summary.gone_at.get(feeder, math.inf) for feeder in unfinished), default=-math.inf)
     for member in heard_of:
         unheard = {rank for rank in range(member * size, (member + 1) * size) if rank not in lives}
-        if unheard and (may_be_any or unheard & noted):
+        if unheard and (lost_at > after_segment[member] or None in noted or unheard & noted):
             wanting.add(member)
     offering = {member_of(rank) for rank, life in lives.items() if life.unrecorded}
     of_use = set[int]()

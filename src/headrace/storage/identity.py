@@ -37,7 +37,9 @@ class Identity(msgspec.Struct, frozen=True):
 class HighWaterMark(msgspec.Struct, frozen=True):
     serial: int  # of a commit pointer that has been in etcd
     segment: int = 0  # the number of the last that it named
+    # What the keeper's own head.json had by then. A crash can leave that behind the two above, never these.
     committed: int = 0  # the version of its checkpoint
+    on_disk: int | None = None  # its last segment
 
 
 def record_identity(run: Run, index: int) -> bool:
@@ -75,10 +77,13 @@ def check_keeper_count(run: Run) -> None:
             raise _other_keepers(run, known)
 
 
-def note_high_water(run: Run, index: int, pointer: CommitPointer) -> bool:
-    return _write(
-        _mark_path(run, index), HighWaterMark(pointer.serial, _last_segment(pointer), _committed(pointer))
-    )
+def note_high_water(
+    run: Run, index: int, pointer: CommitPointer, on_disk: CommitPointer | None = None
+) -> bool:
+    """`on_disk` is the pointer in that keeper's head.json, if it is another."""
+    on_disk = on_disk or pointer
+    mark = HighWaterMark(pointer.serial, _last_segment(pointer), _committed(on_disk), _last_segment(on_disk))
+    return _write(_mark_path(run, index), mark)
 
 
 def high_water(run: Run, keepers: Iterable[int] = range(MOST_KEEPERS)) -> int:
@@ -98,7 +103,8 @@ def is_outdated(run: Run, pointer: CommitPointer) -> bool:
 
 def is_superseded(pointer: CommitPointer, mark: HighWaterMark) -> bool:
     """For a copy on disk, which a crash may leave a segment behind: a commit or a resume has followed it."""
-    was_resumed = pointer.phase is Phase.CLOSED and mark.segment > _last_segment(pointer)
+    reached = mark.segment if mark.on_disk is None else mark.on_disk
+    was_resumed = pointer.phase is Phase.CLOSED and reached > _last_segment(pointer)
     return was_resumed or mark.committed > _committed(pointer)
 
 
