@@ -11,3 +11,6 @@
 **Cost.** After a lost feeder, a member in which some ranks never put may be run again for nothing.
 
 **Test.** `tests/ledger/test_complete_members.py`.
+
+**Tried by a second tester.** A feeder that was once lost counted against every later launch too, so a member with a rank that never puts was run again at each.
+Now only one that was not yet gone when the member's launch began counts. The same file tests it.

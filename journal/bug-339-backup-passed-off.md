@@ -11,3 +11,7 @@
 **Cost.** A rescue by `export` from such a copy needs `--at-hand`. Older notes are read as before.
 
 **Test.** `test_a_backup_is_read_only_on_request_beside_a_note_of_later_commits` in `tests/ledger/test_reading.py`.
+
+**Tried by a second tester.** The note and `head.json` were written side by side, so on a slow disk a plain crash could leave the note a commit ahead. Readers then took the
+directory for a backup, and an ensemble's next launch could not tell which members had finished. Readers now go by what the note says the keeper's own `head.json` had, which adds
+`on_disk` to it and one more write for each commit. `tests/keeper/test_high_water.py` shows it.

@@ -11,7 +11,7 @@ An allocatable result's descriptor is a variable's, bit for bit. The caller free
 **Fix.** That `free` is the only difference, so the module looks for it (`clients/fortran/freed.c`). A thread watches the arrays of its latest 16 fields until its next put, and
 a field whose array was freed is refused, with a sentence that says to write `(f())`. So is one whose array the program itself deallocated in that time.
 The calls come by `--wrap=free`, which CMake and pkg-config add, with any allocator; and for a program that is linked by hand, by a `free` that the library exports.
-Both pass every call on. A single number is copied as its field is made.
+Both pass every call on. A single number on the stack is copied as its field is made.
 
 **What else was considered.**
 
@@ -24,12 +24,23 @@ Both pass every call on. A single number is copied as its field is made.
 | Clear the address in the caller's descriptor | Nothing then says whether the array is ours to free |
 
 **Cost.** With gfortran, each `free` in the process passes through the library, and is compared with up to 16 addresses between a field and its put.
-A field of a single number holds the value of when it was made, and is refused in a second step. The library remembers 1,024 freed fields; beyond that, it also
-refuses any other field that was made among those it forgot.
+That is a few nanoseconds. A field of a single number on the stack holds the value of when it was made, and is refused in a later step if the number has changed.
+The library keeps 32 bytes for each address at which a watched array was freed. Loaded by `dlopen`, it takes 300 of the 1,700 or so bytes that glibc spares for static thread-local data.
 
 **What is left.** A program that is linked by hand without `--wrap=free`, and whose `free` comes from another allocator ahead of this library, is not seen.
+Nor is a library that is linked so and loaded by `dlopen`, as f2py's are.
 Nor is a result that outlives the making of 16 later fields, as when 17 are arguments of one function of the user's.
 And when optimizing, gfortran puts a `matmul` of fixed size in a variable of its own on the stack, which ends with the statement and is never freed. A field of that,
 if it is stored for a later statement, may read other values. It cannot be told from a field of the program's own local array, which must be read at the put.
 
 **Test.** `test_a_fortran_function_result_is_refused_and_an_expression_arrives` in `tests/clients/test_programs.py`.
+
+**Tried by a second tester.** Passing `free` on did no harm with jemalloc, tcmalloc, the address and leak sanitizers, gold, MPI's libraries, 64 threads, `dlopen`, or any order of linking that was tried.
+But three kinds of sound put were refused, which stops a program that gives no `stat`:
+
+- An empty temporary, such as `particles%x` on a rank with no particles, was watched and then freed. Empty arrays are no longer watched.
+- Only 1,024 freed fields were remembered, and a lasting field that was made among the forgotten ones was taken for freed. Frees are now remembered by address, and none is forgotten.
+- A field of a single variable was refused in its second step. One that lies below the stack (in a module, saved or allocated) is again read at the put. One on the stack cannot be told
+  from an expression, so it is taken for as long as it has not changed. If it changes between the making of its field and the first step that puts it, the earlier value is sent.
+
+`test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one` shows them.
