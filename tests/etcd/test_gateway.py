@@ -4,9 +4,11 @@ import signal
 import ssl
 from dataclasses import replace
 
+import msgspec
 import psutil
 import pytest
 
+from headrace.core.config import RunSettings
 from headrace.storage.etcd.settings import client_addresses, peer_addresses, write_credentials
 
 
@@ -90,8 +92,12 @@ def test_only_the_runs_secret_opens_a_port(single, addresses, tmp_path):
 
     elsewhere = write_credentials(replace(single.run, directory=tmp_path / "elsewhere"), 0)
     stranger = write_credentials(replace(single.run, directory=tmp_path / "stranger", secret=b"x" * 32), 0)
+    config = msgspec.structs.replace(
+        single.run.config, run=RunSettings(single.run.config.run.keepers, tls="all")
+    )
+    stale = write_credentials(replace(single.run, directory=tmp_path / "stale", config=config), 0)
     assert status(elsewhere) == 200
-    for credentials in (None, stranger):
+    for credentials in (None, stranger, stale):
         with pytest.raises((ssl.SSLError, ConnectionError)):
             status(credentials)
     assert elsewhere.key.stat().st_mode & 0o777 == 0o600

@@ -7,12 +7,13 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
+from msgspec.structs import replace
 
 import headrace
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
-from headrace.core.records import Phase
+from headrace.core.records import ArchiveRef, Phase
 from headrace.core.run import Run, check_settled, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
@@ -134,7 +135,7 @@ def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
 def test_no_flipped_bit_in_a_keepers_note_of_the_settings_stops_anybody(tmp_path):
     create_run(tmp_path, {})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
-    note.parent.mkdir()
+    Book().store(note.parent)
     settle(run, 0)
     good = note.read_bytes()
     for bit in range(8 * len(good)):
@@ -145,6 +146,32 @@ def test_no_flipped_bit_in_a_keepers_note_of_the_settings_stops_anybody(tmp_path
     note.write_text('{"seed":1,"held_out_share":0.0}')  # an older run's
     with pytest.raises(headrace.HeadraceError, match="began with seed = 1"):
         check_settled(run)
+
+
+def test_settings_bind_a_keeper_only_once_it_has_had_a_part_in_the_run(tmp_path):
+    (tmp_path / "keeper-0").mkdir()
+    for seed in (1, 2):
+        create_run(tmp_path, {"run": {"seed": seed}})
+        settle(Run.open(tmp_path), 0)
+    Book().store(tmp_path / "keeper-0")
+    create_run(tmp_path, {"run": {"seed": 1}})
+    with pytest.raises(headrace.HeadraceError, match="began with seed = 2"):
+        check_settled(Run.open(tmp_path))
+
+
+def test_an_archive_of_another_version_is_refused_and_a_damaged_one_is_not(tmp_path):
+    create_run(tmp_path, {})
+    run, book = Run.open(tmp_path), Book()
+    manifest = book.file("archive", 1, b"\x91\x01")
+    (path := run.keeper_directory(0) / "archive" / manifest.name).parent.mkdir(parents=True)
+    path.write_bytes(book.files[manifest])
+    pointer = replace(book.pointer(), archive=ArchiveRef(manifest, 1, 1))
+    (run.keeper_directory(0) / "head.json").write_bytes(pointer.to_json())
+    record_identity(run, 0)
+    with pytest.raises(headrace.HeadraceError, match="another version of Headrace"):
+        check_identity(run, 0)
+    path.write_bytes(b"\x91\x02")
+    check_identity(run, 0)
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

@@ -196,9 +196,12 @@ def _ensemble(config: Config) -> str:
 
 
 def _read(run: Run, index: int) -> FixedSettings | None:
-    """None if it is missing or damaged. Its keeper then writes it again."""
+    """None if it is missing or damaged, or its keeper has had no part in the run. That writes it again."""
+    directory = run.keeper_directory(index)
     try:
-        content = (run.keeper_directory(index) / SETTLED_FILE).read_bytes()
+        if not ((directory / "head.json").exists() or any(directory.glob("segment/*"))):
+            return None
+        content = (directory / SETTLED_FILE).read_bytes()
         # An older run's note has no checksum. In a damaged one, the checksum stays as an unknown field.
         with contextlib.suppress(ValueError):
             content = unseal_json(content)

@@ -13,11 +13,13 @@ from typing import TypeVar
 
 import msgspec
 
+from headrace.core.archive import Manifest
 from headrace.core.checksums import seal_json, unseal_json
+from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.records import CommitPointer, Phase
 from headrace.core.run import Run
-from headrace.storage.disk import replace_durably
+from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
 FORMAT = 2  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
@@ -55,6 +57,7 @@ def check_identity(run: Run, index: int) -> None:
     if not (known := _founded_as(run, index)):
         return
     _check_belongs(run, index, known)
+    _check_archive(run.keeper_directory(index))
     # With another list, etcd would find no quorum, or go on listing a member that never comes back.
     if known.keepers != run.config.run.keepers:
         raise _other_keepers(run, known)
@@ -138,6 +141,22 @@ def _check_belongs(run: Run, index: int, known: Identity) -> None:
             f"{directory} belongs to another run, with id = {known.id}: "
             f"move it away, or put that run's run.toml back in {run.directory}."
         )
+
+
+def _check_archive(directory: Path) -> None:
+    """The first format had no number, and its archive changed. A damaged copy is the keeper's to mend."""
+    if (pointer := read_pointer(directory)) and pointer.archive:
+        file = pointer.archive.manifest
+        try:
+            if checksum(data := (directory / file.kind / file.name).read_bytes()) == file.digest:
+                msgspec.msgpack.decode(data, type=Manifest)
+        except OSError:
+            pass
+        except msgspec.MsgspecError:
+            raise HeadraceError(
+                f"{directory} was written by another version of Headrace: use that version for this run, or "
+                "export its weights with that and start a new run."
+            ) from None
 
 
 def _other_keepers(run: Run, known: Identity) -> HeadraceError:

@@ -1,9 +1,10 @@
-"""Derives the run's TLS certificates, for etcd and for links, from the run's secret alone.
+"""Derives the run's TLS certificates, for etcd and for links, from its secret and settings alone.
 
 Every process derives the same authority and the same key, byte for byte (Ed25519 signatures use no
 randomness), so nothing is handed out. They are valid at any date, so a wrong clock does no harm.
 """
 
+import hmac
 import ipaddress
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -27,8 +28,8 @@ class Certificates(NamedTuple):
 
 def derive_certificates(run: Run, hosts: Sequence[str] = ()) -> Certificates:
     """`hosts` are the names and addresses that the certificate is valid for. Only etcd checks them."""
-    signer = Ed25519PrivateKey.from_private_bytes(run.key("etcd/authority"))
-    key = Ed25519PrivateKey.from_private_bytes(run.key("etcd/member"))
+    signer = Ed25519PrivateKey.from_private_bytes(_key(run, "authority"))
+    key = Ed25519PrivateKey.from_private_bytes(_key(run, "member"))
     signs_certificates = x509.KeyUsage(False, False, False, False, False, True, False, False, False)
     authority = (
         _blank("authority", signer, serial=1)
@@ -47,6 +48,11 @@ def derive_certificates(run: Run, hosts: Sequence[str] = ()) -> Certificates:
         member.sign(signer, None).public_bytes(Encoding.PEM),
         key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()),
     )
+
+
+def _key(run: Run, purpose: str) -> bytes:
+    """A keeper with other settings can reach no other process, so it must not take charge through etcd."""
+    return hmac.digest(run.link_key, f"certificate/{purpose}".encode(), "sha256")
 
 
 def _host(host: str) -> x509.GeneralName:

@@ -1,0 +1,70 @@
+"""A message or a stored record changes only with its version number, or two commits would mix in a run."""
+
+import hashlib
+from enum import Enum
+
+import msgspec
+import pytest
+from msgspec import inspect
+
+from headrace.core.archive import Manifest
+from headrace.core.messages import all_messages
+from headrace.core.records import CommitPointer, Row, Segment
+from headrace.core.run import FixedSettings
+from headrace.ledger.fold import Events, Summary
+from headrace.protocol.log_state import FinalAttendance, LogState
+from headrace.storage.identity import FORMAT, HighWaterMark, Identity
+from headrace.transport.handshake import PROTOCOL
+
+STORED = [
+    *(CommitPointer, Segment, Row, LogState, FinalAttendance),
+    *(Manifest, Summary, Events, FixedSettings, Identity, HighWaterMark),
+]
+# Add a line, and change none: each number that has been released stands for one form.
+MESSAGES = {4: "?"}
+RECORDS = {3: "?"}
+
+
+def form(node, within=()):
+    """What decides the bytes: the names, order and types of fields, but no class's name or module."""
+    if isinstance(node, inspect.Field):
+        return [node.encode_name, node.required, form(node.type, within)]
+    if isinstance(node, inspect.Type):
+        if (cls := getattr(node, "cls", None)) and cls in within:
+            return within.index(cls)
+        parts = {name: value for name, value in msgspec.structs.asdict(node).items() if name != "cls"}
+        values = [each.value for each in cls] if cls and issubclass(cls, Enum) else None
+        return [
+            type(node).__name__,
+            values,
+            [[name, form(part, (*within, cls))] for name, part in parts.items()],
+        ]
+    return [form(each, within) for each in node] if isinstance(node, tuple) else repr(node)
+
+
+def digest(kinds):
+    forms = sorted(repr(form(inspect.type_info(kind))) for kind in kinds)
+    return hashlib.sha256("".join(forms).encode()).hexdigest()[:16]
+
+
+def test_the_messages_are_those_of_the_protocols_number():
+    ours = [kind for kind in all_messages() if kind.__module__.startswith("headrace.")]
+    number = int.from_bytes(PROTOCOL[-2:], "little")
+    assert MESSAGES.get(number) == digest(ours), "raise PROTOCOL in transport/handshake.py, and add its line"
+
+
+def test_the_stored_records_are_those_of_the_formats_number():
+    assert RECORDS.get(FORMAT) == digest(STORED), "raise FORMAT in storage/identity.py, and add its line"
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [[("a", int)], [("b", int), ("a", dict[int, int])], [("a", dict[int, tuple[int, int]]), ("b", int)]],
+)
+def test_a_change_of_a_field_changes_the_digest(fields):
+    first = [("a", dict[int, int]), ("b", int)]
+    digests = [
+        digest([msgspec.defstruct(name, each)])
+        for name, each in zip("ABC", (first, first, fields), strict=True)
+    ]
+    assert digests[0] == digests[1] != digests[2]
