@@ -3,8 +3,11 @@
 Seed 2407 found that it then ended without a word to its trainers, who waited for ever.
 """
 
-from headrace.core.messages import Assignment, Dismiss, StagerJoin
+import pytest
+
+from headrace.core.messages import Assignment, Attach, Begin, Dismiss, Gradient, StagerJoin
 from headrace.core.records import Phase
+from headrace.protocol.session import NO_VERDICT
 from tests.protocol.script import story
 
 
@@ -23,3 +26,21 @@ def test_its_trainer_is_dismissed_and_not_told_that_a_gradient_in_the_last_versi
         asking.release()
         run.next(Dismiss, to="trainer-2", within_s=1.0)
         assert "look its last gradient up in the ledger" in run.errors.pop()
+
+
+@pytest.mark.parametrize("arrives", [False, True])
+def test_a_trainer_that_comes_back_at_the_close_gets_an_error_only_if_its_gradient_had_arrived(arrives):
+    with story(homes=(0, 0), stagers=2) as run:
+        if not arrives:
+            sending = run.hold(Gradient, sender="trainer-1")
+            run.until("its gradient is on its way", lambda: sending.caught)
+        link = run.next(Gradient, sender="trainer-1") if arrives else run.seen(Begin, sender="trainer-1")[-1]
+        attaching = run.hold(Attach, sender="trainer-1")
+        link.end.refuse()
+        run.train(2)
+        run.stop(drain=False)
+        run.next(Assignment, lambda news: news.phase is Phase.CLOSED, to="stager-0")
+        attaching.release()
+        run.next(Dismiss, to="trainer-1", within_s=1.0)
+        assert run.errors == [NO_VERDICT] * arrives
+        run.errors.clear()

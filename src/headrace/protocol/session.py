@@ -114,6 +114,7 @@ class TrainerSession:
         self.submitted_on = -1  # the version that the latest builds on
         self.orphaned_gradient = attach.orphaned_gradient  # whose verdict the leader must give, or 0
         self.orphaned_base = attach.orphaned_base
+        self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
         self._start_by = -1, 0.0  # the last StartBy that it was sent
         self.speed = Speed()
 
@@ -220,7 +221,7 @@ class TrainerSession:
                 return self._revoke() + (self._dismiss(final=_final(run)) if is_done else [])
             case ev.RunClosed(in_doubt) if not self.dismissed:
                 # I5: a gradient that may be in the last version is not called missed.
-                if self.orphaned_gradient or in_doubt:
+                if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
                 return self._dismiss(final=_final(run))
             case ev.LinkLost():
@@ -237,6 +238,7 @@ class TrainerSession:
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.batches:
+                self.last_gradient = message.number
                 return self._on_gradient(message, run, now)
             case Reached():
                 effects = self._on_reached(message, run, now)

@@ -43,6 +43,7 @@ from headrace.stager.shuffle import Shuffler
 from headrace.stager.view import View
 
 RETAIN_S, MOST_RETAINED = 2.0, 16  # of dead trainers' slots
+MOST_LINKS_RECALLED = 256
 COUNT_EVERY_S = 0.1
 MOST_IDS = 1 << 40  # of partial sums, in one stager's life
 
@@ -71,6 +72,7 @@ class Trainers(Receiver):
         self.submissions = Submissions(max(0, new_id(view.host.random) - MOST_IDS))
         self.server = BatchServer(view, self._buffer)
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
+        self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
         self._wake_at = 0.0
         self._has_served_model = False
         self._count_alive = count_alive
@@ -134,6 +136,7 @@ class Trainers(Receiver):
         if session := self.sessions.pop(link, None):
             del self._links[session]
             self._count_at = 0.0
+            self._last_gradients.append((session.trainer, session.last_gradient))
             self.step(session, ev.LinkLost())
 
     def _attach(self, link: Link, attach: Attach) -> None:
@@ -144,6 +147,9 @@ class Trainers(Receiver):
             old.close()  # it hung up before it dialled again, so what is unread there must stay so
             self.on_down(old)
         session = TrainerSession(attach, view.host.random, view.clock())
+        session.last_gradient = min(
+            session.last_gradient, dict(self._last_gradients).get(attach.trainer, attach.orphaned_gradient)
+        )
         self.sessions[link], self._links[session] = session, link
         if self._unattached:
             self._count_at = 0.0
