@@ -8,9 +8,25 @@
 
 **Fix.** A crash counts like any error. Being killed counts while the run drains, since nothing else would end it then.
 
-**Cost.** A trainer that is killed four times in a row during the drain, each within a minute of its start, is given up. The sample that kills it is still served again, and costs the launch its training since the last commit.
+**Cost.** A trainer that is killed four times in a row during the drain, each within a minute of its start, is given up.
 
 **Test.** `test_a_trainer_that_always_dies_is_given_up` in `tests/cli/test_failures.py`.
 
 **Tried by a second tester.** A trainer that took over a minute to reach each crash was never given up, and the run still drained for ever. Once every trainer has been restarted four times in the drain, `headrace run` now stops the run
 when no version has come for 30 s, as a Slurm job does. The test is `test_a_drain_that_no_trainer_will_see_to_is_ended` in `tests/cli/test_last_exits.py`.
+
+## The sample is dropped
+
+**What was left.** The run ended, but only by failing. While the simulation ran, the sample was served to each new trainer, and each death undid the training since the last commit.
+
+**Cause.** A dead trainer's samples went back to the buffer with no count.
+
+**Fix.** A block notes which trainers died with which of its samples (`stager/deaths.py`), and the notes go with it in a handover, which is just what a stager does when it has lost its trainer.
+Samples that two trainers have died with are served one to a batch. The one that a third dies with is dropped as `fatal`, and `status` says so. A sample that kills only when it is replayed takes its block out of the reservoir.
+An error that ends the script counts as a death, though the trainer then leaves in good order. A `break`, an exit or Ctrl-C does not. Halving the batch at each death was considered: it takes more deaths than a launcher allows.
+
+**Cost.** The protocol changes (`Block.deaths`, and `crashed` in `Abandon`), and the ledger has a new reason. Each such sample costs three deaths. After two deaths with one batch, using up that batch takes a round for each of its samples.
+A harmless sample can go with the culprit: if nothing else is left to fill a batch of two, or if the loop fetches ahead and holds several batches. The reason is true of it too, as three trainers did die with it.
+A held-out sample that kills in `evaluate` is not counted, and ends the run as before, by the launcher giving up.
+
+**Test.** `tests/protocol/test_fatal_sample.py`, and `tests/system/test_fatal_sample.py` with real deaths. The simulator holds each `fatal` against the trainers that were served it.

@@ -162,6 +162,12 @@ class Checks:
         if reason == "run_ended" and self._site.scenario.ending != "amid_faults":
             # With trainers at work, whatever was kept before the stop is drained.
             return put.phase is not Phase.RUNNING
+        if reason == "fatal":
+            permutation, takers = Permutation(self._config.run.seed, put_id), self._truth.takers[put_id]
+            return all(
+                len({each for span, each in takers if span.lo <= at < span.hi and not each.alive}) >= 3
+                for at in map(permutation.priority, indices.tolist())
+            )
         if reason == "too_old":
             return bool(self._config.drops.max_age_s)
         return reason in ("buffer_full", "run_ended", *NEED_A_FAULT)

@@ -248,6 +248,9 @@ class TrainingLoop(Receiver):
 
     def _copy(self, ref: BatchRef, memory: Bytes) -> list[Part]:
         self._truth.served(ref.parts, memory)
+        for part in ref.parts:
+            if part.fresh:
+                self._truth.takers[part.span.put].append((part.span, self._process))
         return ref.parts
 
     def _evaluate(self, parts: list[Part]) -> float:

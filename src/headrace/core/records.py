@@ -40,6 +40,7 @@ class Reason(StrEnum):
     ROLLED_BACK = "rolled_back"  # used only in versions that a restore undid
     # Archives number the reasons by their place here, so new ones go last.
     HELD_OUT_OVERLAP = "held_out_overlap"  # some of its window's steps are held out, and some are not
+    FATAL = "fatal"  # three trainers died with it in their batches
 
 
 class Phase(StrEnum):

@@ -48,6 +48,7 @@ from headrace.core.messages import (
     WantBatch,
     WantEvalBatch,
 )
+from headrace.core.messages.trainers import WhyAbandoned
 from headrace.core.records import Decision
 from headrace.protocol import replica_events as ev
 
@@ -426,7 +427,7 @@ class ReplicaMachine:
             self._fillers = 0
         return None if batch is None else self._held.pop(batch, None)
 
-    def _give_back(self, ref: BatchRef, why: Literal["non_finite", "skipped", "unused"]) -> Effects:
+    def _give_back(self, ref: BatchRef, why: WhyAbandoned) -> Effects:
         return [*self._close_draft(), Abandon(ref.batch, why), ev.FreeBatch(ref.batch)]
 
     # Computing a gradient.

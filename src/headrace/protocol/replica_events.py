@@ -75,7 +75,7 @@ class Overflowed:
 @dataclass(slots=True)
 class BatchReturned:
     batch: int | None
-    why: Literal["skipped", "unused"]
+    why: Literal["skipped", "unused", "crashed"]
 
 
 @dataclass(slots=True)

@@ -109,7 +109,7 @@ class TrainerSession:
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
-        self.submitted_on = -1  # the version that the latest builds on
+        self.submitted_on = -1  # the latest version whose round it is done with
         self.orphaned_gradient = attach.orphaned_gradient  # whose verdict the leader must give, or 0
         self.orphaned_base = attach.orphaned_base
         self._start_by = -1, 0.0  # the last StartBy that it was sent
@@ -279,12 +279,11 @@ class TrainerSession:
         batch, effects = self.batches.pop(abandon.batch), self._end_draft()
         if abandon.why == "non_finite":
             effects.append(self._record("non_finite"))
-        if batch.revoked:
-            return effects
-        if abandon.why == "unused":
-            return [*effects, ev.ReturnSamples(batch.draws)]
+        if abandon.why in ("unused", "crashed"):
+            effects += [] if batch.revoked else [ev.ReturnSamples(batch.draws)]
+            return [*effects, ev.NoteDeath(batch.draws)] if abandon.why == "crashed" else effects
         # Retrying could go on for ever, if the samples themselves are the trouble.
-        return [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
+        return effects if batch.revoked else [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
 
     def _watch_in_drain(self, run: RunFacts, now: float) -> Effects:
         """The drain ends only if a frozen trainer's samples go to others, and no update may come to test it.
@@ -360,6 +359,8 @@ class TrainerSession:
             speed.note_hit()
             return [Verdict(gradient.number, gradient.base + 1), ev.MarkUsed(batch.draws, gradient.base + 1)]
         speed.note_miss()
+        if gradient.base == run.version:  # I18: it may try again, as nobody else may end this round
+            self.submitted_on = run.version - 1
         effects: Effects = [Verdict(gradient.number, 0, run.version)]
         if speed.too_slow and speed.misses == 2 * EXTENSION_AFTER_MISSES:  # smaller batches have not helped
             effects.append(self._record("cannot_fit"))
@@ -478,7 +479,12 @@ class TrainerSession:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        return [*effects, *self._end_draft(), *self._revoke(), self._record("left"), ev.StatusChanged()]
+        touched = [] if self.dismissed or self.leaving >= 0 else list(self.batches.values())
+        if self.is_computing and not self.wants:  # it asks for another as it takes one, so the last is unread
+            touched = touched[:-1] or touched
+        effects += self._end_draft() + self._revoke()
+        effects += [ev.NoteDeath(batch.draws) for batch in touched]  # I18: no sample kills for ever
+        return [*effects, self._record("left"), ev.StatusChanged()]
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)

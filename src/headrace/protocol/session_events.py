@@ -247,6 +247,13 @@ class DiscardSamples:
 
 
 @dataclass(slots=True)
+class NoteDeath:
+    """The trainer died with these samples, which have been returned. See stager/deaths.py."""
+
+    draws: Buffer
+
+
+@dataclass(slots=True)
 class ShareSaved:
     """For the donor (donor.py)."""
 
@@ -271,5 +278,5 @@ SessionEffect = (
     | TrainerEvent
     | (DraftBegun | DraftGrew | DraftEnded | GradientIn)
     | (LendSlot | RetainSlot | ServeBatches | SendUpdates | PauseSamples | ResumeSamples)
-    | (MarkUsed | ReturnSamples | DiscardSamples | ShareSaved | StatusChanged)
+    | (MarkUsed | ReturnSamples | DiscardSamples | NoteDeath | ShareSaved | StatusChanged)
 )

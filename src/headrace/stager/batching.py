@@ -11,6 +11,7 @@ from random import Random
 
 from headrace.protocol.session import TrainerSession
 from headrace.protocol.session_events import BatchServed, ServedBatch
+from headrace.stager import deaths
 from headrace.stager.replay_buffer import MOST_OPEN, Draw, ReplayBuffer, fits, lay_out
 from headrace.stager.view import View
 
@@ -126,6 +127,7 @@ class Batcher:
         wanted = session.size if usual >= session.size else min(session.size, math.ceil(OVERDRAW * usual) + 1)
         if (missing := wanted - _count(draws)) > 0:
             draws += self._draw_more(missing, fill, self._view.host.random)
+        draws = self._keep_apart(draws)
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
@@ -146,6 +148,21 @@ class Batcher:
         self._carried = rest
         buffer.give_back(rest)
         return batch, nbytes
+
+    def _keep_apart(self, draws: list[Draw]) -> list[Draw]:
+        """Leaves one of the samples that two trainers have died with, and draws others for the rest."""
+        kept, apart = _set_apart(draws)
+        if not apart:
+            return draws
+        while (missing := _count(draws) - _count(kept) - 1) > 0 and self._buffer.ready:
+            if not (more := self._buffer.draw(missing)):
+                break
+            harmless, others = _set_apart(more)
+            kept, apart = kept + harmless, apart + others
+        most = 1 if kept else FEWEST_SAMPLES
+        first, rest, _ = _first_fit(apart, lambda samples, _: samples <= most)
+        self._buffer.give_back(rest)
+        return first + kept
 
     def _draw_more(self, size: int, fill: bool, random: Random) -> list[Draw]:
         """In random order, so that what is left over is as often fresh as the rest."""
@@ -240,6 +257,19 @@ class ReplayAllowance:
     def _balance(self) -> float:
         buffer, limit = self._buffer, self._view.config.training.max_replays
         return min(self._allowance + limit * (buffer.used - self._credited), limit * buffer.seen)
+
+
+def _set_apart(draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:
+    """The samples that may share a batch, and the fresh ones that may have killed (deaths.py)."""
+    usual: list[Draw] = []
+    apart: list[Draw] = []
+    for draw in draws:
+        if not (draw.fresh and draw.block.deaths):
+            usual.append(draw)
+            continue
+        for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):
+            (apart if count >= deaths.SERVED_APART else usual).append(replace(draw, lo=lo, hi=hi))
+    return usual, apart
 
 
 def _first_fit(draws: list[Draw], may_have: Fits) -> tuple[list[Draw], list[Draw], int]:

@@ -21,8 +21,10 @@ from headrace.core.config import Config
 from headrace.core.host import Memory
 from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
 from headrace.core.messages import Part
+from headrace.core.messages.samples import Death
 from headrace.core.records import Reason
 from headrace.core.samples import Span
+from headrace.stager import deaths
 from headrace.stager.sampling import DrawOrder, Thresholds, threshold_for
 
 MIX = 16  # blocks that each half of a batch is drawn from
@@ -51,6 +53,7 @@ class StoredBlock:
     # For the chance of a replayed sample: how many were used, and the sum of the inverses of their chances.
     used: int = 0
     stands_for: float = 0.0
+    deaths: tuple[Death, ...] = ()
 
     def bytes_of(self, samples: int) -> float:
         """The bytes of this many samples, if they are of the block's mean size."""
@@ -247,13 +250,22 @@ class ReplayBuffer:
     def reservoir_fill(self) -> float:
         return self._reservoir.nbytes / self._reservoir.capacity
 
-    def add(self, span: Span, columns: Columns, hop: int, born: float, chance: float = 1.0) -> None:
+    def add(
+        self,
+        span: Span,
+        columns: Columns,
+        hop: int,
+        born: float,
+        chance: float = 1.0,
+        died: tuple[Death, ...] = (),
+    ) -> None:
         put, random = span.put, self._random.random
         weight = self._config.drops.weight(put.rank, put.kind)
         block = StoredBlock(
             span, columns, hop, born, (1 - random()) * chance / weight, random(), [(0, len(span))]
         )
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
+        block.deaths = died
         self.schemas[put.kind] = columns.schema
         self._count_ready(block, len(span))
         self._add_unseen(block)
@@ -344,6 +356,29 @@ class ReplayBuffer:
     def discard(self, draws: list[Draw], reason: Reason) -> None:
         for draw in self._settle(draws):
             self._drop(draw, reason)
+
+    def note_death(self, draws: list[Draw], trainer: int) -> None:
+        """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
+        for draw in sorted(draws, key=lambda draw: draw.lo):
+            block = draw.block
+            block.deaths = deaths.noted(block.deaths, Death(draw.lo, draw.hi, trainer))
+            if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
+                continue
+            if draw.fresh and block in self._unseen:
+                self._drop_fatal(block)
+            elif not draw.fresh and block in self._reservoir:
+                self._reservoir.remove(block)
+
+    def _drop_fatal(self, block: StoredBlock) -> None:
+        ranges, block.unseen = block.unseen, []
+        for lo, hi, count in (piece for each in ranges for piece in deaths.counts(block.deaths, *each)):
+            if count < deaths.FATAL:
+                block.unseen.append((lo, hi))
+            else:
+                self._count_ready(block, lo - hi)
+                self._drop(Draw(block, lo, hi, True), Reason.FATAL)
+        if not block.unseen:
+            self._empty(block)
 
     def drop_born_before(self, time: float, reason: Reason) -> None:
         for block in [block for block in self._unseen.blocks if block.born < time]:

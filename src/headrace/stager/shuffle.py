@@ -24,6 +24,7 @@ from headrace.core.host import Link, Receiver
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Stocking, Taken
 from headrace.core.records import Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
+from headrace.stager import deaths
 from headrace.stager.eval_buffer import EvalBuffer
 from headrace.stager.gate import Gate
 from headrace.stager.replay_buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
@@ -337,7 +338,7 @@ class Shuffler:
         block, event_buffer = arrival.block, self._view.event_buffer
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         if not self.eval_buffer.claim(block.span, arrival.columns):
-            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance)
+            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, block.deaths)
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
         self._on_samples()
@@ -360,7 +361,8 @@ class Shuffler:
                 parts = stored.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
-                outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)
+                died = deaths.within(stored.deaths, draw.lo, draw.hi)
+                outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance), deaths=died), *parts)
 
     def _drop(self, draw: Draw, reason: Reason) -> None:
         self._view.event_buffer.drop(draw.span, draw.nbytes, reason)

@@ -256,6 +256,8 @@ class Trainers(Receiver):
                     self._buffer.give_back(draws)
                 case ev.DiscardSamples(draws, reason):
                     self._buffer.discard(draws, reason)
+                case ev.NoteDeath(draws):
+                    self._buffer.note_death(draws, session.trainer)
                 case ev.ShareSaved():
                     self._on_saved(effect)
                 case ev.RetainSlot(slot):

@@ -164,7 +164,7 @@ class ReplicaDriver(Generic[BatchT]):
     def forgo(self, batch: BatchT) -> None:
         self._step(ev.Overflowed(self.number_of(batch)))
 
-    def abandon(self, batch: BatchT, why: Literal["skipped", "unused"]) -> None:
+    def abandon(self, batch: BatchT, why: Literal["skipped", "unused", "crashed"]) -> None:
         self._step(ev.BatchReturned(self.number_of(batch), why))
 
     def user_code_ran(self) -> None:

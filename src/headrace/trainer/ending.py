@@ -10,6 +10,7 @@ import logging
 import multiprocessing
 import multiprocessing.util
 import os
+import sys
 import time
 
 from headrace.core.errors import HeadraceError
@@ -34,6 +35,11 @@ def uncommitted(version: int, committed: int, why: str) -> HeadraceError:
         f"This trainer left without a commit of version {version}, so unless another holds it, the training "
         f"since version {committed} is lost to the run: {why}"
     )
+
+
+def is_crashing() -> bool:
+    """Whether an error is passing through the caller, as in a `finally`, or has ended the script."""
+    return isinstance(sys.exception() or getattr(sys, "last_value", None), Exception)
 
 
 class LeavingWait:

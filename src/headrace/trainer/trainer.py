@@ -368,7 +368,7 @@ class Trainer:
         held, self._outstanding = self._outstanding, self._handed_out()  # the loop may yet step those
         self._prefetched.clear()
         for batch in held:
-            driver.abandon(batch, "unused")
+            driver.abandon(batch, "crashed" if ending.is_crashing() else "unused")
         driver.leave()
         try:
             while not (machine.may_leave or self._has_left or why):

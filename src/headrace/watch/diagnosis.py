@@ -266,6 +266,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = f"{plural(run.count('dropped/rolled_back'), 'sample')} undone when no replica was left"
         advice = "lower training.checkpoint_every_s to lose less"
         yield Finding("rolled_back", "rolled back", evidence, advice)
+    if fatal := run.count(f"dropped/{Reason.FATAL}"):
+        evidence = f"{plural(fatal, 'sample')} dropped after three trainers died with each"
+        advice = "see the trainers' logs, and find the samples with the reason `fatal` in the ledger"
+        yield Finding("fatal", "samples killed trainers", evidence, advice)
     if refused := _refused(run):
         yield refused
     if skipped := status.get("skipped_steps"):

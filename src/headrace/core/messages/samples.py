@@ -1,8 +1,8 @@
 """Samples: feeder to stager, and stager to stager."""
 
-from typing import Literal
+from typing import Annotated, Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
@@ -45,6 +45,17 @@ class Hello(Message):
     number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
 
 
+MOST_DEATHS_NOTED = 256  # for one block
+
+
+class Death(NamedTuple):
+    """A trainer died with these samples of a block, which count from the block's start."""
+
+    lo: Natural
+    hi: Natural
+    trainer: int
+
+
 class Block(Cargo):
     span: Span
     schema: bytes
@@ -53,6 +64,7 @@ class Block(Cargo):
     direct: bool = False  # its feeder goes round every stager, so it need not be shuffled
     chance: Chance = 1.0  # that each sample had of being kept so far
     offered_in: Natural = 0  # from a feeder: its event batch that counts the put, which may never be filed
+    deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
 
 
 class Taken(Message):

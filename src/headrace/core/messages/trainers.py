@@ -14,6 +14,8 @@ from headrace.core.samples import Span
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
 
+WhyAbandoned = Literal["non_finite", "skipped", "unused", "crashed"]  # the last, if an error ended the loop
+
 
 class Attach(Message):
     """A trainer's first message on a link, which opens its session."""
@@ -116,7 +118,7 @@ class Abandon(Message):
     """Gives a batch back without a gradient. It also ends any draft."""
 
     batch: int
-    why: Literal["non_finite", "skipped", "unused"]
+    why: WhyAbandoned
 
 
 class WantEvalBatch(Message):

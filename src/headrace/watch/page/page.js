@@ -14,6 +14,7 @@ const REASONS = {
   no_target: ["shed", "no later step"], target_dropped: ["waste", "later step not copied"],
   held_out_overlap: ["shed", "window partly held out"],
   skipped: ["waste", "batch skipped"], non_finite: ["critical", "gradient refused"],
+  fatal: ["critical", "killed its trainers"],
   corrupt: ["critical", "damaged in the ring"], lost: ["critical", "its node died"],
   link_lost: ["critical", "its link broke"], rolled_back: ["critical", "undone by a restore"],
 };
