@@ -24,6 +24,11 @@ def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str,
     """Replicas that are evenly split cannot be told apart, so then all of them go back."""
     if len(truth.computed.get(version, ())) > 1:
         return
+    restored_at = _restored_at(truth, version)
+    for earlier in range(max(checkpoint, restored_at) + 1, version):  # or one was built on, and then disputed
+        on_record = truth.decided[earlier + 1].decision.base_state
+        if len(truth.computed.get(earlier, ())) > 1 and truth.backers[earlier, on_record] == 1:
+            return
     for name, held in _sound(truth, version, alive):
         if held > checkpoint:
             raise Broken("P4", f"version {held} was undone, though {name} was alive and held it")
@@ -36,10 +41,14 @@ def _check_wrong_state(truth: Truth, version: int, state: int, alive: dict[str, 
         raise Broken("P3", f"a wrong step became version {version}, though {sound} were alive and sound")
 
 
+def _restored_at(truth: Truth, version: int) -> int:
+    restores = (v for v, each in truth.decided.items() if each.decision.restores is not None and v <= version)
+    return max(restores, default=0)
+
+
 def _sound(truth: Truth, version: int, alive: dict[str, TrainingLoop]) -> Iterator[tuple[str, int]]:
     """The trainers that hold a version which no restore has undone, with the right weights."""
-    restores = (v for v, each in truth.decided.items() if each.decision.restores is not None and v <= version)
-    restored_at = max(restores, default=0)
+    restored_at = _restored_at(truth, version)
     for name, loop in alive.items():
         held, state = loop.driver.version, loop.replica.digest()
         if loop.driver.machine.has_version and not loop.driver.dismissed and held > restored_at:

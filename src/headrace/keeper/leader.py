@@ -430,6 +430,7 @@ class Leader:
         status |= {"etcd_leader": self._store.leader, "error": error or None}
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
+        status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

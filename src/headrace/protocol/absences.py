@@ -42,6 +42,7 @@ class Absences:
         self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
         self._crashed = set(self._inherited.values())  # until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
+        self._nodes: dict[str, int] = {}  # those that are unreached
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -55,7 +56,7 @@ class Absences:
         self.has_given_up = left_s <= 0 and all_absent
         if self._crashed and any(status.stager in self._inherited for status in statuses):
             self._crashed = set()
-        nodes = self._unreached(statuses)
+        nodes = self._nodes = self._unreached(statuses)
         self._crashed &= nodes.keys()
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
         self.awaited = []
@@ -74,6 +75,11 @@ class Absences:
 
     def holding_more_than(self, version: int) -> list[Awaited]:
         return [awaited for awaited in self.awaited if awaited.version > version]
+
+    def unreached(self, now: float) -> dict[str, int]:
+        """The nodes whose wait has not run out, with the latest version that each may hold."""
+        since = now - self._settings.wait_for_node_s
+        return {node: version for node, version in self._nodes.items() if self._silent_from[node] > since}
 
     def describe_vote(self) -> str:
         """For `status`, while too few replicas have voted on the current version."""

@@ -1,7 +1,8 @@
 """When the leader commits a checkpoint and from which donors, and when it restores the latest one.
 
 checkpoint.py gets one attempt onto two keepers' disks. The commit is then appended to the log, behind its
-version. The first commit is version 0.
+version. The first commit is version 0. One with versions that only a single replica has computed first waits
+for a second replica, if there may be one (late_votes.py).
 
 The run is restored when no replica is left, or none can be trusted. A restore is never begun while a commit
 is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
@@ -39,10 +40,12 @@ from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, FileSegment
 from headrace.protocol.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.effects import Instant, Notice, RecordState
+from headrace.protocol.late_votes import can_catch_up, lagging
 from headrace.protocol.membership import Membership, SetModel
 
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
 SHORT_OF_VOTES_S = 2.0  # before that is worth telling
+MOST_LATE_SHARE = 0.5  # of the interval between commits: how long one waits for a second replica's vote
 RETRY_S = 0.2
 NO_STATE_ANYWHERE_S = 1.0
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
@@ -150,6 +153,15 @@ class _CommitAttempt:
     asked_at: float  # by the monotonic clock
 
 
+@dataclass(slots=True)
+class _Stored:
+    """A checkpoint that is on the keepers' disks, and not entered yet."""
+
+    attempt: _CommitAttempt
+    snapshot: Snapshot
+    at: float
+
+
 class CheckpointSchedule:
     def __init__(
         self,
@@ -172,6 +184,8 @@ class CheckpointSchedule:
         self._is_unconfirmed = False  # a minority holds the current version, and the deadline has passed
         # Commits.
         self._attempt: _CommitAttempt | None = None
+        self._stored: _Stored | None = None
+        self._is_pressing = False  # a trainer that leaves, the run's end or a lost checkpoint needs a commit
         self._entered = commit_log.pointer.commit  # the latest, which may not be in the commit pointer yet
         # The time of day only carries the interval across a change of leader, and only ever shortens it.
         age_s = max(0.0, now.wall - self._entered.time) if self._entered else 0.0
@@ -215,8 +229,18 @@ class CheckpointSchedule:
         return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
 
     @property
+    def unchecked(self) -> int | None:
+        """The version of a checkpoint that waits for a second replica's vote, before it is committed."""
+        return self._stored.snapshot.version if self._stored else None
+
+    @property
     def _phase(self) -> CheckpointPhase:
         return self._attempt.machine.phase if self._attempt else CheckpointPhase.ENDED
+
+    @property
+    def _is_under_way(self) -> bool:
+        is_held = self._stored is not None and not self._rounds.disputed
+        return is_held or self._phase is not CheckpointPhase.ENDED
 
     @property
     def _newest_saved(self) -> int:
@@ -268,8 +292,10 @@ class CheckpointSchedule:
         self._can_save_again = bool(donors or holders)
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
         committed = pointer.commit.file.number if pointer.commit else -1
-        due = final or self._is_ruined(outlook) or now.monotonic >= self._due_at
-        due = due or any(status.leaving > committed for status in statuses)
+        is_left = any(status.leaving > committed for status in statuses)
+        self._is_pressing = final or is_left or self._is_ruined(outlook)
+        effects += self._enter_if_checked(now)
+        due = self._is_pressing or now.monotonic >= self._due_at
         wanted = (due and not self.saved) or (pointer.decision is None and not outlook.frozen)
         if donors and wanted and self._can_ask(self._commit_log.version, now):
             effects += self._ask(donors, self._commit_log.version, outlook, now)
@@ -294,7 +320,7 @@ class CheckpointSchedule:
 
     def _can_ask(self, version: int, now: Instant) -> bool:
         busy = self._phase is not CheckpointPhase.ENDED or self._entered != self._commit_log.pointer.commit
-        return not (busy or 0 <= version <= self._newest_saved or now.awake < self._retry_at)
+        return not (busy or self._stored or 0 <= version <= self._newest_saved or now.awake < self._retry_at)
 
     def _ask(
         self, donors: list[Status], version: int, outlook: Outlook, now: Instant
@@ -347,7 +373,8 @@ class CheckpointSchedule:
         for effect in attempt.machine.step(event, now.awake):
             match effect:
                 case Enter(snapshot):
-                    effects += self._on_stored(attempt, snapshot, now)
+                    self._stored = _Stored(attempt, snapshot, now.awake)
+                    effects += [ReleaseDonors(), *self._enter_if_checked(now)]
                 case GiveUp():
                     effects += self._on_given_up(attempt, effect, now)
                 case _:
@@ -368,12 +395,41 @@ class CheckpointSchedule:
         self._overdue = attempt.version if why.overdue and shares == 1 else -1
         return [Notice(logging.DEBUG, f"Giving up a checkpoint from {shares} donors: {why}"), *self._close()]
 
+    def _enter_if_checked(self, now: Instant) -> list[ScheduleEffect]:
+        if (stored := self._stored) is None:
+            return []
+        # I3: a step that only one replica took is not committed while another may yet check it.
+        if self._is_new(stored.snapshot) and self._awaits_a_vote(stored, now):
+            return []
+        self._stored = None
+        return self._on_stored(stored.attempt, stored.snapshot, now)
+
+    def _awaits_a_vote(self, stored: _Stored, now: Instant) -> bool:
+        """One that is merely due may be a little late. One that presses awaits only active replicas."""
+        rounds, statuses, waited_s = self._rounds, self._rounds.last_statuses(), now.awake - stored.at
+        version = rounds.late_votes.unchecked_in(stored.snapshot.version, statuses, rounds.digest_of)
+        if version is None:
+            return False
+        if rounds.disputed or rounds.late_votes.find_dispute(statuses, rounds.digest_of):
+            return True
+        config, behind = self._config, lagging(statuses, version)
+        late_s = MOST_LATE_SHARE * config.training.checkpoint_every_s
+        if waited_s > (config.run.lost_after_s if self._is_pressing else late_s):
+            return False
+        if len(statuses) < len(self._membership.members) or any(each.is_active for each in behind):
+            return True
+        if self._is_pressing:
+            return False
+        held = [each.version for each in behind] + list(self.absences.unreached(now.awake).values())
+        held += [absent.version for status in statuses for absent in status.absent if not absent.name]
+        return any(can_catch_up(statuses, min(each, version - 1), version) for each in held)
+
     def _on_stored(self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant) -> list[ScheduleEffect]:
         self._retry_at, self._overdue = now.awake + RETRY_S, -1
         self._timeout_s = max(FIRST_TIMEOUT_S, self._timeout_s / 2, 2 * attempt.machine.saving_s)
         self._most_shares = min(2 * len(attempt.machine.donors), MOST_SHARES)
         self._suspects, self._switched = [], False
-        effects: list[ScheduleEffect] = [ReleaseDonors()]
+        effects: list[ScheduleEffect] = []
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects
         if snapshot.file == self._missing:  # the very file is back, so its commit stands
@@ -429,7 +485,7 @@ class CheckpointSchedule:
             self._salvaged.add(version)
             self._overdue = -1
             return self._ask([holder], version, outlook, now)
-        if gone and self._phase is not CheckpointPhase.ENDED:  # a commit may yet come of that attempt
+        if gone and self._is_under_way:  # a commit may yet come of that attempt
             return []
         return self._begin_restore(now)
 

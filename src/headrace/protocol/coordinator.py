@@ -26,6 +26,7 @@ from headrace.protocol.annotation import annotate
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import RecordDigest
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
+from headrace.protocol.late_votes import LateVotes
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
 from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_voters
@@ -164,6 +165,7 @@ class Coordinator:
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._summing_since = 0.0
         self._wake_at = float("inf")
+        self.late_votes = LateVotes(self._saved, self.version)
         self._open()
 
     @property
@@ -181,8 +183,25 @@ class Coordinator:
 
     @property
     def disputed(self) -> bool:
-        """The replicas are evenly split on the current version's digest."""
-        return self.round.vote.disputed
+        """The replicas are evenly split on the current version's digest, or on an unsaved one before it."""
+        return self.round.vote.disputed or (self.late_votes.disputed or -1) > self._saved
+
+    @property
+    def _saved(self) -> int:
+        """The latest version that a restore would not undo."""
+        commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
+        return max(commit.file.number if commit else 0, restored_at)
+
+    def digest_of(self, version: int) -> int:
+        """As the vote has settled it, or 0."""
+        if version != self.version:
+            return self._commit_log.states.get(version, 0)
+        return self._commit_log.pointer.state or (self.round.vote.state if self.round.base == version else 0)
+
+    def last_statuses(self) -> list[Status]:
+        """Of each member that has answered this leader, however old."""
+        seen, members = self._membership.seen, self._membership.members
+        return [each.status for stager, each in seen.items() if each.status and stager in members]
 
     def unconfirmed_s(self, now: float) -> float:
         """For how long something has been waiting for more votes on the current version's digest."""
@@ -246,6 +265,7 @@ class Coordinator:
             Round(self.version, self._history, grace_s, lost_after_s),
         )
         self._majority = Majority(min(self._summings_s))
+        self._is_vote_noted = False
         self._digest_sent = False  # to the commit log, for the version that this round builds on
 
     def _step_round(
@@ -301,6 +321,7 @@ class Coordinator:
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
         commit_log, membership = self._commit_log, self._membership
+        self._count_late_votes()
         if frozen:  # I16: no update is decided once the run has begun to close
             return []
         if self.deciding or self.routes is None:
@@ -309,6 +330,8 @@ class Coordinator:
             return []
         if self.round.base != self.version:  # version 0 is made by its commit, and not by a round
             self._open()
+        if self.late_votes.disputed:  # I3: nothing more is built on a version that is to be undone
+            return self._step_round(PlanFailed(), now, "a late vote")
         if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
             return []
         # The routes may still include a stager that has just fallen silent, but its news is out of date.
@@ -326,15 +349,31 @@ class Coordinator:
             left_out=[s for s in electorate if s.stager in silent or s.stager in self.suspected],
             missing=missing,
         )
-        return self._step_round(survey, now)
+        effects = self._step_round(survey, now)
+        self._note_vote()
+        return effects
+
+    def _note_vote(self) -> None:
+        is_settled = self.round.vote.state or self._commit_log.pointer.state
+        if is_settled and not self._is_vote_noted and self.round.base == self.version:
+            self._is_vote_noted = True
+            self.late_votes.note_vote(self.version, self.round.vote.backers)
+
+    def _count_late_votes(self) -> None:
+        self._note_vote()
+        self.late_votes.settle(self._saved)
+        if not self.late_votes.is_open:
+            return
+        statuses = self.last_statuses()
+        if len(statuses) == len(self._membership.members):  # the others may be the ones that agree
+            self.late_votes.count(statuses, self.digest_of)
 
     def _electorate(self, now: float) -> tuple[list[Status], Missing]:
         """Each member's last status, however old, and how many more replicas than they show have a vote."""
         if self._commit_log.pointer.state or self.round.vote.state:
             return [], NOBODY
         members, (restored_at, _) = self._membership.members, self._commit_log.log_state.restore
-        last = [seen.status for stager, seen in self._membership.seen.items() if stager in members]
-        heard = [status for status in last if status]
+        heard = self.last_statuses()
         absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
         away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
         # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
@@ -360,6 +399,7 @@ class Coordinator:
         if not (state := self.round.vote.count(statuses, 0, self._membership.patience_s, now, missing)):
             return []
         self._digest_sent = True
+        self._note_vote()
         return [RecordDigest(self.version, state)]
 
     # Failures and routes.

@@ -27,11 +27,13 @@ class Vote:
 
     Every live replica has a vote, however slow it is to cast it. Half are enough once the rest have had a
     moment, so that one of two does not hold the other up. Fewer never are, unless all have voted.
+    If one replica alone settles it, the others still have their say: see late_votes.py.
     """
 
     def __init__(self, version: int, lost_after_s: float) -> None:
         self._version, self._lost_after_s = version, lost_after_s
         self.state = 0  # the agreed digest; 0 while too few have voted, or it is a tie
+        self.backers = 0  # the votes that settled it; 0 if it was on record already
         self.disputed = False  # it has been a tie, so none of the replicas can be trusted
         self.short_since: float | None = None  # something has been waiting for more votes since then
 
@@ -68,7 +70,7 @@ class Vote:
             waited = False
         if 2 * count > voters or votes.total() >= voters or waited:
             self.disputed |= bool(rival) and rival[0][1] == count  # I3: neither side of a tie is trusted
-            self.state = 0 if self.disputed else state
+            self.state, self.backers = 0 if self.disputed else state, count
         return self.state
 
 

@@ -36,6 +36,7 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Outvoted,
     Present,
     Probe,
     Reached,
@@ -179,6 +180,8 @@ class ReplicaMachine:
         self.decision: Decision | None = None  # the latest that it has applied
         self._newest = -1  # the latest version that is known to be decided
         self._changes, self._outvotes = _Changes(), 0
+        self._loaded = -1  # see Attach
+        self._outvoted: list[Outvoted] = []  # the last, to be repeated on a new link
         self._loads: tuple[tuple[int, int], ...] = ()  # not known to be in the ledger yet
         self._submitted_loads: tuple[tuple[int, int], ...] = ()
         self._save: tuple[Save, int, int] | None = None  # under way, with the version and state that it is of
@@ -353,8 +356,9 @@ class ReplicaMachine:
             steps_ahead=self._steps_ahead,
             state_bytes=event.state_bytes,
             orphaned_base=self.phase.base if isinstance(self.phase, AwaitingVerdict) else -1,
+            loaded=self._loaded,
         )
-        return [attach, *self._ask(), *([Leave()] if self.is_leaving else ())]
+        return [attach, *self._outvoted, *self._ask(), *([Leave()] if self.is_leaving else ())]
 
     def _leave(self) -> Effects:
         effects = (
@@ -565,6 +569,7 @@ class ReplicaMachine:
         if not verdict.version:
             return self._settle("missed")
         self._settle("applied", verdict.version)
+        self._outvoted = []
         self._loads = tuple(load for load in self._loads if load not in self._submitted_loads)
 
     def _settle(self, status: Literal["applied", "missed", "refused"], version: int | None = None) -> None:
@@ -641,7 +646,9 @@ class ReplicaMachine:
                 "scheduler is not reproducible, or this node is faulty."
             )
             effects.append(ev.WarnUser(text))
-        return [*effects, self._go_blank(answers=True)]
+        if outvoted:
+            self._outvoted = [Outvoted(self.version)]
+        return [*effects, *self._outvoted, self._go_blank(answers=True)]
 
     def _go_blank(self, answers: bool) -> Reached:
         self.integrity = Integrity.BLANK
@@ -693,6 +700,7 @@ class ReplicaMachine:
             self._suspension = Suspension.OVERTAKEN
         effects = self._stop_computing() if self._draft else []
         if how == "load":
+            self._loaded = version
             self._changes.note_load(state)
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         effects.append(Reached(version, state, answers=True))

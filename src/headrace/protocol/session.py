@@ -32,6 +32,7 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Outvoted,
     Present,
     Probe,
     Reached,
@@ -45,7 +46,7 @@ from headrace.core.messages import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.rounds import FORGOTTEN, Computed
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol import session_events as ev
@@ -96,6 +97,9 @@ class TrainerSession:
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
+        self._loaded = attach.loaded
+        # What it computed before it was last reloaded: until a gradient counts, and so the leader has heard.
+        self._given_up: Computed | None = None
         # What it has not answered yet: an update's vector, or None for a Load or a Keep.
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
@@ -141,6 +145,11 @@ class TrainerSession:
         """It takes part, and has not been silent for long while it owed a message."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
         return not self.dismissed and not (is_silent and self.obliged) and not self.is_candidate(run)
+
+    def computed(self, is_active: bool) -> list[Computed]:
+        """For the stager's status."""
+        now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
+        return [] if self.dismissed else [*now, self._given_up] if self._given_up else now
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -245,6 +254,8 @@ class TrainerSession:
                     effects = self._dismiss()
                 else:
                     self.leaving, self.wants = self.version, False
+            case Outvoted(version):
+                self._given_up = Computed(version - 1, version, 0, is_past=True, is_outvoted=True)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -357,6 +368,7 @@ class TrainerSession:
         gradient, batch, speed = judged.gradient, judged.batch, self.speed
         if judged.applied:
             speed.note_hit()
+            self._given_up = None
             return [Verdict(gradient.number, gradient.base + 1), ev.MarkUsed(batch.draws, gradient.base + 1)]
         speed.note_miss()
         if gradient.base == run.version:  # I18: it may try again, as nobody else may end this round
@@ -432,7 +444,10 @@ class TrainerSession:
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         if reached.answers and self.owed:
-            self.owed.popleft()
+            is_load = self.owed.popleft() is None and reached.version >= 0
+            if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
+                self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
+            self._loaded = reached.version if is_load else self._loaded
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
         if reached.version < 0 <= self.version:
             effects.append(self._record("diverged"))

@@ -269,6 +269,7 @@ class Stager(Receiver):
             capacity=buffer.capacity,
             absent=trainers.absent(),
             behind=tuple((s.sent, 0 if s.owed else s.state) for s in active if 0 <= s.sent < version),
+            computed=tuple(each for s in trainers.sessions.values() for each in s.computed(s in active)),
         )
         self._uplink.send_status(status)
         self._updates.fetch(status.lacks)

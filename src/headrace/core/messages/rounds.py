@@ -102,6 +102,17 @@ class Absent(Struct, array_like=True):
     is_saving: bool = False
 
 
+class Computed(Struct, array_like=True, gc=False):
+    """The versions that a replica has computed by itself: see protocol/late_votes.py."""
+
+    loaded: int  # the one before them, or -1 if that is not known
+    version: int  # the last of them
+    state: int  # its digest
+    is_active: bool = False
+    is_past: bool = False  # the replica has given that state up
+    is_outvoted: bool = False  # because its stager named another digest for that version
+
+
 class Status(Message):
     """A stager's state. The counts of trainers are for the round that builds on `version`."""
 
@@ -158,6 +169,7 @@ class Status(Message):
     absent: tuple[Absent, ...] = ()
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.
     behind: tuple[tuple[int, int], ...] = ()
+    computed: tuple[Computed, ...] = ()
 
 
 class EventBatches(Message):

@@ -31,6 +31,7 @@ class Attach(Message):
     steps_ahead: bool = False  # it wants to hear of the mean as that arrives
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
+    loaded: int = -1  # the last version that it took without computing it
 
 
 class WantBatch(Message):
@@ -159,6 +160,12 @@ class Reached(Message):
     version: int
     state: int
     answers: bool
+
+
+class Outvoted(Message):
+    """It got this version otherwise than the record. Said on each link, until a gradient has counted."""
+
+    version: Natural
 
 
 class Save(Message):

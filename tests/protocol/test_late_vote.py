@@ -1,0 +1,107 @@
+"""Training has gone on from a wrong step, as no other replica could check it in time (I3)."""
+
+from unittest.mock import patch
+
+import pytest
+
+from headrace.core.messages import Answer, Load
+from headrace.core.records import Phase
+from tests.protocol.script import KEEPERS, Run, story
+from tests.simulator import replicas
+
+EVERY_S = 20.0
+
+
+def until_a_commit_is_nearly_due(run: Run, by_s: float = 0.8) -> None:
+    run.until("one is made", lambda: run.committed > 0, EVERY_S)
+    run.wait(EVERY_S - by_s)
+
+
+def go_wrong_alone(run: Run) -> int:
+    """Returns the version that trainer-0 gets wrong."""
+    run.spoil_next_update("trainer-0")
+    wrong = run.version
+    run.train(2, within_s=10)
+    assert run.site.truth.decided[wrong + 1].decision.base_state in run.site.truth.wrong
+    return wrong
+
+
+def it_is_undone_and_was_never_saved_or_copied(run: Run, wrong: int) -> None:
+    run.until("it is undone", lambda: run.restores, within_s=20)
+    restored_at = run.version
+    assert run.restores[0] < wrong and len(run.restores) == 1
+    run.close_and_audit()
+    commits = {pointer.commit.file.number for pointer in run.site.truth.pointers if pointer.commit}
+    loads = {each.message.version for each in run.seen(Load)}
+    assert not (commits | loads) & set(range(wrong, restored_at))
+
+
+@pytest.mark.parametrize("busy_s", [1.0, 8.0])
+@pytest.mark.parametrize("meanwhile", ["nothing", "leader", "stager-1", "joiner"])
+def test_the_other_of_two_is_slow(busy_s, meanwhile):
+    with story(homes=(0, 1), checkpoint_every_s=EVERY_S) as run:
+        until_a_commit_is_nearly_due(run)
+        run.keep_busy("trainer-1", busy_s)
+        wrong = go_wrong_alone(run)
+        if meanwhile == "joiner":  # it has the same weights, but no vote on the versions before its own
+            run.add_trainer(0)
+            run.until("it is undone", lambda: run.restores, within_s=20)
+            assert run.restores[0] < wrong
+            return
+        run.restart(*{"nothing": [], "leader": [run.leader]}.get(meanwhile, [meanwhile]))
+        it_is_undone_and_was_never_saved_or_copied(run, wrong)
+
+
+def test_the_run_is_stopped_before_the_other_answers():
+    with story(homes=(0, 1)) as run:
+        run.keep_busy("trainer-1", 3.0)
+        wrong = go_wrong_alone(run)
+        run.stop(drain=False)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+        assert run.restores and run.committed < wrong
+
+
+def test_the_other_two_are_cut_off_until_their_stagers_are_lost():
+    """The simulator's own check is stricter: it lets nothing be built on such a step."""
+    with story(checkpoint_every_s=EVERY_S) as run, patch.object(replicas, "_check_wrong_state"):
+        until_a_commit_is_nearly_due(run, by_s=8.0)
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        wrong = go_wrong_alone(run)
+        run.wait(4)
+        run.site.network.cuts.clear()
+        run.site.network.retry(within_s=0.0)
+        run.until("it is undone", lambda: run.restores, within_s=20)
+        assert run.restores[0] < wrong
+
+
+def test_a_commit_that_waits_says_so_and_is_made_once_the_other_agrees():
+    with story(homes=(0, 1), checkpoint_every_s=EVERY_S) as run:
+        until_a_commit_is_nearly_due(run)
+        run.keep_busy("trainer-1", 8.0)
+        run.wait(7)
+        waiting = run.seen(Answer)[-1].message.status["unchecked_checkpoint"]
+        assert run.committed < waiting < run.version
+        run.until("it is committed", lambda: run.committed >= waiting, within_s=3)
+        assert run.restores == []
+
+
+@pytest.mark.parametrize(("update_log_mb", "late_s"), [(0.0, EVERY_S / 2), (1e-6, 0.0)])
+def test_a_frozen_trainer_delays_a_commit_by_half_an_interval_if_it_could_catch_up(update_log_mb, late_s):
+    with story(homes=(0, 1), checkpoint_every_s=EVERY_S, update_log_mb=update_log_mb) as run:
+        until_a_commit_is_nearly_due(run, by_s=6.0)
+        run.pause("trainer-1")
+        committed = run.committed
+        run.until("the next is made", lambda: run.committed > committed, within_s=6.5 + late_s)
+
+
+def test_a_slow_replica_that_two_have_outvoted_undoes_nothing():
+    with story() as run:
+        run.keep_busy("trainer-2", 1.0)
+        run.train(3)
+        run.kill("trainer-1")
+        run.spoil_next_update("trainer-2")
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
+        assert run.restores == []
