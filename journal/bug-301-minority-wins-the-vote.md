@@ -24,3 +24,27 @@ A replica whose stager is lost, or is cut off from the update, has no vote: trai
 - The vote waited for absent replicas that were too far behind to vote at all. They no longer count.
 
 One cost stays. A 2 s pause of a node that has more than half of the trainers costs the others all of it, where it cost 0.1 s.
+
+## Late votes: what is built on can still be undone
+
+**What was left.** A step that one replica took alone was final at once. When the sound replica came back with another result, it was reloaded from the wrong one, and the wrong one was saved.
+
+**Fix.** The vote on such a version stays open until it is committed (`protocol/late_votes.py`). A replica that gets it otherwise later makes a tie, and the run is restored. No donor is named for the dissenter.
+A checkpoint with such versions is not entered while another replica may still compute them. This outlasts a change of leader and a restart of the dissenter's stager. A joiner's copy is no vote on the versions before its own.
+
+**Cost.**
+- While one trainer works alone and another is busy, paused or out of reach, a commit is up to half an interval late (15 s by default), and `status` says so. A leaving trainer or the close waits for up to `lost_after_s`.
+- If it is the slow one of two that goes wrong, the run now goes back to its last commit, as it always did if both were prompt. It used to reload that one, which was right only by luck.
+- The protocol changes (`Outvoted`, `Attach.loaded`, `Status.computed`), and a status is some 20 bytes longer for each trainer.
+
+**What cannot be fixed, and why.** Versions are still *built* on the wrong step until the other answers, and a commit still makes it final if the other stays away for longer than the commit waits.
+
+Take two runs with one replica that answers and others that do not. In the first, its step was right, and the others are paused, or dead. In the second it was wrong, and they are sound. Nothing that any process
+that answers can see differs between the two, since a wrong state bears no mark. The first run is promised that a pause costs a small part of its length, that training goes on with one trainer, and that commits come at their interval.
+So it must build and commit, and then so does the second. Only another computation of the step tells them apart, and the replica that answers is the only one that could make it: [bug 330](bug-330-a-lone-replicas-wrong-step.md) says why it cannot.
+
+Holding the commit for as long as the other could catch up was tried first, and then for one whole interval. Both stop commits for too long while one of two trainers lags, which `test_a_laggard_does_not_hide_what_its_neighbour_holds` showed.
+Two replicas that go wrong in the very same way, while the rest are out of reach, also count as agreed. A dissenter can take a copy from a trainer on its own node before the leader has heard, and that is then undone with the rest.
+
+**Test.** `tests/protocol/test_late_vote.py`. The simulator's check of restores (`replicas.py`) now also allows one that undoes a version which just one replica computed as recorded, and another otherwise.
+The TLA+ model has no late votes: they only delay a commit or cause a restore, either of which may happen there at any time.

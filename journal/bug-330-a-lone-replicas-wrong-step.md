@@ -21,3 +21,10 @@ If it does not, the trainer raises with the version before in its model, so noth
 **Test.** The last two tests in `tests/trainer/test_whole_state.py`.
 
 **Tried by a second tester.** A sound pair of hooks failed, if one only put something by and the other used it up: the second ran alone the second time. If the writers alone do not give the same bits, the update is now made once more with all hooks.
+
+**A second attempt.** What ended most of [bug 301](bug-301-minority-wins-the-vote.md), going on for a while but holding the commit, was weighed for this too. It needs a second computation at some time before the commit, and with one trainer there is none to wait for.
+It does now cover a trainer that is alone only for a while, if its peer comes back in time.
+
+For a trainer that is always alone, no fix is possible without stepping twice. Take one run whose optimizer is meant to add 10<sup>6</sup> to a weight at its tenth step, and another in which a fault does so. Every byte that Headrace sees is the same in both,
+and the first must be saved. They differ only in what a second call would give. But the optimizer, its hooks and the scheduler are the user's code, and may act outside the replica, so a second call for each version is an update applied twice, which P5 forbids.
+A copy of them cannot be made, as a hook is a closure over the user's own objects. Only the user can supply a second, separate set, and that is a second trainer.

@@ -38,26 +38,36 @@ def restore_times(site):
     return [v.time for number, v in site.truth.decided.items() if number and v.decision.restores is not None]
 
 
+def run_until_both_are_dismissed(site, errors):
+    errors.clear()
+    site.world.run(20, or_until=lambda: len(errors) >= 2)
+    assert len(errors) >= 2 and all("not reproducible" in error for error in errors)
+
+
 def test_a_run_that_keeps_splitting_evenly_stops_and_goes_on_once_its_trainers_are_mended(monkeypatch):
-    monkeypatch.setattr(checkpoint_schedule, "REFUSE_S", 20.0)
     with run_with_a_wrong_step(2, monkeypatch) as (site, errors, wrong):
-        site.world.run(20)
-        assert errors and all("not reproducible" in error for error in errors)
-        # The very first split that has both the count and the time is the last.
+        run_until_both_are_dismissed(site, errors)
+        # The very first split that has both the count and the time does it.
         splits = restore_times(site)
         due = [at - splits[0] >= checkpoint_schedule.LONGEST_BURST_S for at in splits]
         assert due[checkpoint_schedule.MOST_SPLITS - 1 :].count(True) == 1
+        # Restarted, they last for one split each, and nothing is kept of what one does before the other comes.
+        committed = site.truth.seen_commit
+        for _ in range(8):
+            splits = restore_times(site)
+            run_until_both_are_dismissed(site, errors)
+            assert len(restore_times(site)) <= len(splits) + 1 and site.truth.seen_commit == committed
         wrong.clear()
-        stopped_at = max(site.truth.decided)
-        site.world.run(25)
+        splits, stopped_at = restore_times(site), max(site.truth.decided)
+        site.world.run(5)
         assert site.truth.seen_commit > stopped_at and restore_times(site) == splits
 
 
 def test_splits_that_have_gone_on_for_long_enough_must_also_be_five(monkeypatch):
     monkeypatch.setattr(checkpoint_schedule, "LONGEST_BURST_S", 0.0)
     with run_with_a_wrong_step(2, monkeypatch) as (site, errors, _):
-        site.world.run(20)
-        assert errors and len(restore_times(site)) == 5
+        run_until_both_are_dismissed(site, errors)
+        assert len(restore_times(site)) == 5
 
 
 def test_one_wrong_replica_among_three_stops_nothing(monkeypatch):

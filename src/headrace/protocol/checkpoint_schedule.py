@@ -40,7 +40,7 @@ from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, FileSegment
 from headrace.protocol.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.effects import Instant, Notice, RecordState
-from headrace.protocol.late_votes import can_catch_up, lagging
+from headrace.protocol.late_votes import can_catch_up, is_any_behind
 from headrace.protocol.membership import Membership, SetModel
 
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
@@ -54,10 +54,11 @@ TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the fi
 # A restore cures replicas that split evenly by accident. A step that is not reproducible splits them again at
 # once, and the run would throw its samples away for ever. Only time tells it from a burst of accidents, and
 # short rounds split many times in a second. So after this many splits, over this long and with no commit
-# between them, trainers are dismissed for long enough that any launcher gives up. Then they may try again, so
-# that mended ones need no other process restarted.
+# between them, the trainers are dismissed. New ones may try at once, since the fault may have passed, but are
+# on probation until two agree, or for this long: their first split dismisses them, so that a launcher still
+# gives up, and what one computes alone is not committed.
 MOST_SPLITS, LONGEST_BURST_S = 5, 15.0
-REFUSE_S = 60.0
+PROBATION_S = 60.0
 NOT_REPRODUCIBLE = (
     "The optimizer's step is not reproducible, as replicas keep splitting evenly and nothing is kept: make "
     "its step hooks and the scheduler give the same bits everywhere, with the same number of threads and no "
@@ -203,7 +204,9 @@ class CheckpointSchedule:
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
-        self._split_commit, self._splits, self._refuse_until = -1, 0, float("-inf")
+        self._split_commit, self._splits = -1, 0
+        self._probation = -1, float("-inf")  # from which version, and until when
+        self._is_dismissing = False  # the trainers that keep splitting, until none is left
         self._first_split_at = 0.0  # since that commit
 
     @property
@@ -412,17 +415,19 @@ class CheckpointSchedule:
             return False
         if rounds.disputed or rounds.late_votes.find_dispute(statuses, rounds.digest_of):
             return True
-        config, behind = self._config, lagging(statuses, version)
+        if self._is_on_probation(now):  # the trainer that comes back first may be the faulty one (I3)
+            return True
+        config = self._config
         late_s = MOST_LATE_SHARE * config.training.checkpoint_every_s
         if waited_s > (config.run.lost_after_s if self._is_pressing else late_s):
             return False
-        if len(statuses) < len(self._membership.members) or any(each.is_active for each in behind):
+        if len(statuses) < len(self._membership.members) or is_any_behind(statuses, version):
             return True
         if self._is_pressing:
             return False
-        held = [each.version for each in behind] + list(self.absences.unreached(now.awake).values())
-        held += [absent.version for status in statuses for absent in status.absent if not absent.name]
-        return any(can_catch_up(statuses, min(each, version - 1), version) for each in held)
+        held = [absent.version for status in statuses for absent in status.absent]
+        held += self.absences.unreached(now.awake).values()
+        return any(can_catch_up(statuses, each, version) for each in held)
 
     def _on_stored(self, attempt: _CommitAttempt, snapshot: Snapshot, now: Instant) -> list[ScheduleEffect]:
         self._retry_at, self._overdue = now.awake + RETRY_S, -1
@@ -474,8 +479,10 @@ class CheckpointSchedule:
                 "no trainer has its state: put a good copy back in a keeper's checkpoint directory."
             )
             return []
-        self.error = NOT_REPRODUCIBLE if now.awake < self._refuse_until else ""
-        self.ruin = self.ruin if ruined and not donors else ""
+        self._is_dismissing &= any(status.active for status in statuses)
+        self.error = NOT_REPRODUCIBLE if self._is_dismissing else ""
+        is_still_so = self._is_on_probation(now) if self.ruin == NOT_REPRODUCIBLE else ruined
+        self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
         if not no_good_replica or self.saved:
             return []
         if gone and best:  # I20: what a trainer that is left behind holds is committed first
@@ -558,13 +565,19 @@ class CheckpointSchedule:
         notice = Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")
         return [notice, *(self._count_split(checkpoint, now) if rounds.disputed else ()), ProposeRestore()]
 
+    def _is_on_probation(self, now: Instant) -> bool:
+        version, until = self._probation
+        return now.awake < until and self._rounds.late_votes.agreed <= version
+
     def _count_split(self, checkpoint: int, now: Instant) -> list[ScheduleEffect]:
         if checkpoint != self._split_commit:
             self._split_commit, self._splits, self._first_split_at = checkpoint, 0, now.awake
         self._splits += 1
-        if self._splits < MOST_SPLITS:
-            return []
-        if now.awake - self._first_split_at < LONGEST_BURST_S:  # I18: passing faults turn no trainer away
-            return []
-        self._refuse_until = now.awake + REFUSE_S
+        if not self._is_on_probation(now):
+            if self._splits < MOST_SPLITS:
+                return []
+            if now.awake - self._first_split_at < LONGEST_BURST_S:  # I18: passing faults turn no trainer away
+                return []
+        self._probation, self._split_commit = (self._commit_log.version, now.awake + PROBATION_S), -1
+        self._is_dismissing, self.error, self.ruin = True, NOT_REPRODUCIBLE, NOT_REPRODUCIBLE
         return [Notice(logging.ERROR, NOT_REPRODUCIBLE)]

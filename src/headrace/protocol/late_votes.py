@@ -24,6 +24,7 @@ class LateVotes:
     def __init__(self, saved: int, version: int) -> None:
         self._unchecked = BitMap(range(saved + 1, version))
         self.disputed: int | None = None  # the latest such version
+        self.agreed = -1  # the latest that two replicas have voted for
 
     @property
     def is_open(self) -> bool:
@@ -33,6 +34,8 @@ class LateVotes:
         """`backers` is 0 for a digest that was on record already."""
         if backers < 2:
             self._unchecked.add(version)
+        else:
+            self.agreed = version
 
     def settle(self, saved: int) -> None:
         """The versions up to this one have been committed or undone."""
@@ -64,14 +67,16 @@ class LateVotes:
         return last if _backers(statuses, first, last, record) < 2 else None
 
 
-def lagging(statuses: list[Status], version: int) -> list[Computed]:
-    """The replicas that have yet to compute this version."""
-    return [each for each in _computed(statuses) if each.version < version and not each.is_past]
+def is_any_behind(statuses: list[Status], version: int) -> bool:
+    """Whether an active replica has yet to compute this version."""
+    return any(each.is_active and each.version < version for each in _computed(statuses))
 
 
 def can_catch_up(statuses: list[Status], held: int, version: int) -> bool:
-    """Whether some stager has the updates between them. A snapshot checks nothing."""
-    return any(status.log[0] <= held + 1 and version <= status.log[1] for status in statuses)
+    """Whether it has been sent the updates, or some stager has them. A snapshot would check nothing."""
+    return version <= held or any(
+        status.log[0] <= held + 1 and version <= status.log[1] for status in statuses
+    )
 
 
 def _computed(statuses: list[Status]) -> Iterator[Computed]:
