@@ -4,7 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Answer, Load
+from headrace.core.messages import Answer, Load, Outvoted
 from headrace.core.records import Phase
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator import replicas
@@ -106,3 +106,14 @@ def test_a_slow_replica_that_two_have_outvoted_undoes_nothing():
         run.spoil_next_update("trainer-2")
         run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
         assert run.restores == []
+
+
+def test_short_rounds_do_not_outrun_the_restore():
+    """A restore is called off if another version is decided while its checkpoint is being read."""
+    with story(homes=(0, 1), compute_s=0.002, step_s=0.02, lost_after_s=0.5) as run:
+        run.keep_busy("trainer-1", 1.0)
+        go_wrong_alone(run)
+        run.next(Outvoted)
+        version = run.version
+        run.until("it is undone", lambda: run.restores)
+        assert run.version <= version + 3

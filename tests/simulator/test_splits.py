@@ -51,7 +51,7 @@ def test_a_run_that_keeps_splitting_evenly_stops_and_goes_on_once_its_trainers_a
         splits = restore_times(site)
         due = [at - splits[0] >= checkpoint_schedule.LONGEST_BURST_S for at in splits]
         assert due[checkpoint_schedule.MOST_SPLITS - 1 :].count(True) == 1
-        # Restarted, they last for one split each, and nothing is kept of what one does before the other comes.
+        # Restarted, they last for one split each, and what one does before the other comes is not kept.
         committed = site.truth.seen_commit
         for _ in range(8):
             splits = restore_times(site)
