@@ -36,7 +36,8 @@ class Reading(NamedTuple):
 def read_records(run: Run, source: Source, exact: bool) -> Reading:
     """Read a run's status from its records. With `exact`, a ledger of any size is read whole."""
     reading = _read(run, source, exact)
-    return reading._replace(status=reading.status | {"may_be_behind": source.may_be_behind})
+    doubts = {"may_be_behind": source.may_be_behind, "superseded": source.is_superseded}
+    return reading._replace(status=reading.status | doubts)
 
 
 def _read(run: Run, source: Source, exact: bool) -> Reading:
@@ -48,6 +49,8 @@ def _read(run: Run, source: Source, exact: bool) -> Reading:
     segments = _last_segments(source)
     entries = [entry for _, segment in segments for entry in segment.entries]
     metrics_history, time = MetricsHistory.recall(entries), segments[-1][1].time if segments else 0.0
+    for row in source.overruns():
+        metrics_history.blocks.note_unexcused((row.blocked_ms, row.step, row.rank))
     if exact or _is_small(source, segments):
         ledger = Ledger.of(source)
         status = _status_of_ledger(ledger)

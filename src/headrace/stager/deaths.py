@@ -19,7 +19,7 @@ SERVED_APART, FATAL = 2, 3  # deaths
 def noted(deaths: tuple[Death, ...], death: Death) -> tuple[Death, ...]:
     """A trainer's adjoining ranges are joined, and the oldest are forgotten."""
     if deaths and (deaths[-1].trainer, deaths[-1].hi) == (death.trainer, death.lo):
-        deaths, death = deaths[:-1], death._replace(lo=deaths[-1].lo)
+        deaths, death = deaths[:-1], Death(deaths[-1].lo, death.hi, death.trainer)
     return (*deaths, death)[-MOST_DEATHS_NOTED:]
 
 
