@@ -93,7 +93,7 @@ def test_every_message_on_every_link_with_senseless_values(tmp_path):
         for way_in in Insider(target).ways_in():
             for kind in all_messages() * LINKS_FOR_EACH_MESSAGE:
                 drawn = [absurd_message(kind, random) for _ in range(5)]
-                drawn = [m for m in drawn if not (isinstance(m, Stop) and m.patience_s >= 0)]
+                drawn = [m for m in drawn if not (isinstance(m, Stop) and (m.patience_s or 0) >= 0)]
                 say_and_leave(way_in(), b"".join(with_payload(message, random) for message in drawn))
             target.see_it_train()
         target.check_unharmed(false_feeders=True)
