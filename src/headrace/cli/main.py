@@ -38,6 +38,8 @@ Host = Annotated[
     str | None, Option(help="The address that others reach this node at, if not the obvious one.")
 ]
 Watch = Annotated[bool, Option("--watch", help="Go on until the run has closed.")]
+# It finds damage and losses further back than the running totals show. It is off because it takes as long as
+# an audit: 2.7 s in place of 0.6 for 19 MB. Use it after a crash of everything. See journal/watching.md.
 Exact = Annotated[bool, Option("--exact", help="Read all the ledger of a run that is down, however large.")]
 ROLES = "One role each, for separate machines"
 
@@ -128,6 +130,7 @@ def run(
     trainers: Annotated[int, Option(min=1)] = 1,
     stagers: Annotated[int, Option(min=1)] = 1,
     keepers: Annotated[int, Option(help="1, 3 or 5, unless run.toml exists and names them.")] = 1,
+    # Off by default: see `restart_ranks` in launch/local.py for why.
     restart_ranks: Annotated[bool, Option("--restart-ranks", help="Start a failed rank again.")] = False,
     mpi: Annotated[bool, Option("--mpi", help="The simulation's command starts all the ranks.")] = False,
     members: Annotated[int, Option(min=0, help="Run an ensemble: the simulation this many times.")] = 0,
@@ -434,8 +437,10 @@ def go_on(
 def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Send on what this simulation node's ranks put."""
     from headrace.feeder.service import run_feeder
+    from headrace.transport.machine import dump_no_memory
 
     _allow_descriptors()
+    dump_no_memory()
     run_feeder(Run.open(run_dir), node, host)
 
 
@@ -443,8 +448,10 @@ def feeder(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
 def stager(run_dir: RunDir, node: Node = None, host: Host = None) -> None:
     """Hold samples, and sum gradients, for this node's trainers."""
     from headrace.stager.service import run_stager
+    from headrace.transport.machine import dump_no_memory
 
     _allow_descriptors()
+    dump_no_memory()
     run_stager(Run.open(run_dir), node, host)
 
 
@@ -459,7 +466,9 @@ def bridge(
 ) -> None:
     """Be a rank that reads an ADIOS2 SST stream, or an openPMD series over SST."""
     from headrace.bridge.service import run_bridge
+    from headrace.transport.machine import dump_no_memory
 
+    dump_no_memory()
     run_bridge(stream, file, run_dir, rank, ranks, node)
 
 
