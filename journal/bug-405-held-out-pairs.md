@@ -15,3 +15,22 @@
 **Still open.** Each rank has its own draw, so a halo that is read from `ghosts`, or from another bridge's rows, can show the edge of a neighbour's held-out step. A fix needs one draw for all of a member's ranks, which changes what older runs hold out. And with stretches shorter than two pairs, another kind can show a held-out pair's target.
 
 **Tried by a second tester.** The simulator's check for leaks had been narrowed to one kind, after it showed the case that is still open. It now judges across kinds again, and excuses only that case: the second step of a pair that is longer than half a stretch. The check from outside judged only windows, and now judges pairs by the same rule.
+
+## The halo, and the other kinds
+
+Both cases that are called open above were taken up later.
+
+**Fix.** The draw is by member and step, and no longer by rank: halos, ghosts and a bridge's rows all come from the same step of the same simulation.
+And a feeder notes the `target_after` of each kind whose pairs outlast half a stretch. Whatever would show the target of such a held-out pair, be it rows, tiles, or
+a pair or window of another length, is dropped as `held_out_overlap`. A feeder that inherits a ring learns those kinds from the ring's table of names, since the pair itself may be settled and gone.
+
+**Cost.** The held-out set is coarser: many ranks no longer make up for few steps. While a stretch is held out, no rank has anything fresh to train on.
+Beside such pairs, the other kinds lose up to `held_out_share` of their steps for each `target_after` in use.
+The keepers' format is now 3 and the protocol 4. An older run with a `held_out_share` and several ranks to a member is read and audited by its own draw, and refused for a resume, which would train on what it held out.
+
+**Test.** `test_the_ranks_of_a_simulation_hold_out_the_same_steps_since_they_share_halos`, `test_no_kind_trains_on_the_target_of_a_held_out_pair`, and
+`test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed`. The simulator's check has lost its excuse, and now judges held-out steps across ranks. The observer judges across kinds.
+The test of the draw's evenness now spreads over members, where it spread over ranks.
+
+**What is left.** A feeder knows only the kinds that its own ranks have put. If a node has put no such pair yet, and its halos show cells that another node put as the target of one, those cells can be trained on.
+Stretches of twice `target_after` need no such knowledge. No draw can do without it: to hold out the step that lies any distance after a held-out one is to hold out all.

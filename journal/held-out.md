@@ -12,6 +12,8 @@ A share of it must be kept from every gradient, with no code per sample, and sco
 - **All that a rank puts for a step.** It has none of those faults, no block is split, and ranks know nothing of it.
   The price is coarseness: a run of 20 steps on one rank has one held-out step at 5%, or none.
 
+Since [bug 405](bug-405-held-out-pairs.md) all the ranks of a simulation share one draw, so read "members" for "ranks" below.
+
 So the steps must be spread well. The table has the standard deviation of the share that is held out, in points, for a
 declared 5%: the median and the worst over 30 usual intervals between outputs, from 1 to 10,000 steps, with 300 seeds each.
 

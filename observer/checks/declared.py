@@ -23,8 +23,7 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
         for fate, indices in claims.fates.get(lot, []):
             if fate.reason in ("no_target", "target_dropped") and (why := _false(history, lot, fate.reason)):
                 yield f"{len(indices)} of {lot} were dropped as {fate.reason}, but {why}"
-            near = {(lot[0], lot[2] + by * meshes.TARGET_AFTER) for by in (-1, 0, 1)}
-            if fate.reason == "held_out_overlap" and (lot[3] != "pairs" or near <= trained):
+            if fate.reason == "held_out_overlap" and gives_way_to(history, lot) <= trained:
                 yield f"{len(indices)} of {lot} were dropped as {fate.reason}, but overlap nothing held out"
     given = {s[:4] for offer in history.offers.values() for s in offer.offered.fresh if s[3] == "pairs"}
     for lot in given:
@@ -33,8 +32,17 @@ def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     scored = {
         s[:4] for _, scoring in history.of(records.Evaluated) for s in scoring.samples if s[3] == "pairs"
     }
-    for rank, step in sorted(_steps_of(scored) & _steps_of(given)):
+    for rank, step in sorted(_steps_of(scored) & (_steps_of(given) | trained)):
         yield f"step {step} of rank {rank} is in a held-out pair, and in one that was trained on"
+
+
+def gives_way_to(history: History, lot: Lot) -> set[tuple[int, int]]:
+    """The (rank, step)s whose being held out would keep these samples from training."""
+    if lot[3] == "pairs":
+        return {(lot[0], lot[2] + by * meshes.TARGET_AFTER) for by in (-1, 0, 1)}
+    # With boxes a stretch is long enough for a pair, whose target is then held out like any step.
+    has_long_pairs = history.setup and history.setup.held_out_share and not history.boxes
+    return {(lot[0], lot[2] - meshes.TARGET_AFTER)} if has_long_pairs else set()
 
 
 def _steps_of(pairs: set[Lot]) -> set[tuple[int, int]]:

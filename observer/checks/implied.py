@@ -4,8 +4,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from observer import meshes, records
-from observer.checks import held_out
+from observer import records
+from observer.checks import declared, held_out
 from observer.claims import Claims
 from observer.history import History
 from observer.truth import Truth
@@ -41,9 +41,8 @@ def unbiased(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     by_position, by_source = defaultdict(Counter), defaultdict(Counter)
     held = held_out.steps(history, claims)
     for lot, [(asked, _), *_] in history.puts.items():
-        # A pair that shares a state with a held-out one may not be trained on either.
-        reach = meshes.TARGET_AFTER if lot[3] == "pairs" else 0
-        if any((lot[0], lot[2] + by) in held for by in (-reach, 0, reach)):
+        # What shares a state with a held-out pair may not be trained on either.
+        if not held.isdisjoint({(lot[0], lot[2]), *declared.gives_way_to(history, lot)}):
             continue
         half = asked.count // 2
         for index in range(2 * half):

@@ -1,12 +1,13 @@
 import numpy as np
 import pytest
 
-from headrace.core.config import Config, RunSettings, TrainingSettings
+from headrace.core.config import Config, RunSettings, SimulationSettings, TrainingSettings
 from headrace.core.samples import Holdout, PutId
 
 
-def holdout(share, seed=0):
-    return Holdout(Config(RunSettings(seed=seed), training=TrainingSettings(held_out_share=share)))
+def holdout(share, seed=0, ranks_per_member=1):
+    simulation, training = SimulationSettings(0, ranks_per_member), TrainingSettings(held_out_share=share)
+    return Holdout(Config(RunSettings(seed=seed), simulation, training=training))
 
 
 def drawn(held, ranks, steps):
@@ -14,7 +15,7 @@ def drawn(held, ranks, steps):
 
 
 @pytest.mark.parametrize("every", [1, 2, 10, 64, 500, 1000])
-def test_each_rank_each_step_and_each_stretch_of_time_has_its_share(every):
+def test_each_member_each_step_and_each_stretch_of_time_has_its_share(every):
     grid = drawn(holdout(0.1, seed=every), 100, range(0, 400 * every, every))
     assert grid.mean() == pytest.approx(0.1, abs=0.002)
     assert grid.mean(axis=0) == pytest.approx(0.1, abs=0.03)
@@ -31,6 +32,13 @@ def test_a_step_is_held_out_in_every_incarnation_and_kind():
     held = holdout(0.3)
     again = [[PutId(rank, 77, step, "b", 5) in held for step in range(50)] for rank in range(4)]
     assert again == drawn(held, 4, range(50)).tolist()
+
+
+@pytest.mark.parametrize(("ranks_per_member", "members"), [(0, 1), (4, 3)])
+def test_the_ranks_of_a_simulation_hold_out_the_same_steps_since_they_share_halos(ranks_per_member, members):
+    grid = drawn(holdout(0.1, 0, ranks_per_member), 12, range(200)).reshape(members, -1, 200)
+    assert (grid == grid[:, :1]).all()
+    assert len(np.unique(grid[:, 0], axis=0)) == members
 
 
 def test_nothing_is_held_out_by_default():

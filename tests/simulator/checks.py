@@ -147,9 +147,10 @@ class Checks:
         if reason == "target_dropped":
             return any(not later.receipt.kept for later in put.targets)
         if reason == "held_out_overlap":
-            if put.paired and self._pairs_outlast_a_stretch():  # so they give way to held-out neighbours
+            if self._pairs_outlast_a_stretch():  # so whatever shows a held-out pair's states gives way
                 holdout, after = Holdout(self._config), self._site.scenario.target_after
-                around = [PutId(put_id.rank, 0, put_id.step + by, put_id.kind, 0) for by in (-after, after)]
+                steps = [put_id.step - after, put_id.step + after * put.paired]
+                around = [PutId(put_id.rank, 0, step, put_id.kind, 0) for step in steps]
                 return put_id not in holdout and any(other in holdout for other in around)
             return put.paired and len(self._sides(put_id)) == 2
         if reason == "run_ended" and put.paired and not self._target_settled_before_the_stop(put_id):
@@ -307,19 +308,17 @@ class Checks:
             put_id for put_id, fates in self._fates.items() if any(f.state == "held_out" for f, _ in fates)
         }
         trained = {part.span.put for gradient in truth.gradients.values() for part in gradient.parts}
-        aside = {(put_id.rank, put_id.step) for put_id in evaluated | reported}
+        member_of = self._config.simulation.member_of
+        aside = {(member_of(put_id.rank), put_id.step) for put_id in evaluated | reported}
         for put_id in trained:
-            if put_id in holdout or (put_id.rank, put_id.step) in aside:
+            if put_id in holdout or (member_of(put_id.rank), put_id.step) in aside:
                 yield f"{put_id} is held out, yet was trained on"
         for put_id in trained | evaluated:
             if truth.puts[put_id].paired and len(self._sides(put_id)) == 2:
                 yield f"the window of {put_id} is partly held out, yet reached a trainer"
-        in_training = self._states(trained)
-        steps_in_training = {state[:2] for state in in_training}
+        steps_in_training = {state[:2] for state in self._states(trained)}
         for rank, step, kind in sorted(self._states(evaluated | reported)):
-            # A known issue: another kind may train on the target of a held-out pair that outlasts a stretch.
-            is_known = self._pairs_outlast_a_stretch() and (rank, step) not in aside
-            if (rank, step, kind) in in_training or ((rank, step) in steps_in_training and not is_known):
+            if (rank, step) in steps_in_training:
                 yield f"step {step} of rank {rank} is both in held-out {kind!r} samples and in trained ones"
         for put_id in evaluated | reported:
             if put_id not in holdout:

@@ -13,7 +13,7 @@ from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import Phase
-from headrace.core.run import Run, check_settled, settle
+from headrace.core.run import Run, check_settled, drew_by_rank, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
@@ -145,6 +145,19 @@ def test_no_flipped_bit_in_a_keepers_note_of_the_settings_stops_anybody(tmp_path
     note.write_text('{"seed":1,"held_out_share":0.0}')  # an older run's
     with pytest.raises(headrace.HeadraceError, match="began with seed = 1"):
         check_settled(run)
+
+
+def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed(tmp_path):
+    create_run(tmp_path, {"training": {"held_out_share": 0.1}})
+    run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
+    note.parent.mkdir()
+    settle(run, 0)
+    assert not drew_by_rank(run)
+    note.write_bytes(seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_steps":1,"ensemble":""}'))
+    check_settled(run, only_to_read=True)
+    assert drew_by_rank(run)
+    with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
+        settle(run, 0)
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

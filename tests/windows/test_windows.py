@@ -235,3 +235,29 @@ def test_no_state_of_a_held_out_pair_is_in_a_pair_that_is_trained_on(after, stre
             assert bench.dropped(receipt) == {"held_out_overlap": 8}
     assert not steps[False] & steps[True]
     assert len(steps[True]) >= 20 and len(steps[False]) >= 200
+
+
+@pytest.mark.parametrize("feeders_die", [False, True])
+@pytest.mark.parametrize(("after", "stretch"), [(1, 1), (3, 1), (7, 6)])
+def test_no_kind_trains_on_the_target_of_a_held_out_pair(after, stretch, feeders_die):
+    config = Config(training=TrainingSettings(held_out_share=0.1, held_out_steps=stretch))
+    bench, holdout = bench_of(after, None, config=config), Holdout(config)
+    bench.declare("tiles", **TILES)
+    bench.declare("other", **TILES, target_after=2)
+    reach, receipts = {"k": after, "tiles": 0, "rows": 0, "other": 2}, []
+    for step in range(150):
+        for kind in reach:
+            receipts.append(bench.put(step, kind, **state(step)))
+            bench.drain()
+            if feeders_die:
+                bench.new_feeder()
+    steps, kinds = {False: set(), True: set()}, {False: set(), True: set()}
+    for receipt in receipts[: -len(reach) * 7]:
+        if bench.delivered(receipt):
+            side = PutId(0, 1, receipt.step, receipt.kind, 8) in holdout
+            steps[side] |= {receipt.step, receipt.step + reach[receipt.kind]}
+            kinds[side].add(receipt.kind)
+        else:
+            assert bench.dropped(receipt) == {"held_out_overlap": receipt.offered}
+    assert not steps[False] & steps[True]
+    assert kinds[False] == kinds[True] == set(reach) and len(steps[False]) >= 90

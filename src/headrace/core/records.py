@@ -39,7 +39,7 @@ class Reason(StrEnum):
     LOST = "lost"  # held by a process that was declared lost
     ROLLED_BACK = "rolled_back"  # used only in versions that a restore undid
     # Archives number the reasons by their place here, so new ones go last.
-    HELD_OUT_OVERLAP = "held_out_overlap"  # some of its window's steps are held out, and some are not
+    HELD_OUT_OVERLAP = "held_out_overlap"  # it would put a held-out sample's state in a gradient
 
 
 class Phase(StrEnum):

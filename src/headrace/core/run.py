@@ -153,9 +153,10 @@ class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     held_out_share: float
     held_out_steps: int = 1
     ensemble: str = ""  # see _ensemble
+    held_out_by: str = "rank"  # what has a draw of its own. It is now always "member".
 
 
-def check_settled(run: Run) -> None:
+def check_settled(run: Run, only_to_read: bool = False) -> None:
     """Against every keeper's note that is in sight."""
     for index in range(len(run.config.run.keepers)):
         if (first := _read(run, index)) and first.ensemble != _ensemble(run.config):
@@ -163,12 +164,26 @@ def check_settled(run: Run) -> None:
                 f"This run began with {first.ensemble or 'no ranks_per_member'}: "
                 f"put that back in {run.directory / 'run.toml'}, or start a new run."
             )
-        if first and first != _of(run):
+        if first and msgspec.structs.replace(first, held_out_by="member") != _of(run):
             raise HeadraceError(
                 f"This run began with seed = {first.seed} and held_out_share = {first.held_out_share}, "
                 f"with held_out_steps = {first.held_out_steps}: "
                 f"put those back in {run.directory / 'run.toml'}, or start a new run."
             )
+    if not only_to_read and drew_by_rank(run):
+        raise HeadraceError(
+            "This run began with an older Headrace, which held out other steps on each rank: "
+            "go on with that version, or export its weights and start a new run."
+        )
+
+
+def drew_by_rank(run: Run) -> bool:
+    """Whether it is an older run, whose held-out steps are not those that would be drawn now."""
+    simulation = run.config.simulation
+    if not run.config.training.held_out_share or 1 in (simulation.ranks, simulation.ranks_per_member):
+        return False
+    notes = (_read(run, index) for index in range(len(run.config.run.keepers)))
+    return any(note and note.held_out_by == "rank" for note in notes)
 
 
 def settle(run: Run, index: int) -> None:
@@ -185,7 +200,7 @@ def settle(run: Run, index: int) -> None:
 def _of(run: Run) -> FixedSettings:
     training = run.config.training
     return FixedSettings(
-        run.config.run.seed, training.held_out_share, training.held_out_steps, _ensemble(run.config)
+        run.config.run.seed, training.held_out_share, training.held_out_steps, _ensemble(run.config), "member"
     )
 
 

@@ -14,6 +14,7 @@ indices, which is to say over the rank's piece of space.
 
 import math
 import struct
+from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -30,7 +31,7 @@ _STRIDES = (0x9E3779B9, 0x61C88647, 0x6A09E667, 0x95F61999, 0xB504F333, 0x4AFB0C
 
 # Fractions of a turn. The step's was searched for: it stays even if only every 10th or 500th step is put.
 TURN = 1 << 64
-BY_RANK, BY_STEP = 0x6A09E667F3BCC909, 0xED77D26410750A77
+BY_MEMBER, BY_STEP = 0x6A09E667F3BCC909, 0xED77D26410750A77
 BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the golden ratio is the most even
 
 
@@ -101,48 +102,65 @@ class Permutation:
 class Holdout:
     """Which samples are held out from training.
 
-    The unit is all that one rank puts for one step. Tiles of a step share halos, and its kinds show one
-    state, so holding out a part would leave its content in the training set. The incarnation does not count:
-    a step that is put again after a rewind is held out again. Nor do priorities, so overload sheds both sets
-    alike.
+    The unit is all that a simulation's ranks put for one step. Tiles share halos, also across ranks, and a
+    step's kinds show one state, so holding out a part would leave its content in the training set. The
+    incarnation does not count: a step that is put again after a rewind is held out again. Nor do priorities,
+    so overload sheds both sets alike.
 
     With `held_out_steps`, the unit is a stretch of that many steps. Windows need that: they overlap, so one
     with steps on both sides is dropped, and only a stretch that is longer than a window leaves any to score.
 
     The members of an ensemble that `held_out_members` lists are held out whole, whatever the draw.
 
-    The draw is a lattice over ranks and steps, shifted by the seed. Each step of each rank has exactly the
-    share as its chance, and the chosen ones lie evenly over both. journal/held-out.md has the numbers.
+    The draw is a lattice over members and steps, shifted by the seed. Each step of each member has exactly
+    the share as its chance, and the chosen ones lie evenly over both. journal/held-out.md has the numbers.
     """
 
-    def __init__(self, config: Config) -> None:
+    def __init__(self, config: Config, by_rank: bool = False) -> None:
+        """`by_rank` is for reading an older run, in which each rank had a draw of its own."""
         self._start = xxhash.xxh3_64_intdigest(b"held out", config.run.seed)
         self._below = int(config.training.held_out_share * TURN)
-        self._stretch = config.training.held_out_steps
+        self._stretch, self._by_rank = config.training.held_out_steps, by_rank
         self._members, self._member_of = set(config.training.held_out_members), config.simulation.member_of
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
+        self._long_pairs: defaultdict[int, set[int]] = defaultdict(set)  # each member's `target_after`s
 
     def __contains__(self, put: PutId) -> bool:
         return self._has(put, put.step)
+
+    def note_kind(self, rank: int, target_after: int, targets: int) -> None:
+        """Call it for each kind that has targets, before `leaks` is asked about a later step."""
+        if self._below and self._is_long_pair(target_after, targets):
+            self._long_pairs[self._member_of(rank)].add(target_after)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
         """Whether the window that begins with this put has some steps that are held out, and some not."""
         steps = range(put.step, put.step + targets * target_after + 1, target_after)
         return self._below > 0 and len({self._has(put, step) for step in steps}) > 1
 
-    def leaks(self, put: PutId, target_after: int, targets: int) -> bool:
-        """Whether the window that begins with this put must go, to keep held-out states out of gradients.
+    def leaks(self, put: PutId, target_after: int = 0, targets: int = 0) -> bool:
+        """Whether this put's samples must go, to keep held-out states out of gradients.
 
         `targets` is 0 for a plain pair. A stretch may be too short to hold one, and nothing would be left to
-        score. Such a pair is held out by its first step, and the pairs before and after it give way.
+        score. Such a long pair is held out by its first step, and whatever shows its second gives way.
         """
-        if targets or self._stretch >= 2 * target_after:
-            return self.splits(put, target_after, targets or 1)
-        neighbours = (put.step - target_after, put.step + target_after)
-        return put not in self and any(step >= 0 and self._has(put, step) for step in neighbours)
+        if not self._below:
+            return False
+        if put in self and self._is_long_pair(target_after, targets):
+            return False
+        later = (targets or 1) if target_after else 0
+        if later and self.splits(put, target_after, later):
+            return True
+        steps = [put.step + count * target_after for count in range(later + 1)]
+        reaches = () if put in self else self._long_pairs.get(self._member_of(put.rank), ())
+        return any(self._has(put, step - reach) for reach in reaches for step in steps if step >= reach)
+
+    def _is_long_pair(self, target_after: int, targets: int) -> bool:
+        return not targets and self._stretch < 2 * target_after
 
     def _has(self, put: PutId, step: int) -> bool:
-        if self._members and self._member_of(put.rank) in self._members:
+        member = self._member_of(put.rank)
+        if member in self._members:
             return True
-        place = self._start + put.rank * BY_RANK + step // self._stretch * self._by_stretch
-        return place % TURN < self._below
+        row = put.rank if self._by_rank else member
+        return (self._start + row * BY_MEMBER + step // self._stretch * self._by_stretch) % TURN < self._below

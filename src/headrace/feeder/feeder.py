@@ -17,6 +17,7 @@ from headrace.core.layout import Layout
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
 from headrace.core.records import Followed, Phase, Reason, Started
+from headrace.core.samples import Holdout
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
 from headrace.feeder.source import RingSource
@@ -35,6 +36,7 @@ class Feeder:
         `on_closed` ends the feeder. If it `is_outdated` by then, start another in its place.
         """
         self._host, self._config, self._name, self._on_closed = host, config, name, on_closed
+        self._holdout = Holdout(config)
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
         self._backlog = Backlog()
@@ -62,7 +64,7 @@ class Feeder:
 
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
-        source = RingSource(reader, self._event_buffer, self._backlog, self._config)
+        source = RingSource(reader, self._event_buffer, self._backlog, self._config, self._holdout)
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)

@@ -89,8 +89,8 @@ class _WaitingWindows(NamedTuple):
 class Windows:
     """One ring's."""
 
-    def __init__(self, backlog: Backlog, config: Config) -> None:
-        self._backlog, self._seed, self._holdout = backlog, config.run.seed, Holdout(config)
+    def __init__(self, backlog: Backlog, config: Config, holdout: Holdout) -> None:
+        self._backlog, self._seed, self._holdout = backlog, config.run.seed, holdout
         self._waiting: defaultdict[tuple[str, int], deque[_WaitingWindows]] = defaultdict(deque)  # by box
         self._incarnation = self._step = 0
         self._tallied = range(0)  # the last steps for which the rank had no slot
@@ -149,12 +149,14 @@ class Windows:
 
     def _send(self, window: _Window) -> None:
         first, held = window
-        states = []
+        cut, states = first.recipe.cut, []
+        if self._holdout.leaks(first.put, cut.target_after, cut.targets):  # other kinds may have come since
+            return held.drop_unsent(Reason.HELD_OUT_OVERLAP)
         for copy in (first, *first.targets):
             if isinstance(copy.arrays, Reason):
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
-        held.cut_with(Cutter(first.recipe.cut, Permutation(self._seed, first.put), states[0], states[1:]))
+        held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:]))
         self._backlog.add(held)
 
 

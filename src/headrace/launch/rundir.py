@@ -46,7 +46,7 @@ NOTES = {
     "update_log_mb": "Recent updates kept for trainers that fell behind; 0 goes by memory_mb.",
     "grace_ms": "The least that a round waits for a trainer that is late.",
     "wire_dtype": '"bfloat16" halves the bytes of gradients, and keeps 8 bits of their precision.',
-    "held_out_share": "The share of the ranks' steps that is never trained on, and kept for evaluation.",
+    "held_out_share": "The share of the steps that is never trained on, and kept for evaluation.",
     "held_out_steps": "Steps are held out in stretches of this many. Windows need ten times their span.",
     "held_out_members": "Such as [3, 7]: members of an ensemble that are held out whole.",
     "evaluate_every": "Versions between two evaluations on held-out samples.",

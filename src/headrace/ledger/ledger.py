@@ -102,6 +102,7 @@ class Ledger:
         self.is_ensemble = config.simulation.ranks_per_member > 0
         self.committed = self.summary.committed
         self.caveats: list[str] = []
+        self._drew_by_rank = False
         self._overruns: list[records.Stalled] = []
         self._checkpoint = b""
         self._fates = Fates(facts, self.crashed)
@@ -136,6 +137,7 @@ class Ledger:
         )
         asker = weakref.proxy(ledger)  # a cycle would keep its database and scratch files after their use
         ledger.caveats, ledger._overruns = source.caveats(), source.overruns()
+        ledger._drew_by_rank = source.drew_by_rank
         return ledger
 
     def lots(self, at: tuple[int, int] | None = None, *, member: int | None = None) -> list[KnownLot]:
@@ -359,7 +361,7 @@ class Ledger:
 
     @cached_property
     def _survey(self) -> Survey:
-        return Survey(self.judged(), Holdout(self._config))
+        return Survey(self.judged(), Holdout(self._config, self._drew_by_rank))
 
     @cached_property
     def _whole(self) -> JudgedSpans:

@@ -30,7 +30,7 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled
+from headrace.core.run import Run, check_settled, drew_by_rank
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
@@ -98,10 +98,14 @@ class Source:
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}
 
+    @property
+    def drew_by_rank(self) -> bool:
+        return drew_by_rank(self._run)
+
     @staticmethod
     def with_records(run: Run, at_hand: bool = False) -> "Source":
         """Unless `at_hand`, it refuses the copy of a keeper that may have dropped out before the end."""
-        check_settled(run)
+        check_settled(run, only_to_read=True)
         check_directories(run)
         source = Source(run, await_keepers(run))
         if source.pointer is None:

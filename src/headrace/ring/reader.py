@@ -2,6 +2,7 @@
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from functools import partial
 from itertools import takewhile
 from typing import Any, NamedTuple
@@ -117,13 +118,26 @@ class RingReader:
 
     def name(self, put: PutEntry) -> tuple[str, bytes] | None:
         """The put's kind and schema."""
-        names, start = self._ring.names, put.name_at + ring.NAME_HEAD.size
-        if put.name_at >= 0 and start <= len(names):
-            check, kind_bytes, schema_bytes = ring.NAME_HEAD.unpack_from(names, put.name_at)
+        found = self._name_at(put.name_at)
+        if found is None:
+            self.damaged = True
+            return None
+        return found[0].decode(errors="replace"), found[1]
+
+    def schemas(self) -> Iterator[bytes]:
+        """Those of all the kinds that have been put so far."""
+        at = 0
+        while found := self._name_at(at):
+            yield found[1]
+            at += ring.NAME_HEAD.size + sum(map(len, found))
+
+    def _name_at(self, at: int) -> tuple[bytes, bytes] | None:
+        names, start = self._ring.names, at + ring.NAME_HEAD.size
+        if at >= 0 and start <= len(names):
+            check, kind_bytes, schema_bytes = ring.NAME_HEAD.unpack_from(names, at)
             text = bytes(names[start : start + kind_bytes + schema_bytes])
             if checksum(text) == check and kind_bytes <= len(text):
-                return text[:kind_bytes].decode(errors="replace"), text[kind_bytes:]
-        self.damaged = True
+                return text[:kind_bytes], text[kind_bytes:]
         return None
 
     def chunks(self, put: PutEntry, serial: int) -> list[tuple[int, ChunkEntry]]:
