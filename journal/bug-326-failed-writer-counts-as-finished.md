@@ -14,3 +14,17 @@ Only the writer's parent learns its status. The guide now shows how to make the 
 **Cost.** None.
 
 **Test.** None for the bridge. For an abort with status 0, see bug 314.
+
+## A writer on the bridge's node
+
+It is not so that only the parent learns a status: since Linux 6.15, anybody with a pidfd does.
+
+**Fix.** As it joins, a bridge finds the process at the other end of its connection (`bridge/writer_process.py`). Once the stream has closed it waits up to 10 s for that process to exit, and aborts if the status is not 0.
+On an older kernel it sees the status only if the parent has not yet collected it.
+
+**Cost.** A run ends 10 s later if its writer goes on after closing the stream.
+
+**Test.** `test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished` in `tests/bridge/test_harm.py`.
+
+**What is left.** A writer on another node, one that fails more than 10 s after its close, and older kernels. From another node, all that a reader gets is SST's messages and the end of its connection, and those are the same for
+either status. To wait longer would hang a run whose writer waits for it, or computes on for hours.

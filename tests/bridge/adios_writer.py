@@ -35,6 +35,8 @@ io.set_parameters(json.loads(sys.argv[2]))
 with adios2.Stream(io, sys.argv[1], "w") as stream:
     for number, line in enumerate(sys.stdin):
         step, mistake = 100 + 5 * number, line.strip()
+        if mistake == "diverge":
+            raise FloatingPointError
         stream.begin_step()
         stream.write("cycle", np.array(step))
         write_global(stream, "phi", values("phi", step, MESH, "f4"))

@@ -1,12 +1,17 @@
 import time
 
 import numpy as np
+import openpmd_api
+import pytest
+from adios2 import bindings as adios
 from hypothesis import given
 from hypothesis import strategies as st
 
+from headrace import HeadraceError
+from headrace.bridge import long_double
 from headrace.bridge.bridge import Reservation
 from headrace.bridge.settings import RowShare
-from headrace.bridge.step import WriterBlock, fill
+from headrace.bridge.step import Step, WriterBlock, fill
 from headrace.bridge.stream import claim_name
 from headrace.ring.layout import Geometry, RelayedEntry
 from headrace.ring.reader import RingReader
@@ -66,3 +71,19 @@ def test_room_is_reserved_for_steps_that_wait_and_for_kinds_that_come_late():
     assert room.to_reserve(60, paired | {"dust": (2000, None)}) == 9000
     assert room.to_reserve(70, paired | {"dust": (2100, None)}) == 0
     assert not any(room.to_reserve(step, paired) for _ in range(5) for step in range(0, 40, 10))
+
+
+def test_a_long_double_attribute_keeps_all_the_digits_of_a_double(tmp_path):
+    series = openpmd_api.Series(str(tmp_path / "units.bp"), openpmd_api.Access.create)
+    series.set_attribute("one", np.longdouble(1.23456789012))
+    series.set_attribute("two", np.array([1 / 3, 1e-300], np.longdouble))
+    series.close()
+    library = adios.ADIOS()
+    io = library.DeclareIO("units")
+    engine = io.Open(str(tmp_path / "units.bp"), adios.Mode.ReadRandomAccess)
+    assert {io.InquireAttribute(name).Type() for name in ("/one", "/two")} == {"long double"}
+    attributes = Step(io, engine).attributes("")
+    assert (attributes["one"], attributes["two"]) == (1.23456789012, [1 / 3, 1e-300])
+    with pytest.raises(HeadraceError, match="write it as a double"):  # not what the pointer should lead to
+        long_double.read(io.InquireAttribute("/openPMD"))
+    engine.Close()

@@ -20,7 +20,7 @@ from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.keepers import ask
-from headrace.storage.identity import check_identity, record_identity
+from headrace.storage.identity import FORMAT, check_identity, record_identity
 from tests.ledger.book import Book
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_missed_end import close_empty_run
@@ -126,7 +126,9 @@ def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
     record.write_bytes(good.replace(b"a:1", b"c:1"))
     check_identity(run, 0)
     assert record_identity(run, 0) and record.read_bytes() == good
-    record.write_bytes(seal_json(unseal_json(good).replace(b'"format":2', b'"format":3')))
+    record.write_bytes(
+        seal_json(unseal_json(good).replace(b'"format":%d' % FORMAT, b'"format":%d' % (FORMAT + 1)))
+    )
     with pytest.raises(headrace.HeadraceError, match="a later Headrace"):
         check_identity(run, 0)
 

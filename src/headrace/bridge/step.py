@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from adios2 import bindings as adios
 
+from headrace.bridge import long_double
 from headrace.bridge.arrays import Array, Attributes, Values
 from headrace.core.errors import HeadraceError
 
@@ -102,8 +103,8 @@ class Step:
             values = found.DataString()
         elif found.Type() in DTYPES:
             values = found.Data()
-        elif found.Type() == "long double":  # the bindings give these only as text, with six digits
-            values = np.array(self._described[name]["Value"].strip("{ }").split(","), np.float64)
+        elif found.Type() == "long double":
+            values = long_double.read(found)
         else:
             return None
         return values[0] if found.SingleValue() else values

@@ -1,30 +1,41 @@
 """The reader's end of an SST stream. It finds the writer, and tells its closing from its death."""
 
 import fcntl
+import logging
 import os
 import re
+import shlex
 import signal
+import stat
 import struct
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, BinaryIO, Self
 
 from adios2 import bindings as adios
 
+from headrace.bridge import join_watch
 from headrace.bridge.settings import BridgeSettings
 from headrace.bridge.step import Step
 from headrace.bridge.verbose_log import VerboseLog
+from headrace.bridge.writer_process import WriterProcess, sockets_of
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
+from headrace.core.joining import joining
+from headrace.core.privacy import OPEN_TO_OTHERS, WRITABLE_BY_OTHERS
 from headrace.ring.layout import MAX_RELAYED
+
+log = logging.getLogger(__name__)
 
 POLL_S = 0.1
 REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
-ENDS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+EXIT_S = 10.0  # for a writer that has closed its stream. One that fails is gone sooner; another may go on.
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -41,7 +52,34 @@ def stream_id(path: Path) -> int | None:
         text = path.read_bytes()
     except FileNotFoundError:
         return None
+    except PermissionError:
+        raise HeadraceError(f"Cannot read {path}: run the bridge and its writer as one user.") from None
     return checksum(text) % MAX_RELAYED if text else None
+
+
+def keep_private(path: Path) -> None:
+    """SST asks a reader for nothing but what is in this file, and makes it with the simulation's umask.
+
+    And whoever can put another in its place can feed the run.
+    """
+    directory = path.absolute().parent
+    try:
+        facts, mode = path.stat(), directory.stat().st_mode
+        if facts.st_uid != os.geteuid():
+            raise HeadraceError(f"{path} belongs to another user: run the bridge and its writer as one user.")
+        if facts.st_mode & OPEN_TO_OTHERS:
+            path.chmod(stat.S_IMODE(facts.st_mode) & ~OPEN_TO_OTHERS)
+            if mode & (stat.S_IXGRP | stat.S_IXOTH):
+                log.warning("Others could read %s until now: start its writer under `umask 077`.", path)
+    except FileNotFoundError:  # its writer has just closed
+        return
+    except OSError as error:
+        raise HeadraceError(f"Cannot make {path} private ({error.strerror}): choose another path.") from None
+    if mode & WRITABLE_BY_OTHERS and not mode & stat.S_ISVTX:
+        raise HeadraceError(
+            f"Other users may replace {path}: choose another path, "
+            f"or run `chmod go-w {shlex.quote(str(directory))}`."
+        )
 
 
 @contextmanager
@@ -53,7 +91,7 @@ def claim_name(path: Path) -> Iterator[None]:
     which all of them can see, and waits for the next second if another has it.
     """
     with ExitStack() as exits:
-        with suppress(OSError):  # another user's file, or a file system without locks: take the risk
+        with suppress(OSError):  # a file system without locks: take the risk
             file = exits.enter_context(path.open("r+b"))
             while not _lock_name(file):
                 time.sleep(EARLIEST_S)
@@ -86,14 +124,21 @@ class SstStream:
             self._io.SetEngine("SST")
             for key, value in (PARAMETERS | self._settings.sst).items():
                 self._io.SetParameter(key, str(value))
-            self.id, self._engine = self._open(exits)
             exits.callback(signal.setitimer, signal.ITIMER_REAL, 0)
+            earlier = sockets_of("self")
+            self.id, self._engine = self._open(exits)
+            self._writer = WriterProcess(sockets_of("self") - earlier)
             exits.callback(self._engine.Close)
             self._exits = exits.pop_all()
         return self
 
-    def __exit__(self, *exception: object) -> None:
-        self._exits.close()
+    def __exit__(self, error_type: object, *exception: object) -> None:
+        """Raises if the writer closed the stream, and then failed."""
+        with closing(self._writer):
+            self._exits.close()
+            if error_type is None and (code := self._writer.exit_code(EXIT_S)):
+                how = f"exited with {code}" if code > 0 else f"was killed by signal {-code}"
+                raise HeadraceError(f"The writer of {self._name} closed it, and then {how}: see its output.")
 
     def steps(self) -> Iterator[Step]:
         """Yield steps until the writer closes. Call `release` for each."""
@@ -129,12 +174,13 @@ class SstStream:
             if stream_id(contact) is None:
                 time.sleep(POLL_S)
                 continue
+            keep_private(contact)
             with ExitStack() as claim:
                 claim.enter_context(claim_name(contact))
                 try:
                     if (found := stream_id(contact)) is not None:
-                        with _ends_put_off():
-                            engine = self._io.Open(self._name, adios.Mode.Read)
+                        keep_private(contact)  # it may be a new writer's by now
+                        engine = self._join()
                         exits.push(claim.pop_all())
                         return found, engine
                 except RuntimeError:
@@ -143,22 +189,17 @@ class SstStream:
                     raise HeadraceError(f"Correct the bridge's `[sst]` table ({_gist(error)}).") from None
         raise HeadraceError(f"No writer answered at {contact} in {wait_s:g} s: start it, or raise `wait_s`.")
 
-
-@contextmanager
-def _ends_put_off() -> Iterator[None]:
-    """Defer signals while opening.
-
-    A writer answers a new reader a step later, and crashes if that reader has gone.
-    """
-    caught: list[int] = []
-    former = {end: signal.signal(end, lambda number, _: caught.append(number)) for end in ENDS}
-    try:
-        yield
-    finally:
-        for end, handler in former.items():
-            signal.signal(end, handler)
-        for number in caught:
-            signal.raise_signal(number)
+    def _join(self) -> Any:
+        """`wait_s` does not bound this: a writer whose steps take longer would crash as it answers."""
+        output = self._verbose_log.descriptor
+        watch = [sys.executable, "-I", "-S", join_watch.__file__, str(os.getpid()), str(output), self._name]
+        pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": sys.stderr, "pass_fds": [output]}
+        with subprocess.Popen(watch, process_group=0, **pipes), joining():
+            signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
+            try:
+                return self._io.Open(self._name, adios.Mode.Read)
+            finally:
+                signal.setitimer(signal.ITIMER_REAL, 0)
 
 
 def _gist(error: Exception) -> str:

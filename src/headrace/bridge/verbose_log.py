@@ -50,6 +50,11 @@ class VerboseLog:
                 self._end_file()
 
     @property
+    def descriptor(self) -> int:
+        """Of the file that takes the output, until the next `trim`."""
+        return self._files[-1]
+
+    @property
     def steps(self) -> int | None:
         """How many steps the writer made. It is known only once the writer has closed."""
         for file in self._files:

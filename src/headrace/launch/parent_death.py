@@ -17,6 +17,7 @@ import signal
 import sys
 
 PR_SET_PDEATHSIG = 1
+JOINING = b"sst-joining"  # see core/joining.py
 
 
 def become(launcher: int, command: list[str]) -> None:
@@ -46,9 +47,22 @@ def guard(launcher: int) -> None:
                 groups.add(group) if group > 0 else groups.discard(-group)
         elif os.getppid() != launcher:
             break
-    for group in groups:
-        with contextlib.suppress(OSError):
-            os.killpg(group, signal.SIGKILL)
+    for group, members in members_of(groups).items():
+        # A negative id stands for the whole group.
+        for pid, is_joining in members.items() if any(members.values()) else [(-group, False)]:
+            with contextlib.suppress(OSError):
+                os.kill(pid, signal.SIGTERM if is_joining else signal.SIGKILL)
+
+
+def members_of(groups: set[int]) -> dict[int, dict[int, bool]]:
+    """Each group's processes, and whether each is a bridge whose death just now would crash its writer."""
+    members: dict[int, dict[int, bool]] = {group: {} for group in groups}
+    with contextlib.suppress(OSError):
+        for pid in filter(str.isdecimal, os.listdir("/proc")):
+            with contextlib.suppress(OSError, IndexError, KeyError), open(f"/proc/{pid}/stat", "rb") as file:
+                head, _, rest = file.read().rpartition(b")")
+                members[int(rest.split()[2])][int(pid)] = head.endswith(b"(" + JOINING)
+    return members
 
 
 if __name__ == "__main__":

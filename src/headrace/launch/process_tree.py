@@ -7,9 +7,11 @@ import contextlib
 import os
 import signal
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
+
+from headrace.core.joining import JOINING
 
 
 class ProcessStat(NamedTuple):
@@ -18,6 +20,7 @@ class ProcessStat(NamedTuple):
     group: int
     started: int  # tells it from a later process with the same id
     cpu_s: float  # with that of the children that it has waited for
+    is_joining: bool  # a bridge whose death would crash the simulation: see core/joining.py
 
 
 def trees_of(leaders: Collection[int | None]) -> list[ProcessStat]:
@@ -33,11 +36,20 @@ def trees_of(leaders: Collection[int | None]) -> list[ProcessStat]:
 
 
 def kill(processes: Iterable[ProcessStat]) -> None:
-    """Those that are still there."""
-    for process in processes:
-        if (now := _read(process.pid)) and now.started == process.started:
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                os.kill(process.pid, signal.SIGKILL)
+    """Those that are still there. One that is joining a stream is told to end as soon as it has joined."""
+    for process in _still_there(processes):
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            for number in (signal.SIGTERM, signal.SIGCONT) if process.is_joining else (signal.SIGKILL,):
+                os.kill(process.pid, number)
+
+
+def joining(processes: Iterable[ProcessStat]) -> list[ProcessStat]:
+    """Those that are joining a stream now."""
+    return [process for process in _still_there(processes) if process.is_joining]
+
+
+def _still_there(processes: Iterable[ProcessStat]) -> Iterator[ProcessStat]:
+    return (now for was in processes if (now := _read(was.pid)) and now.started == was.started)
 
 
 def _all_pids() -> list[int]:
@@ -49,7 +61,9 @@ def _all_pids() -> list[int]:
 
 def _read(pid: int) -> ProcessStat | None:
     with contextlib.suppress(OSError):
-        if fields := Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split():
+        head, _, rest = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")
+        if fields := rest.split():
+            is_joining = head.endswith(b"(" + JOINING) and fields[0] != b"Z"
             cpu_s = sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
-            return ProcessStat(pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s)
+            return ProcessStat(pid, int(fields[1]), int(fields[2]), int(fields[19]), cpu_s, is_joining)
     return None

@@ -118,6 +118,7 @@ class Supervisor:
         self.children: dict[str, Child] = {}
         self.failure: str | None = None  # why it supervises no more
         self._restarting = True
+        self._spared: dict[int, process_tree.ProcessStat] = {}  # by pid; see `_spare`
         self._closing = False
         self._changed = threading.Condition()
         self._guard_command = [sys.executable, "-I", "-S", parent_death.__file__, str(os.getpid())]
@@ -155,7 +156,7 @@ class Supervisor:
         with self._changed:
             child.restart, child.ended = False, self.pid(child) is not None
             tree = process_tree.trees_of([self.pid(child)])
-            _signal(child, signal.SIGKILL)
+            self._kill(child)
             process_tree.kill(tree)
 
     def close(self) -> None:
@@ -234,12 +235,33 @@ class Supervisor:
 
     def _reap(self, child: Child) -> None:
         assert child.process is not None
-        _signal(child, signal.SIGKILL)  # until the leader is reaped, no stranger can have the group's number
+        self._kill(child)  # until the leader is reaped, no stranger can have the group's number
         self._tell_guard(-child.process.pid)
         code, child.process = child.process.wait(), None
         if not (child.ended or self._closing):
             child.failed_with = code
         child.code = code
+
+    def _kill(self, child: Child) -> None:
+        """Its whole group, but for a bridge that is joining a stream."""
+        may_be_bridge = child.process and "HEADRACE_RANKS" in child.env
+        if not (child.process and may_be_bridge and self._spare(process_tree.trees_of([child.process.pid]))):
+            _signal(child, signal.SIGKILL)
+
+    def _spare(self, tree: list[process_tree.ProcessStat]) -> bool:
+        """If a bridge among these is joining, it is left to end once it has. The others are killed."""
+        if not (joining := process_tree.joining(tree)):
+            return False
+        process_tree.kill(tree)  # the writer may be among them, and its death ends the wait too
+        for process in joining:
+            if process.pid not in self._spared:
+                log.warning(
+                    "Waiting for the simulation to end a step: it would crash if the bridge that is joining "
+                    "it were gone by then. If it never will, run `kill -9 %d`.",
+                    process.pid,
+                )
+            self._spared[process.pid] = process
+        return True
 
     def _judge(self, child: Child) -> None:
         """Decides whether, and when, a process that has just exited runs again."""
@@ -272,6 +294,9 @@ class Supervisor:
         deadline = time.monotonic() + TERM_GRACE_S
         while time.monotonic() < deadline and any(self.pid(child) for child in alive):
             time.sleep(0.01)
+        self._spare(trees)
+        while process_tree.joining(self._spared.values()):
+            time.sleep(TICK_S)
         for child in alive:
             self._reap(child)
         process_tree.kill(trees)

@@ -1,0 +1,16 @@
+# Bug 603: another user could read a bridged stream, and starve the run
+
+**How it showed.** Under the usual umask, another user opened the stream, read every step, and then held one.
+
+**Who found it.** The project's own developers (K5), and independent review and testing.
+
+**Cause.** SST's only protection is its contact file, which has the writer's port and the address of its stream in memory. The file gets the simulation's umask.
+
+**Fix.** A bridge makes the file private before it calls, and warns if others could read it until then. It refuses a file that is another user's, or that others could replace. The guide's example sets the umask.
+
+**Cost.** A writer and its bridges must be one user's. A stream in a directory that others may write in, and that is not sticky, is refused with the command that mends it.
+
+**Test.** `test_the_contact_file_is_private_before_the_bridge_calls` and `test_a_contact_file_that_another_user_made_or_could_replace_is_refused` in `tests/bridge/test_harm.py`.
+
+**What is left.** Under a loose umask, whoever reads the file between the writer's start and the bridge's first look still gets in. The writer makes it under another name and renames it, so no mode can be set beforehand, and no code of ours runs in the writer.
+For the same reason its port stays open to all.

@@ -1,0 +1,146 @@
+"""What a bridge owes the simulation in front of it: not to crash it, expose it, or hide its failure."""
+
+import os
+import shlex
+import signal
+import stat
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+import headrace
+from headrace.bridge import join_watch
+from headrace.bridge.stream import keep_private
+from headrace.core.joining import JOINING
+from headrace.launch import parent_death
+from headrace.launch.supervisor import Child, Supervisor
+from tests.bridge.test_skips import NEVER_WAIT, freeze
+from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
+
+KINDS = "[kinds.k]\ntake = ['phi']"
+LAUNCHER = """
+import os, sys
+from pathlib import Path
+from headrace.launch.supervisor import Child, Supervisor
+supervisor = Supervisor()
+supervisor.add(Child("rank-0", sys.argv[2:], os.environ | {"HEADRACE_RANKS": "1"}, Path(sys.argv[1])))
+input()
+"""
+
+
+def alone(rig, kinds=KINDS):
+    """A bridge's command, in a run of which nothing else is up."""
+    subprocess.run([*HEADRACE, "init", rig.directory], check=True, capture_output=True)
+    return [*rig.bridge(kinds), "--run", str(rig.directory)]
+
+
+def has_called(writer):
+    return any(link.status == "ESTABLISHED" for link in psutil.Process(writer.process.pid).net_connections())
+
+
+def is_there(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.mark.parametrize(
+    ("how", "wrapped"), [("close", False), ("close", True), ("end", False), ("die", False), ("die", True)]
+)
+def test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer(rig, caplog, how, wrapped):
+    writer, command, log = rig.writer(**NEVER_WAIT), alone(rig), rig.root / "rank-0.log"
+    writer.write()
+    command = ["sh", "-c", f"{shlex.join(command)}; exit"] if wrapped else command
+    if how == "die":
+        launcher = rig.start([sys.executable, "-c", LAUNCHER, log, *command], stdin=subprocess.PIPE)
+        until(lambda: has_called(writer))
+        family = psutil.Process(launcher.pid).children(recursive=True)
+        guard = next(process for process in family if process.cmdline()[-1] == str(launcher.pid))
+    else:
+        supervisor = Supervisor()
+        rig.callback(supervisor.close)
+        rig.callback(writer.process.kill)
+        supervisor.add(child := Child("rank-0", command, os.environ | ENV | {"HEADRACE_RANKS": "1"}, log))
+        until(lambda: has_called(writer))
+        family = [leader := psutil.Process(child.process.pid), *leader.children(recursive=True)]
+    time.sleep(0.5)  # it has asked to join, and the answer comes with the next step
+    if how == "die":
+        launcher.kill()
+        until(lambda: not is_there(guard))
+    else:
+        closing = rig.enter_context(ThreadPoolExecutor())
+        rig.callback(writer.process.kill)
+        done = closing.submit(supervisor.close) if how == "close" else closing.submit(supervisor.end, child)
+        until(lambda: done.done() or "Waiting for the simulation" in caplog.text)
+    until(lambda: writer.write() or not any(map(is_there, family)))
+    writer.write()
+    writer.close()
+
+
+def test_the_guard_knows_a_joining_bridge_by_the_same_name():
+    assert parent_death.JOINING == JOINING
+
+
+def test_silence_ends_a_bridge_whose_writer_freezes_before_it_answers(rig):
+    writer = rig.writer(**NEVER_WAIT)
+    writer.write()
+    bridge = rig.start(alone(rig, f"silence_s = 2\n{KINDS}"))
+    until(lambda: has_called(writer) or bridge.poll())
+    time.sleep(0.5)  # past the first exchange, which SST itself times
+    freeze(writer.process)
+    assert bridge.wait(PATIENCE_S) == -signal.SIGALRM
+
+
+def test_a_bridge_that_cannot_read_its_writers_answer_says_so_and_ends(rig):
+    bridge = rig.start(["sleep", str(PATIENCE_S)])
+    (printed := rig.root / "printed").write_text("In ADIOS2/SST this likely means a version mismatch")
+    with printed.open() as output:
+        arguments = [sys.executable, join_watch.__file__, str(bridge.pid), str(output.fileno()), "sim"]
+        watch = rig.start(
+            arguments, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[output.fileno()]
+        )
+    assert bridge.wait(PATIENCE_S) == -signal.SIGALRM
+    assert "install the writer's version of adios2" in watch.stdout.read()
+
+
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished(rig, is_collected):
+    if is_collected and tuple(map(int, os.uname().release.split(".")[:2])) < (6, 15):
+        pytest.skip("older kernels tell only the parent")
+    rig.launch(training=False)
+    command = [*rig.bridge(KINDS), "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start(command, stderr=subprocess.PIPE), rig.writer()
+    writer.write()
+    until(lambda: headrace.status(rig.directory).get("samples", {}).get("offered"))
+    print("diverge", file=writer.process.stdin, flush=True)
+    if is_collected:
+        assert writer.process.wait(PATIENCE_S) == 1
+    assert bridge.wait(PATIENCE_S) == 2
+    assert "closed it, and then exited with 1" in bridge.stderr.read()
+    assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["aborted"]
+
+
+def test_the_contact_file_is_private_before_the_bridge_calls(rig):
+    writer, contact = rig.writer(**NEVER_WAIT), rig.root / "stream.sst"
+    writer.write()
+    contact.chmod(0o644)
+    rig.start(alone(rig))
+    until(lambda: has_called(writer))
+    assert stat.S_IMODE(contact.stat().st_mode) == 0o600
+
+
+def test_a_contact_file_that_another_user_made_or_could_replace_is_refused(tmp_path, monkeypatch):
+    (contact := tmp_path / "sim.sst").touch()
+    tmp_path.chmod(0o1777)
+    keep_private(contact)
+    tmp_path.chmod(0o775)
+    with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
+        keep_private(contact)
+    monkeypatch.setattr(os, "geteuid", lambda: contact.stat().st_uid + 1)
+    with pytest.raises(headrace.HeadraceError, match="belongs to another user"):
+        keep_private(contact)
