@@ -1,5 +1,6 @@
 #include "blocks.h"
 
+#include <algorithm>
 #include <cerrno>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -28,11 +29,24 @@ int64_t Block::bytes() const {
     return bytes;
 }
 
-Block Block::contiguous(const Type &type, const Numbers &count) {
-    Block block{type, {}, Numbers(count.size()), count, count};
+Axes strides_of(const Type &type, const Axes &count, const Axes &like) {
+    bool is_like = like.size() == count.size();
     int64_t stride = type.bytes;
-    for (size_t axis = count.size(); axis--; stride *= count[axis]) block.strides[axis] = stride;
-    return block;
+    for (size_t axis = count.size(); is_like && axis--; stride *= count[axis]) is_like = like[axis] == stride;
+    if (is_like) return like;
+    Numbers strides(count.size());
+    stride = type.bytes;
+    for (size_t axis = count.size(); axis--; stride *= count[axis]) strides[axis] = stride;
+    return strides;
+}
+
+Block Block::contiguous(const Type &type, const Axes &count) {
+    return {type, {}, Numbers(count.size()), count, strides_of(type, count)};
+}
+
+bool lie_alike(const std::vector<Block> &one, const std::vector<Block> &other) {
+    return std::equal(one.begin(), one.end(), other.begin(), other.end(),
+                      [](const Block &block, const Block &twin) { return block.lies_as(twin); });
 }
 
 Buffers::BySize &Buffers::idle() {
@@ -51,43 +65,67 @@ char *Buffers::take(int64_t bytes) {
 
 void Buffers::give_back() { idle().merge(taken); }
 
-void Blocks::add(const std::string &variable, Block block, bool is_deferred) {
-    block.number = puts[variable]++;
+const Block &Blocks::likely_next(const Written &variable) const {
+    static const Block none{};
+    auto number = static_cast<size_t>(variable.puts);
+    return latest.empty() ? none : latest[std::min(number, latest.size() - 1)];
+}
+
+void Blocks::add(Written &variable, Block block, bool is_deferred) {
+    block.number = variable.puts++;
     if (!block.bytes()) return;
     if (!block.type.dtype || block.count.size() > HEADRACE_MAX_AXES)
-        throw Mistake("Leave " + quoted(variable) +
+        throw Mistake("Leave " + quoted(variable.name) +
                       " out of `take`: a sample holds no text, no long double, and at most 8 axes.");
-    if (!is_readable(block.data))
-        throw Mistake("Leave " + quoted(variable) + " out of `take`, or put it from the host's memory.");
-    std::vector<Block> &blocks = by_variable[variable];
+    bool is_copied = block.is_borrowed && (!is_deferred || block.bytes() < LEAST_DEFERRED_BYTES);
+    bool is_read = !is_copied || (!effort.ran_out && turns->has_turn(block.number));
+    if (is_read && !is_readable(block.data))
+        throw Mistake("Leave " + quoted(variable.name) + " out of `take`, or put it from the host's memory.");
+    std::vector<Block> &blocks = variable.blocks;
     if (blocks.size() == MAX_BLOCKS)
-        throw Mistake("Put " + quoted(variable) + " at most 4096 times between BeginStep and EndStep.");
-    if (block.is_borrowed && (!is_deferred || block.bytes() < LEAST_DEFERRED_BYTES)) copy(block);
+        throw Mistake("Put " + quoted(variable.name) + " at most 4096 times between BeginStep and EndStep.");
+    if (auto number = static_cast<size_t>(block.number); number < MAX_BLOCKS) {
+        latest.resize(std::max(latest.size(), number + 1));
+        if (!latest[number].lies_as(block)) latest[number] = block;
+    }
+    if (is_copied) copy_in_turn(block);
+    if (blocks.empty()) blocks.reserve(latest.size());
     blocks.push_back(std::move(block));
 }
 
 void Blocks::copy_borrowed() {
-    for (auto &[variable, blocks] : by_variable)
-        for (Block &block : blocks)
-            if (block.is_borrowed) copy(block);
+    for (auto &[name, variable] : by_variable)
+        for (Block &block : variable.blocks)
+            if (block.is_borrowed) copy_in_turn(block);
 }
 
-void Blocks::copy(Block &block) {
+void Blocks::copy_in_turn(Block &block) {
+    effort.asked_bytes += static_cast<double>(block.bytes());
+    effort.most_puts = std::max(effort.most_puts, block.number + 1);
     block.is_borrowed = false;
-    if ((block.is_late = hr_own_now_s() >= stop_at)) return;
+    if ((block.is_late = effort.ran_out || !turns->has_turn(block.number))) return;
+    effort.copied_bytes += static_cast<double>(copy(block));
+    effort.ran_out = block.is_late;
+}
+
+int64_t Blocks::copy(Block &block) {
+    block.is_borrowed = false;
+    if ((block.is_late = hr_own_now_s() >= stop_at)) return 0;
     char *buffer = buffers.take(block.bytes());
-    Route route = hr_plan_route(static_cast<int>(block.count.size()), block.count.data(),
-                                block.strides.data(), block.type.bytes);
+    Route route = hr_plan_route(static_cast<int>(block.count.size()), (*block.count).data(),
+                                (*block.strides).data(), block.type.bytes);
     Copier copier{buffer, stop_at, 0};
     block.is_late = !hr_copy(&copier, block.data, 1, 0, &route);
     hr_finish_copying();
     block.data = buffer;
-    block.strides = Block::contiguous(block.type, block.count).strides;
+    block.strides = strides_of(block.type, block.count, block.strides);
+    return copier.to - buffer;
 }
 
 void Blocks::clear() {
     by_variable.clear();
-    puts.clear();
+    latest.clear();
+    effort = {};
     buffers.give_back();
 }
 

@@ -7,17 +7,38 @@
 #include <map>
 #include <memory>
 
-#include "common.h"
+#include "turns.h"
 
 namespace headrace_adios2 {
 
 constexpr int64_t ROWS_BETWEEN_LOOKS = 1 << 16; // at the clock, while a column is computed
 
+// A number for each axis, which never changes. Copies share it: a step may have a million blocks, and most
+// lie where another variable's do.
+class Axes {
+  public:
+    Axes(Numbers given = {})
+        : numbers(given.empty() ? nullptr : std::make_shared<Numbers>(std::move(given))) {}
+    const Numbers &operator*() const { return numbers ? *numbers : NONE; }
+    operator const Numbers &() const { return **this; }
+    int64_t operator[](size_t axis) const { return (*numbers)[axis]; }
+    size_t size() const { return (**this).size(); }
+    bool empty() const { return !numbers; }
+    auto begin() const { return (**this).begin(); }
+    auto end() const { return (**this).end(); }
+    bool operator==(const Axes &other) const { return numbers == other.numbers || **this == *other; }
+    bool operator!=(const Axes &other) const { return !(*this == other); }
+
+  private:
+    inline static const Numbers NONE;
+    std::shared_ptr<const Numbers> numbers;
+};
+
 // What one Put gave, with the slowest axis first.
 struct Block {
     Type type;
-    Numbers shape; // of the global array; empty for a local block
-    Numbers start, count, strides;
+    Axes shape; // of the global array; empty for a local block
+    Axes start, count, strides;
     const char *data = nullptr;
     bool is_borrowed = false; // `data` is the simulation's
     bool is_late = false;     // there was no time to copy it, so `data` must not be read
@@ -25,8 +46,19 @@ struct Block {
     int64_t number = 0, among = 0; // which of its variable's Puts in the step it is, counting empty ones
 
     int64_t bytes() const;
-    static Block contiguous(const Type &type, const Numbers &count);
+    bool lies_as(const Block &other) const {
+        return start == other.start && count == other.count && shape == other.shape;
+    }
+    static Block contiguous(const Type &type, const Axes &count);
 };
+
+// Of a contiguous array. It shares the memory of `like`, if they are equal.
+Axes strides_of(const Type &type, const Axes &count, const Axes &like = {});
+
+// Whether two variables were put in the same blocks, in the same order.
+bool lie_alike(const std::vector<Block> &one, const std::vector<Block> &other);
+
+using Arrays = std::map<std::string, std::vector<Block>>; // by name
 
 // Memory for one step. The process keeps it for the next, since fresh pages cost several times as much as a
 // copy.
@@ -42,17 +74,32 @@ class Buffers {
     BySize taken;
 };
 
+// A variable's Puts in a step.
+struct Written {
+    std::string name;
+    std::vector<Block> blocks; // without the empty ones
+    int64_t puts = 0;          // with them
+};
+
 class Blocks {
   public:
-    std::map<std::string, std::vector<Block>> by_variable; // without the empty ones
-    std::map<std::string, int64_t> puts;                   // with them
+    std::map<std::string, Written> by_variable;
     Buffers buffers;
     double stop_at = 0; // when copying must stop, by hr_own_now_s
 
-    void add(const std::string &variable, Block block, bool is_deferred);
+    Turns *turns = nullptr;
+    Effort effort; // of this step's copying
+
+    // The block that the variable's next most likely lies as: another variable's, of the same number.
+    const Block &likely_next(const Written &variable) const;
+    void add(Written &variable, Block block, bool is_deferred);
     void copy_borrowed();
-    void copy(Block &block); // into a buffer, to which it then points
+    int64_t copy(Block &block); // into a buffer, to which it then points. Returns the bytes.
     void clear();
+
+  private:
+    void copy_in_turn(Block &block);
+    std::vector<Block> latest; // by number
 };
 
 } // namespace headrace_adios2

@@ -4,6 +4,7 @@
 #include <adios2/plugin/PluginEngineInterface.h>
 #include <algorithm>
 #include <atomic>
+#include <unordered_map>
 #include <utility>
 
 #include "internals.h"
@@ -13,8 +14,16 @@
 namespace headrace_adios2 {
 namespace {
 
-Numbers numbers_of(const adios2::Dims &dims, bool is_column_major) {
-    return is_column_major ? Numbers(dims.rbegin(), dims.rend()) : Numbers(dims.begin(), dims.end());
+// It shares the memory of `like`, if they are equal.
+Axes axes_of(const adios2::Dims &dims, bool is_column_major, const Axes &like) {
+    auto of = [&](auto first, auto end) {
+        auto is_same = [](size_t dim, int64_t number) { return static_cast<int64_t>(dim) == number; };
+        if (std::equal(first, end, like.begin(), like.end(), is_same)) return like;
+        Numbers numbers(dims.size());
+        std::copy(first, end, numbers.begin());
+        return Axes(std::move(numbers));
+    };
+    return is_column_major ? of(dims.rbegin(), dims.rend()) : of(dims.begin(), dims.end());
 }
 
 class Engine final : public adios2::plugin::PluginEngineInterface {
@@ -28,12 +37,13 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 internals::supply_missing_calls();
                 internals::keep_between_step_pairs();
                 internals::check_layout();
-                can_lend = true;
+                knows_layout = true;
             }
             if (!is_writer())
                 throw Mistake("Give the plugin only to an IO that writes: it has nothing to read.");
             process.open(Settings()); // so that the ledger also hears of a mistake in the settings
             process.open(settings = Settings(m_IO.Parameters()));
+            blocks.turns = &process.turns[settings.kinds.empty() ? "" : settings.kinds[0].name];
             for (const Kind &kind : settings.kinds)
                 for (const auto &[name, value] : process.scalars[kind.name]) single_values[name] = value;
         });
@@ -102,7 +112,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         hr_start(&process.stopwatch);
         Stopwatch call = process.stopwatch;
         try {
-            blocks.stop_at = hr_own_now_s() - process.spent_s + process.gathering_allowance_s(settings);
+            double began = call.since - call.excused_s; // by hr_own_now_s
+            blocks.stop_at = began - process.spent_s + process.gathering_allowance_s(settings);
             work();
         } catch (const std::exception &error) {
             process.give_up(error.what());
@@ -114,6 +125,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     void forget_frames() {
         blocks.clear();
         iterations.clear();
+        known.clear();
         process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
         process.excused_s = std::max(0.0, process.excused_s - std::exchange(excused_s, 0));
         step_id = ++step_ids;
@@ -122,6 +134,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     // openPMD-api's default is one ADIOS2 step for the whole series, with PerformPuts after each iteration.
     // So iterations that have been performed end when the next call begins a later one.
     void end_iterations_before(const std::string &variable) {
+        if (!was_performed) return;
         bool have_ended = false;
         attempt([&] {
             if (!std::exchange(was_performed, false)) return;
@@ -150,9 +163,17 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return is_taken;
     }
 
+    // What these iterations have of the variable so far, or null if no kind needs it.
+    Written *find(const std::string &variable) {
+        if (auto found = known.find(variable); found != known.end()) return found->second;
+        Written *written = is_needed(variable) ? &blocks.by_variable[variable] : nullptr;
+        if (written) written->name = variable;
+        return known[variable] = written;
+    }
+
     // ADIOS2's default engine takes such a block at once though its Put is deferred. Programs rely on that.
     template <class T> static bool is_taken_at_once(const adios2::Variable<T> &variable) {
-        return !internals::memory_selection(&variable).second.empty() || !variable.Operations().empty();
+        return !internals::selection(&variable).memory_count.empty() || !variable.Operations().empty();
     }
 
     void keep_scalar(const std::string &name, const Scalar &value) {
@@ -162,37 +183,41 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 process.scalars[kind.name][name] = value;
     }
 
-    template <class T> Block describe(const adios2::Variable<T> &variable, const void *data, bool is_span) {
-        bool reversed = internals::is_column_major(m_IO);
-        auto [corner, whole] = is_span ? adios2::Box<adios2::Dims>() : internals::memory_selection(&variable);
-        Numbers count = numbers_of(variable.Count(), reversed), first = numbers_of(corner, reversed);
-        Block block = Block::contiguous(type_of<T>(), whole.empty() ? count : numbers_of(whole, reversed));
-        block.count = count;
+    Block describe(const Type &type, const internals::Selection &put, const void *data, bool is_span,
+                   const Block &like) {
+        bool reversed = internals::is_column_major(m_IO), is_part = !is_span && !put.memory_count.empty();
+        Block block{type, {}, {}, axes_of(put.count, reversed, like.count), {}};
+        block.strides =
+            strides_of(type, is_part ? axes_of(put.memory_count, reversed, {}) : block.count, like.strides);
         block.data = static_cast<const char *>(data);
         block.is_borrowed = !is_span;
+        Axes first = is_part ? axes_of(put.memory_start, reversed, {}) : Axes();
         for (size_t axis = 0; axis < first.size(); axis++) block.data += first[axis] * block.strides[axis];
-        if (variable.ShapeID() == adios2::ShapeID::GlobalArray) {
-            block.shape = numbers_of(variable.Shape(), reversed);
-            block.start = numbers_of(variable.Start(), reversed);
-            block.start.resize(count.size());
-        }
+        bool is_global = put.shape_id == adios2::ShapeID::GlobalArray;
+        if (is_global) block.shape = axes_of(put.shape, reversed, like.shape);
+        if (is_global && put.start.size() == put.count.size())
+            block.start = axes_of(put.start, reversed, like.start);
+        else block.start = axes_of(adios2::Dims(put.count.size()), reversed, like.start);
         return block;
     }
 
     template <class T> void put(const adios2::Variable<T> &variable, const T *data, bool is_deferred) {
-        end_iterations_before(variable.Name());
+        if (!knows_layout) return; // the rank has given up
+        const internals::Selection put = internals::selection(&variable);
+        const std::string &name = put.name;
+        end_iterations_before(name);
         attempt([&] {
             has_put = true;
-            std::string name = variable.Name();
-            adios2::ShapeID shape = variable.ShapeID();
+            adios2::ShapeID shape = put.shape_id;
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
             if (settings.is_scalar(name)) {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
                     throw Mistake("Name as `step` or among `scalars` only a single number, not " +
                                   quoted(name) + ".");
                 keep_scalar(name, Scalar::of(type_of<T>(), data));
-            } else if (!is_value && is_needed(name)) {
-                blocks.add(name, describe(variable, data, false), is_deferred && !is_taken_at_once(variable));
+            } else if (Written *written = is_value ? nullptr : find(name)) {
+                blocks.add(*written, describe(type_of<T>(), put, data, false, blocks.likely_next(*written)),
+                           is_deferred && !is_taken_at_once(variable));
             }
         });
     }
@@ -201,13 +226,16 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     template <class T> void put_span(const adios2::Variable<T> &variable, const T *value) {
         auto work = [&] {
             has_put = true;
-            if (!can_lend) return;
+            if (!knows_layout) return;
             size_t size = variable.SelectionSize();
             char *memory = blocks.buffers.take(static_cast<int64_t>(size * sizeof(T)));
             internals::lend(variable, memory, step_id);
             if (value) std::fill_n(reinterpret_cast<T *>(memory), size, *value);
-            if (!process.has_given_up() && is_needed(variable.Name()))
-                blocks.add(variable.Name(), describe(variable, memory, true), true);
+            if (Written *written = process.has_given_up() ? nullptr : find(variable.Name()))
+                blocks.add(*written,
+                           describe(type_of<T>(), internals::selection(&variable), memory, true,
+                                    blocks.likely_next(*written)),
+                           true);
         };
         end_iterations_before(variable.Name());
         attempt(work, true);
@@ -231,7 +259,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return step.type.as_integer(step.bytes);
     }
 
-    inline static bool can_lend = false;
+    inline static bool knows_layout = false;
     inline static std::atomic<size_t> step_ids{0};
     Process &process = Process::get();
     Settings settings;
@@ -240,6 +268,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         iterations; // that this step has arrays of; "" stands for a step that is not openPMD's
     std::set<std::string> ended_early; // iterations of this step that have gone in before its end
     bool was_performed = false;        // whether PerformPuts has come since the last Put
+    std::unordered_map<std::string, Written *> known; // what `find` has found
     std::map<std::string, Scalar> single_values;
     bool was_begun = false; // whether this step has had its BeginStep
     bool has_put = false;   // or any Put

@@ -84,7 +84,7 @@ std::set<std::string> constants_of(const Kind &kind, const Frame &frame, const s
 
 // Each row's number in the whole array, as the field that says where a sample lies.
 Block positions(int64_t first, int64_t rows, Blocks &blocks) {
-    Block block = Block::contiguous(type_of<int64_t>(), {rows, 1});
+    Block block = Block::contiguous(type_of<int64_t>(), Numbers{rows, 1});
     auto *values = reinterpret_cast<int64_t *>(blocks.buffers.take(block.bytes()));
     block.data = reinterpret_cast<char *>(values);
     for (int64_t row = 0; row < rows && !block.is_late; row++) {
@@ -102,40 +102,63 @@ int64_t local_identity(const Kind &kind, const Block &block) {
     return ((is_matched_by_id(kind) ? 1 : block.among) << 32) + block.number;
 }
 
-// A block of a global array is known by where it starts, in an array of which size: the same cells of another
-// grid are another part of the domain.
-int64_t global_identity(const Box &box) {
-    Numbers words = box.origin;
-    for (const auto &[name, block] : box.fields)
-        words.insert(words.end(), block.shape.begin(), block.shape.end());
-    std::string_view bytes(reinterpret_cast<const char *>(words.data()), words.size() * sizeof words[0]);
-    return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
-}
+// For each array, its blocks in the order of the boxes: by their starts and sizes if all the arrays are
+// global, and else in the order of their Puts.
+class Matched {
+  public:
+    struct Array {
+        const std::string &name;
+        const std::vector<Block> &blocks;
+        Numbers axes;
+        std::vector<size_t> order;
+        bool is_as_before; // it lies as the array before it does, so what holds of that holds of it
+        const Block &operator[](size_t box) const { return blocks[order[box]]; }
+    };
+    std::vector<Array> arrays;
+    bool all_global;
 
-// Matches the arrays' blocks: by their starts and sizes if all the arrays are global, and else in the order
-// of their Puts.
-std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes,
-                              std::map<std::string, std::vector<Block>> &arrays) {
-    const auto &[first_name, first_blocks] = *arrays.begin();
-    bool all_global =
-        std::all_of(arrays.begin(), arrays.end(), [](auto &array) { return !array.second[0].shape.empty(); });
-    std::vector<Box> boxes(first_blocks.size());
+    Matched(const Kind &kind, size_t tile_axes, const Arrays &given) {
+        all_global =
+            std::all_of(given.begin(), given.end(), [](auto &one) { return !one.second[0].shape.empty(); });
+        for (const auto &[name, blocks] : given) {
+            bool is_as_before = !arrays.empty() && lie_alike(blocks, arrays.back().blocks);
+            Numbers axes = cut_axes(kind, tile_axes, name, blocks[0]);
+            arrays.push_back({name, blocks, axes, is_as_before ? arrays.back().order : sorted(axes, blocks),
+                              is_as_before});
+        }
+    }
+
+  private:
+    std::vector<size_t> sorted(const Numbers &axes, const std::vector<Block> &blocks) const {
+        std::vector<size_t> order(blocks.size());
+        std::iota(order.begin(), order.end(), 0);
+        if (!all_global) return order;
+        std::vector<std::pair<Numbers, Numbers>> keys;
+        for (const Block &block : blocks)
+            keys.emplace_back(along(axes, block.start), along(axes, block.count));
+        std::stable_sort(order.begin(), order.end(),
+                         [&](size_t one, size_t other) { return keys[one] < keys[other]; });
+        return order;
+    }
+};
+
+// Checks that the arrays' blocks agree, and gives the boxes of global arrays their origins. Returns each
+// box's size along the axes that are cut.
+std::vector<Numbers> measure(const Kind &kind, const Matched &matched, bool may_be_staggered,
+                             std::vector<Box> &boxes) {
+    const Matched::Array &first = matched.arrays[0];
     std::vector<Numbers> sizes(boxes.size()), largest(boxes.size());
-    for (auto &[name, blocks] : arrays) {
-        Mistake unlike("Put " + quoted(first_name) + " and " + quoted(name) +
+    for (const Matched::Array &array : matched.arrays) {
+        const Numbers &axes = array.axes;
+        Mistake unlike("Put " + quoted(first.name) + " and " + quoted(array.name) +
                        " in the same blocks, or take them in different kinds.");
-        if (blocks.size() != boxes.size()) throw unlike;
-        Numbers axes = cut_axes(kind, tile_axes, name, blocks[0]);
-        if (all_global)
-            std::stable_sort(blocks.begin(), blocks.end(), [&](const Block &one, const Block &other) {
-                return std::pair(along(axes, one.start), along(axes, one.count)) <
-                       std::pair(along(axes, other.start), along(axes, other.count));
-            });
+        if (array.blocks.size() != boxes.size()) throw unlike;
         for (size_t at = 0; at < boxes.size(); at++) {
-            const Block &block = boxes[at].fields[name] = blocks[at];
-            const Block &first = first_blocks[at];
-            if (!all_global && block.among == first.among && block.number != first.number) throw unlike;
-            check_seams(kind, axes, name, block);
+            const Block &block = array[at];
+            if (!matched.all_global && block.among == first[at].among && block.number != first[at].number)
+                throw unlike;
+            if (array.is_as_before) continue;
+            check_seams(kind, axes, array.name, block);
             if (!block.shape.empty() && boxes[at].origin.empty()) boxes[at].origin = along(axes, block.start);
             if (!block.shape.empty() && boxes[at].origin != along(axes, block.start)) throw unlike;
             // On a staggered openPMD mesh, some components have one more node at the far end.
@@ -144,30 +167,58 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
             for (size_t axis = 0; axis < axes.size(); axis++) {
                 sizes[at][axis] = std::min(sizes[at][axis], size[axis]);
                 largest[at][axis] = std::max(largest[at][axis], size[axis]);
-                if (largest[at][axis] - sizes[at][axis] > (!frame.iteration.empty() && tile_axes))
-                    throw unlike;
+                if (largest[at][axis] - sizes[at][axis] > may_be_staggered) throw unlike;
             }
         }
     }
+    return sizes;
+}
+
+// A block of a global array is known by where it starts, in an array of which size: the same cells of another
+// grid are another part of the domain.
+int64_t global_identity(const Matched &matched, size_t at, Numbers words) {
+    for (const Matched::Array &array : matched.arrays)
+        words.insert(words.end(), array[at].shape.begin(), array[at].shape.end());
+    std::string_view bytes(reinterpret_cast<const char *>(words.data()), words.size() * sizeof words[0]);
+    return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
+}
+
+Block cropped(Block block, const Numbers &axes, const Numbers &size) {
+    Numbers count = block.count;
+    for (size_t axis = 0; axis < axes.size(); axis++) count[static_cast<size_t>(axes[axis])] = size[axis];
+    if (count != *block.count) block.count = std::move(count);
+    return block;
+}
+
+std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_axes, const Arrays &arrays) {
+    const Matched matched(kind, tile_axes, arrays);
+    const Matched::Array &first = matched.arrays[0];
+    std::vector<Box> boxes(first.blocks.size());
+    std::vector<Numbers> sizes = measure(kind, matched, !frame.iteration.empty() && tile_axes, boxes);
+    std::map<Numbers, const Box *> late_by_size;
     std::set<int64_t> identities;
     int64_t rows = 0; // a rank's local blocks lie end to end
     for (size_t at = 0; at < boxes.size(); at++) {
         Box &box = boxes[at];
-        for (auto &[name, block] : box.fields) {
-            Numbers axes = cut_axes(kind, tile_axes, name, block);
-            for (size_t axis = 0; axis < axes.size(); axis++)
-                block.count[static_cast<size_t>(axes[axis])] = sizes[at][axis];
-        }
+        if (std::any_of(matched.arrays.begin(), matched.arrays.end(),
+                        [&](auto &array) { return array[at].is_late; }))
+            if (auto [earlier, is_new] = late_by_size.emplace(sizes[at], &box); !is_new)
+                box.stand_in = earlier->second;
+        if (!box.stand_in)
+            for (const Matched::Array &array : matched.arrays)
+                box.fields.emplace_hint(box.fields.end(), array.name,
+                                        cropped(array[at], array.axes, sizes[at]));
         for (size_t axis = 0; axis < box.origin.size() && axis < kind.ghosts.size(); axis++)
             box.origin[axis] += kind.ghosts[axis];
         if (!box.origin.empty()) {
-            if (kind.target_after && !is_matched_by_id(kind)) box.identity = global_identity(box);
+            if (kind.target_after && !is_matched_by_id(kind))
+                box.identity = global_identity(matched, at, box.origin);
             if (box.identity && !identities.insert(box.identity).second)
-                throw Mistake("Start each block of " + quoted(first_name) +
+                throw Mistake("Start each block of " + quoted(first.name) +
                               " at a place of its own: that is how it finds its target.");
             continue;
         }
-        if (kind.target_after) box.identity = local_identity(kind, first_blocks[at]);
+        if (kind.target_after) box.identity = local_identity(kind, first[at]);
         box.origin.resize(sizes[at].size());
         box.origin[0] = rows;
         rows += sizes[at][0] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[0]);
@@ -201,13 +252,15 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
         throw Mistake("Give `species` and `moving` only for openPMD.");
     std::string root = is_openpmd ? openpmd::root(frame.io, frame.iteration, kind) : "";
     Arrays arrays;
-    for (const auto &[variable, blocks] : frame.blocks.by_variable)
-        if (std::string name = name_in_kind(frame.io, frame.iteration, kind, variable); !name.empty())
-            for (Block &block : arrays[name] = blocks) block.among = frame.blocks.puts.at(variable);
+    for (const auto &[variable, written] : frame.blocks.by_variable) {
+        std::string name = name_in_kind(frame.io, frame.iteration, kind, variable);
+        if (name.empty() || written.blocks.empty()) continue;
+        for (Block &block : arrays[name] = written.blocks) block.among = written.puts;
+    }
     if (!has_names && (!kind.optional || !arrays.empty())) check_names(kind, frame, root);
     if (arrays.empty()) return {};
     bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
-    for (auto &[name, blocks] : arrays) settle_overlaps(name, blocks, has_ghosts, frame.blocks);
+    settle_overlaps(arrays, has_ghosts, frame.blocks);
 
     // With no `tile`, an openPMD mesh is one sample.
     bool is_whole = is_openpmd && kind.tile.empty() && kind.species.empty() && !kind.bunch;
@@ -225,7 +278,17 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
     }
     check_units(frame, root);
     scalars.clear();
-    for (Box &box : boxes) complete(kind, frame, root, box);
+    if (kind.moving) {
+        const auto &[name, blocks] = *arrays.begin();
+        Numbers axes = cut_axes(kind, tile.size(), name, blocks[0]);
+        Numbers cells = openpmd::window(frame.io, root + record_of(name), blocks[0].count.size(), axes);
+        for (Box &box : boxes)
+            for (size_t axis = 0; axis < axes.size(); axis++) box.origin[axis] += cells[axis];
+    }
+    for (Box &box : boxes) {
+        if (!box.stand_in) complete(kind, frame, root, box);
+        else if (box.stand_in->origin.empty()) box.origin.clear();
+    }
     return boxes;
 }
 
@@ -251,16 +314,11 @@ Block Intake::repeated(const Scalar &scalar, const Numbers &count) {
 
 // Adds what is not a block to the box, and gives its fields the names that the trainer will see.
 void Intake::complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box) {
-    const auto [first_name, first] = *box.fields.begin();
+    const Block first = box.fields.begin()->second;
     for (const std::string &name : components)
         if (auto value = openpmd::constant(frame.io, root + name, frame.adios2_step);
             value && !box.fields.count(name))
             box.fields[name] = repeated(*value, first.count);
-    if (kind.moving) {
-        Numbers axes = cut_axes(kind, tile.size(), first_name, first);
-        Numbers cells = openpmd::window(frame.io, root + record_of(first_name), first.count.size(), axes);
-        for (size_t axis = 0; axis < axes.size(); axis++) box.origin[axis] += cells[axis];
-    }
     if (!has_begun) learn_attributes(kind, frame, root, box);
     has_begun = true;
 
@@ -271,6 +329,10 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
                           quoted(kind.renamed(name)) + ".");
     };
     for (const auto &[name, block] : box.fields) {
+        if (kind.species.empty()) {
+            add(name, block);
+            continue;
+        }
         std::string offset = "positionOffset" + name.substr(record_of(name).size());
         if (record_of(name) == "position" && openpmd::is_offset(kind, offset) && box.fields.count(offset))
             add(name, openpmd::absolute(frame.io, root + name, block, root + offset, box.fields[offset],

@@ -32,6 +32,8 @@ struct Box {
     std::map<std::string, Block> fields;
     Numbers origin;       // empty if each row is a sample
     int64_t identity = 0; // what it shares with its target, where its origin cannot tell
+    // A late box is only counted. So it has no fields, if an earlier one has the same shapes.
+    const Box *stand_in = nullptr;
 };
 
 // What the process remembers of a kind. It outlasts engines, since many programs open a new one for each
@@ -45,8 +47,6 @@ class Intake {
     headrace_declaration declaration(const Kind &kind) const;
 
   private:
-    using Arrays = std::map<std::string, std::vector<Block>>;
-
     void check_names(const Kind &kind, const Frame &frame, const std::string &root);
     void learn_attributes(const Kind &kind, const Frame &frame, const std::string &root, const Box &box);
     void check_units(const Frame &frame, const std::string &root) const;

@@ -179,7 +179,7 @@ void check_layout() {
     adios2::IO rows = adios.DeclareIO("rows"),
                columns = adios.DeclareIO("columns", adios2::ArrayOrdering::ColumnMajor);
     rows.SetEngine("NullCore");
-    auto variable = rows.DefineVariable<double>("x", {3}, {0}, {3});
+    auto variable = rows.DefineVariable<double>("x", {5}, {1}, {3});
     variable.SetMemorySelection({{2}, {7}});
     adios2::Engine engine = rows.Open("nothing", adios2::Mode::Write);
     auto span = engine.Put(variable);
@@ -187,9 +187,12 @@ void check_layout() {
     auto &core = core_of<CoreVariable<double>>(&variable);
     double memory[3];
     bool fits = is_column_major(columns) && !is_column_major(rows) && core.base.memory_start.size() == 1 &&
-                core.base.memory_count.size() == 1 &&
-                memory_selection(&variable) == adios2::Box<Dims>{{2}, {7}} && core.spans.size() == 1 &&
-                core.spans.count(0) && core.spans[0].size == 3;
+                core.base.memory_count.size() == 1 && core.spans.size() == 1 && core.spans.count(0) &&
+                core.spans[0].size == 3;
+    Selection put = selection(&variable);
+    fits = fits && put.memory_start == Dims{2} && put.memory_count == Dims{7} && put.shape == Dims{5} &&
+           put.start == Dims{1} && put.count == Dims{3} && put.shape_id == variable.ShapeID() &&
+           put.name == "x";
     if (fits) lend(variable, reinterpret_cast<char *>(memory), 0);
     fits = fits && &span[2] == &memory[2];
     engine.Close();
@@ -238,9 +241,10 @@ bool is_column_major(const adios2::IO &io) {
     return core_of<CoreIO>(&io).order == adios2::ArrayOrdering::ColumnMajor;
 }
 
-adios2::Box<Dims> memory_selection(const void *variable) {
+Selection selection(const void *variable) {
     const auto &core = core_of<CoreVariableBase>(variable);
-    return {core.memory_start, core.memory_count};
+    return {core.name,  core.shape_id,     core.shape,       core.start,
+            core.count, core.memory_start, core.memory_count};
 }
 
 template <class T> void lend(const adios2::Variable<T> &variable, char *memory, size_t step) {

@@ -26,9 +26,16 @@ void keep_between_step_pairs();
 
 bool is_column_major(const adios2::IO &io);
 
-// Where the block starts in the simulation's array, and that array's size. Both are empty if the block is all
-// of it.
-adios2::Box<adios2::Dims> memory_selection(const void *variable);
+// What a Put is about. The interface has most of it, but makes copies that cost more than a small block does.
+struct Selection {
+    const std::string &name;
+    adios2::ShapeID shape_id;
+    const adios2::Dims &shape, &start, &count;
+    // Where the block starts in the simulation's array, and that array's size. Both are empty if the block is
+    // all of it.
+    const adios2::Dims &memory_start, &memory_count;
+};
+Selection selection(const void *variable);
 
 // Points the span that ADIOS2 has just made for this variable at `memory`, until one is made in another
 // `step`.

@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t MOST_OVERLAPS = 1 << 18; // 4,096 blocks with 26 neighbours each have a fifth as many
 
+using Pairs = std::vector<std::pair<size_t, size_t>>;
+
 int64_t end_of(const Block &block, size_t axis) { return block.start[axis] + block.count[axis]; }
 
 bool overlap(const Block &one, const Block &other) {
@@ -23,7 +25,7 @@ bool contains(const Block &outer, const Block &inner) {
 }
 
 // Each (later, earlier) that overlap, in order. It sweeps along the axis that is cut most finely.
-std::vector<std::pair<size_t, size_t>> overlapping(const std::string &name, const std::vector<Block> &array) {
+Pairs overlapping(const std::string &name, const std::vector<Block> &array) {
     const Block &first = array[0];
     size_t axis = 0;
     for (size_t other = 1; other < first.count.size(); other++)
@@ -32,7 +34,7 @@ std::vector<std::pair<size_t, size_t>> overlapping(const std::string &name, cons
     std::iota(order.begin(), order.end(), 0);
     std::sort(order.begin(), order.end(),
               [&](size_t one, size_t other) { return array[one].start[axis] < array[other].start[axis]; });
-    std::vector<std::pair<size_t, size_t>> pairs;
+    Pairs pairs;
     for (auto one = order.begin(); one != order.end(); ++one) {
         int64_t end = end_of(array[*one], axis);
         for (auto other = one + 1; other != order.end() && array[*other].start[axis] < end; ++other)
@@ -79,15 +81,9 @@ void overwrite(Block &earlier, const Block &later, bool &is_own_copy, Blocks &bl
     each_run(earlier, later, earlier.data, later.data, 0, write);
 }
 
-} // namespace
-
-void settle_overlaps(const std::string &name, std::vector<Block> &array, bool has_ghosts, Blocks &blocks) {
-    for (const Block &block : array)
-        if (block.count.size() != array[0].count.size())
-            throw Mistake("Keep the number of axes of " + quoted(name) + ".");
-    if (array.size() < 2 || array[0].shape.empty()) return;
+void settle(std::vector<Block> &array, const Pairs &pairs, bool has_ghosts, Blocks &blocks) {
     std::vector<bool> is_gone(array.size()), is_own_copy(array.size());
-    for (auto [later, earlier] : overlapping(name, array)) {
+    for (auto [later, earlier] : pairs) {
         if (is_gone[earlier]) continue;
         if (!is_gone[later] && contains(array[later], array[earlier])) {
             is_gone[earlier] = true;
@@ -102,6 +98,28 @@ void settle_overlaps(const std::string &name, std::vector<Block> &array, bool ha
     for (size_t at = 0; at < array.size(); at++)
         if (!is_gone[at]) left.push_back(std::move(array[at]));
     array = std::move(left);
+}
+
+} // namespace
+
+void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks) {
+    std::vector<Block> searched; // most arrays lie as the one before does, and need no search of their own
+    Pairs pairs;
+    for (auto &[name, array] : arrays) {
+        for (const Block &block : array)
+            if (block.count.size() != array[0].count.size())
+                throw Mistake("Keep the number of axes of " + quoted(name) + ".");
+        if (array.size() < 2 || array[0].shape.empty()) continue;
+        if (!lie_alike(array, searched)) {
+            pairs = overlapping(name, searched = array);
+            auto is_only_ghosts = [&](auto pair) {
+                const Block &one = searched[pair.first], &other = searched[pair.second];
+                return has_ghosts && !contains(one, other) && !contains(other, one);
+            };
+            pairs.erase(std::remove_if(pairs.begin(), pairs.end(), is_only_ghosts), pairs.end());
+        }
+        if (!pairs.empty()) settle(array, pairs, has_ghosts, blocks);
+    }
 }
 
 } // namespace headrace_adios2

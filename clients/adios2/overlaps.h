@@ -5,9 +5,9 @@
 
 namespace headrace_adios2 {
 
-// `array` has one variable's blocks in the order of their Puts. Each takes the values of the later ones, and
+// Each array has a variable's blocks in the order of their Puts. Each takes the values of the later ones, and
 // one that lies wholly within another goes. With `has_ghosts`, blocks that share only their edges are left
 // alone: a ghost cell is no correction of its neighbour.
-void settle_overlaps(const std::string &name, std::vector<Block> &array, bool has_ghosts, Blocks &blocks);
+void settle_overlaps(Arrays &arrays, bool has_ghosts, Blocks &blocks);
 
 } // namespace headrace_adios2

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 namespace headrace_adios2 {
 namespace {
@@ -23,6 +24,7 @@ template <class Work> void for_kind(const Kind &kind, int64_t step, Work work) {
 
 std::vector<headrace_field> fields_of(const Box &box) {
     std::vector<headrace_field> fields;
+    fields.reserve(box.fields.size());
     for (const auto &[name, block] : box.fields) {
         headrace_field &field = fields.emplace_back();
         field.name = name.c_str();
@@ -30,9 +32,16 @@ std::vector<headrace_field> fields_of(const Box &box) {
         field.data = block.data;
         field.ndim = static_cast<int64_t>(block.count.size());
         std::copy(block.count.begin(), block.count.end(), field.shape);
-        field.strides = block.strides.data();
+        field.strides = (*block.strides).data();
     }
     return fields;
+}
+
+int64_t longest_span(const Settings &settings) {
+    int64_t span = 0;
+    for (const Kind &kind : settings.kinds)
+        span = std::max(span, kind.target_after * std::max<int64_t>(1, kind.targets));
+    return span;
 }
 
 } // namespace
@@ -95,15 +104,19 @@ void Process::put(const Frame &frame, int64_t step) {
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
+    Blocks &blocks = frame.blocks;
+    double allowed_s = gathering_allowance_s(frame.settings);
+    blocks.turns->learn(std::exchange(blocks.effort, {}), allowed_s + hr_own_now_s() - blocks.stop_at,
+                        allowed_s, step, longest_span(frame.settings));
     if (step != latest_step) kinds_in_latest_step.clear();
     latest_step = step;
     for (size_t at = 0; at < boxes.size(); at++) {
         const Kind &kind = frame.settings.kinds[at];
         kinds_in_latest_step.insert(kind.name);
         for (const Box &box : boxes[at]) {
-            std::vector<headrace_field> fields = fields_of(box);
-            bool is_late = std::any_of(box.fields.begin(), box.fields.end(),
-                                       [](auto &field) { return field.second.is_late; });
+            std::vector<headrace_field> fields = fields_of(box.stand_in ? *box.stand_in : box);
+            bool is_late = box.stand_in || std::any_of(box.fields.begin(), box.fields.end(),
+                                                       [](auto &field) { return field.second.is_late; });
             lap();
             hr_note_gathering(out, {spent_s, excused_s, is_late, box.identity});
             for_kind(kind, step, [&] {

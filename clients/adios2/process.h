@@ -25,6 +25,8 @@ class Process {
     // By kind, the latest of its scalars. They hold in the kind's next file too.
     std::map<std::string, std::map<std::string, Scalar>> scalars;
 
+    std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
+
     void open(const Settings &settings);
 
     // Says why on standard error, and closes the producer as aborted. Nothing is put after this.

@@ -74,7 +74,7 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
         return hr_fail(HEADRACE_BAD_ARGUMENT, "Put at most %d samples of a kind in a step.", MAX_COUNT);
     if (!kind->schema && put->entry.samples) TRY(hr_check_axes(&put->fields, declared));
     TRY(find_box(put, rank->gathering.box));
-    TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
+    if (!rank->gathering.is_late || !kind->schema) TRY(hr_learn_schema(kind, &put->fields, &rank->writer));
     TRY(hr_add_series(&rank->kinds, kind, put->earlier_puts));
     put->series = kind->series[put->earlier_puts];
     return HEADRACE_OK;
@@ -214,7 +214,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         rank->passing_bytes += writer->chunks[i].bytes;
     hr_finish_copying();
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
-    hr_charge(&rank->budget, put->series, own_s, done);
+    /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
+    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done);
     entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
     entry->excused_ms = rank->budget.excused_s * 1e3;
 

@@ -1,0 +1,41 @@
+#include "turns.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace headrace_adios2 {
+namespace {
+
+constexpr double GOLDEN = 0.6180339887498949;
+constexpr double MARGIN = 0.8;     // to run out may cost every sample its last variable
+constexpr double SPANS_A_TURN = 4; // so that most of a turn's samples meet their targets
+
+} // namespace
+
+bool Turns::has_turn(int64_t number) const {
+    auto from = static_cast<int64_t>(first * static_cast<double>(places));
+    return granted == places || (number % places * stride + places - from) % places < granted;
+}
+
+void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span) {
+    if (effort.asked_bytes <= 0) return;
+    double share = static_cast<double>(granted) / static_cast<double>(places);
+    double passed = static_cast<double>(std::max<int64_t>(1, step - std::min(step, latest_step)));
+    double turned = span ? std::min(1.0, passed / SPANS_A_TURN / static_cast<double>(span)) : 1;
+    first = std::fmod(first + share * turned, 1);
+    // One slow step says little: the first has fresh pages to touch.
+    bool is_short = share < 1 || (ran_out && effort.ran_out);
+    if (is_short && effort.copied_bytes > 0 && spent_s > 0) {
+        double fits = effort.copied_bytes / effort.asked_bytes * allowed_s / spent_s;
+        share = fits >= 1 ? 1 : MARGIN * fits;
+    }
+    places = effort.most_puts;
+    granted = std::max<int64_t>(1, std::llround(share * static_cast<double>(places)));
+    stride = std::llround(GOLDEN * static_cast<double>(places)); // so that a turn's blocks lie all over
+    while (std::gcd(stride, places) != 1) stride++;
+    ran_out = effort.ran_out;
+    latest_step = step;
+}
+
+} // namespace headrace_adios2

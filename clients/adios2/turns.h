@@ -1,0 +1,33 @@
+// Which blocks are gathered, where there is no time for all of a step's.
+//
+// Copying them as they come would drop the same ones in every step and, where variable follows variable, a
+// part of every sample. So after steps that ran out of time, only the share that fits is tried. A block's
+// turn goes by its number among its variable's Puts, so that a sample has all its variables or none.
+#pragma once
+#include "common.h"
+
+namespace headrace_adios2 {
+
+struct Effort {
+    double asked_bytes = 0, copied_bytes = 0;
+    int64_t most_puts = 1; // of one variable
+    bool ran_out = false;
+};
+
+class Turns {
+  public:
+    bool has_turn(int64_t number) const;
+
+    // After a step's gathering. `span` is how many steps a sample's targets reach on, or 0.
+    void learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span);
+
+  private:
+    // The numbers lie on a circle of `places`, `stride` apart, and it is the turn of `granted` from `first`
+    // on.
+    int64_t places = 1, stride = 1, granted = 1;
+    double first = 0;     // as a part of the circle, which keeps its meaning when the places change
+    bool ran_out = false; // in the latest step
+    int64_t latest_step = 0;
+};
+
+} // namespace headrace_adios2

@@ -1,0 +1,18 @@
+# Bug 806: short of time, the plugin always dropped the same blocks
+
+**How it showed.** Written block by block, the last blocks were never trained on. Written variable by variable, nothing was.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** It copied in the order of the `Put`s until its time was up. And the C client kept time in the next step for each late box, which it would never use.
+
+**Fix.** After two steps running that ran out of time, `clients/adios2/turns.cpp` copies only the share that fits, with a margin. The turn goes by a block's number among its variable's `Put`s, is spread over the domain,
+and moves on in each step. With targets it moves slowly, so that most samples meet theirs. A late box now claims no time.
+
+The first try drew the turn from a lattice, whose count varied by one. One block too many cost the last numbers their last variable, so the count is now exact.
+
+**Cost.** Under such overload a fifth of the time for gathering goes unused. The first light step after it is still thinned.
+
+**Test.** `test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_fits` in `tests/plugin/test_short_of_time.py`, for tiles and for pairs.
+
+**What is left.** The first two such steps, and one that comes alone among light ones, are still cut in the order of the `Put`s: a step's size is known only at its end.

@@ -1,0 +1,51 @@
+"""Steps with more blocks than there is time for, under the writer's own clock: see clocked.cpp."""
+
+from collections import Counter
+
+import pytest
+
+from tests.plugin.rig import drops
+from tests.system.rig import PATIENCE_S, until
+
+TILES = {"kinds.k.tile": "4"}
+
+
+def write(rig, parameters=TILES, *, steps, variables, blocks, stride=4, work_s=0.0, freeze_s=0.0):
+    """Returns the ledger, and the allocations of the last step."""
+    running = rig.launch(settings={"simulation": {"ranks": 1}, "staging": {"stock": "memory"}})
+    until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
+    arguments = steps, variables, blocks, stride, work_s, freeze_s
+    writer = rig.rank(0, rig.built / "clocked", rig.xml(0, output=parameters), *arguments)
+    allocations, said = writer.process.communicate(timeout=PATIENCE_S)
+    assert (writer.process.returncode, said) == (0, "")
+    return rig.finish(running), int(allocations)
+
+
+@pytest.mark.parametrize("pairs", [{}, {"kinds.k.target_after": "1"}], ids=["tiles", "pairs"])
+def test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_fits(rig, pairs):
+    steps, blocks = 52, 25
+    ledger, _ = write(rig, TILES | pairs, steps=steps, variables=4, blocks=blocks, work_s=0.01)
+    assert ledger.totals()["offered"] == steps * blocks
+    times = Counter()
+    for sample in rig.samples("k"):
+        times[block := sample.position[0] // 4] += 1
+        assert len(sample.fields) == (8 if pairs else 4)
+        for name, values in sample.fields.items():
+            assert values.tolist() == [1000 * (sample.step + name.startswith("target/")) + block] * 4
+    assert times.total() > 0.1 * steps * blocks
+    assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
+
+
+def test_a_block_that_there_is_no_time_for_is_counted_and_costs_little(rig):
+    """Allocations stand for time here. With its null engine, ADIOS2 makes 12 for each block."""
+    variables, blocks = 80, 500
+    ledger, allocations = write(rig, steps=4, variables=variables, blocks=blocks, work_s=1e-4)
+    assert allocations < 15 * variables * blocks
+    assert ledger.totals()["offered"] == 4 * blocks
+    assert set().union(*drops(ledger).values()) == {"deadline"}
+    assert {sample.step for sample in rig.samples("k")} == {2, 3}
+
+
+def test_time_in_which_the_rank_was_frozen_costs_no_overlapping_block(rig):
+    write(rig, steps=1, variables=1, blocks=2, stride=3, freeze_s=1)
+    assert sorted(sample.fields["v0"].tolist() for sample in rig.samples("k")) == [[0, 0, 0, 1], [1, 1, 1, 1]]
