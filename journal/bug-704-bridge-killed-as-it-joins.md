@@ -2,7 +2,7 @@
 
 **How it showed.** The writer died of SIGSEGV at its next step.
 
-**Who found it.** Independent review and testing.
+**Who found it.** The project's own developers.
 
 **Cause.** A writer answers a new reader only as it ends a step, and crashes if that reader has gone. The bridge put SIGTERM off for that long, but the launcher sent SIGKILL after 3 s.
 

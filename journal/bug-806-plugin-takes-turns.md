@@ -2,7 +2,7 @@
 
 **How it showed.** Written block by block, the last blocks were never trained on. Written variable by variable, nothing was.
 
-**Who found it.** Independent review and testing.
+**Who found it.** The project's own developers.
 
 **Cause.** It copied in the order of the `Put`s until its time was up. And the C client kept time in the next step for each late box, which it would never use.
 
