@@ -31,6 +31,7 @@ The keepers' format is now 3 and the protocol 4. An older run with a `held_out_s
 **Test.** `test_the_ranks_of_a_simulation_hold_out_the_same_steps_since_they_share_halos`, `test_no_kind_trains_on_the_target_of_a_held_out_pair`, and
 `test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed`. The simulator's check has lost its excuse, and now judges held-out steps across ranks. The observer judges across kinds.
 The test of the draw's evenness now spreads over members, where it spread over ranks.
+The simulator's bound on recovery already waited, with one rank, until something had been put that is not held out. Seeds 2500051 and 2500075 showed that this can now happen with any number, so it waits likewise there.
 
 **What is left.** A feeder knows only the kinds that its own ranks have put. If a node has put no such pair yet, and its halos show cells that another node put as the target of one, those cells can be trained on.
 Stretches of twice `target_after` need no such knowledge. No draw can do without it: to hold out the step that lies any distance after a held-out one is to hold out all.

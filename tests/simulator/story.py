@@ -162,13 +162,13 @@ def _require_progress(site: Site) -> float:
 
 
 def _may_run_dry(scenario: Scenario) -> bool:
-    """Whether the only rank's steps are held out for about as long as a recovery may take, or longer."""
+    """Whether the steps of all ranks are held out for about as long as a recovery may take, or longer."""
     steps = scenario.config.training.held_out_steps + 2 * (scenario.target_after or 0) * scenario.targets
-    return bool(scenario.targets) and scenario.ranks == 1 and steps * scenario.step_s > LONG_STRETCH_S
+    return bool(scenario.targets) and steps * scenario.step_s > LONG_STRETCH_S
 
 
 def _nothing_to_train_on(site: Site, since: float) -> str:
-    """Goes by what the rank has put and by the settings, and not by what became of the samples."""
+    """Goes by what the ranks have put and by the settings, and not by what became of the samples."""
     scenario, holdout = site.scenario, Holdout(site.scenario.config)
     span = (scenario.target_after or 0) * scenario.targets
     for put_id, put in site.truth.puts.items():

@@ -8,7 +8,7 @@ from tests.simulator.scenario import WINDOWS_FROM
 from tests.simulator.story import check_seeds, simulate
 
 SEEDS, CHUNK = range(WINDOWS_FROM + 1, WINDOWS_FROM + 21), 10
-HEALED_AMID_A_STRETCH = (2500180, 2500374)
+HEALED_AMID_A_STRETCH = (2500051, 2500075, 2500180, 2500374)
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])
@@ -17,7 +17,7 @@ def test_every_promise_holds_with_windows(first):
 
 
 @pytest.mark.parametrize("seed", HEALED_AMID_A_STRETCH)
-def test_a_run_recovers_once_its_only_rank_is_past_a_long_held_out_stretch(seed):
+def test_a_run_recovers_once_its_ranks_are_past_a_long_held_out_stretch(seed):
     assert simulate(seed).violations == []
 
 
