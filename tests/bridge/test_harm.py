@@ -16,7 +16,7 @@ import headrace
 from headrace.bridge import join_watch
 from headrace.bridge.stream import keep_private
 from headrace.core.joining import JOINING
-from headrace.launch import parent_death
+from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
 from tests.bridge.test_skips import NEVER_WAIT, freeze
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -83,7 +83,7 @@ def test_a_launcher_that_ends_never_takes_a_joining_bridge_from_its_writer(rig, 
 
 
 def test_the_guard_knows_a_joining_bridge_by_the_same_name():
-    assert parent_death.JOINING == JOINING
+    assert process_tree.JOINING == JOINING
 
 
 def test_silence_ends_a_bridge_whose_writer_freezes_before_it_answers(rig):

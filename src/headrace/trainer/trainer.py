@@ -28,6 +28,7 @@ from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
     BatchRef,
     Begin,
+    Checked,
     Committed,
     Dismiss,
     Gradient,
@@ -126,8 +127,14 @@ class Trainer:
         scheduler: Any = None,
         *,
         clip_norm: float | None = None,
+        # A moving average of the weights, for `export --ema`. Its gain was not measured. It is off because it
+        # is one more copy of the weights to hold and save: set it if you would in plain PyTorch. See
+        # journal/habits.md.
         ema_decay: float | None = None,
         scaler: Any = None,
+        # A version took 654 ms in place of 669 with 25 M parameters, and 2,396 in place of 2,552 with 100 M.
+        # It is off because it lost with 1 M (94 against 81), and takes 6.2 copies of the model in place of
+        # 3.0. Turn it on for a large model on a CPU with cores to spare. See journal/stepping-ahead.md.
         step_ahead: bool = False,
         fetch_to_device: bool = True,
         on_version: Callable[[int, str], None] | None = None,
@@ -382,9 +389,13 @@ class Trainer:
                     driver.on_message(Committed(committed_on_disk(self._run)), NOTHING)
                     with self._giving_way():
                         time.sleep(RECONNECT_S)
+                if machine.lacks_only_the_check and wait.gives_up_check(self._connection is not None):
+                    break
                 why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
         except HeadraceError as error:
             why = str(error)
+        if machine.is_checkpoint_intact is False:
+            raise ending.not_saved_again(self.committed, why)
         if not machine.has_left_nothing_unsaved:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             undone = "the run was restored without it, and its log says why."
@@ -411,7 +422,7 @@ class Trainer:
             if self._connection and (received := self._read(LOOK_UP_S)):
                 self._deferred.append(received)
             for message, payload in self._deferred:
-                if isinstance(message, Committed):
+                if isinstance(message, Committed | Checked):
                     self._driver.on_message(message, payload)
 
     def _check_process(self) -> None:

@@ -16,7 +16,14 @@ from headrace.core.messages.samples import (
     Taken,
     demand_weight,
 )
-from headrace.core.messages.relay import FeederJoin, FeederAssignment, FeederReport, FeederReports, Redirect
+from headrace.core.messages.relay import (
+    Farewell,
+    FeederJoin,
+    FeederAssignment,
+    FeederReport,
+    FeederReports,
+    Redirect,
+)
 from headrace.core.messages.rounds import (
     ATTEMPT_BITS,
     Absent,
@@ -46,6 +53,7 @@ from headrace.core.messages.trainers import (
     Abandon,
     Attach,
     Begin,
+    Checked,
     Committed,
     BatchRef,
     Dismiss,
@@ -90,6 +98,7 @@ __all__ = [
     "Block",
     "Bye",
     "Cargo",
+    "Checked",
     "Collect",
     "Committed",
     "Dismiss",
@@ -98,6 +107,7 @@ __all__ = [
     "EventBatches",
     "Exhausted",
     "Expelled",
+    "Farewell",
     "FeederAssignment",
     "FeederJoin",
     "FeederReport",
