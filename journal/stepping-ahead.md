@@ -60,8 +60,7 @@ touches a flipped tensor, the digest reads everything. A list of known scheduler
 
 After a plain exchange of memory, a kept `state_dict()` or NumPy view would show the next *shadow*, which is undecided. So a tensor whose
 storage has any other holder is copied into place, and hashed again. That is slower and right. It needs PyTorch's private count of a
-storage's holders. The count misses memory that PyTorch has only borrowed: if a parameter was made by `torch.from_numpy`, that array stops
-following it.
+storage's holders. The count misses memory that PyTorch has only borrowed, so that is [always copied into place](bug-521-stepping-ahead-went-wrong.md).
 
 ## Which optimizers
 
@@ -72,3 +71,4 @@ nothing. Every later step of a shadow is checked for changes to the optimizer's 
 
 This is evidence and not proof. An optimizer that couples its parameters only from its thousandth step would be stepped otherwise than
 its author meant. One that begins to draw random numbers later would not get the seed that an ordinary step gets, so replicas would disagree.
+So only PyTorch's own classes are stepped ahead, and any other gets the ordinary step.

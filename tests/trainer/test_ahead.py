@@ -13,7 +13,7 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
-from headrace.trainer import device, shadow
+from headrace.trainer import device, optimizing, shadow
 from headrace.trainer.interfaces import StateChanged
 from headrace.trainer.replica import TorchReplica
 from tests.trainer.test_replica import SCHEDULERS, Zoo
@@ -29,6 +29,15 @@ def few_threads():
     torch.set_num_threads(2)
     yield
     torch.set_num_threads(threads)
+
+
+@pytest.fixture(autouse=True)
+def odd_optimizers_step_ahead(monkeypatch):
+    """These two try the shadows harder than any of PyTorch's own."""
+    stock = optimizing.steps_each_alone
+    monkeypatch.setattr(
+        optimizing, "steps_each_alone", lambda o: type(o) in (KeepsAliases, Fussy) or stock(o)
+    )
 
 
 def layers():
@@ -71,7 +80,8 @@ class Rig:
 
     def rest(self):
         """Returns once the background threads have done all that they were given."""
-        for threads in (self.replica._ahead._steppers, self.replica._ahead._copier):
+        ahead = self.replica._ahead
+        for threads in (ahead._steppers, ahead._copier) if ahead else ():
             together = threading.Barrier(threads._max_workers)
             for call in [threads.submit(together.wait, 30) for _ in range(together.parties)]:
                 call.result()
@@ -226,6 +236,40 @@ def test_views_that_the_loop_has_kept_follow_the_versions_and_see_no_shadow():
                 ahead.arrive(version, ahead.mean(version))
             wanted = plain.weight.detach(), plain.model[1].weight, plain.moment
             assert all(torch.equal(torch.as_tensor(a), b) for a, b in zip(kept, wanted, strict=True))
+
+
+@pytest.mark.parametrize("lend", [torch.from_numpy, torch.from_dlpack, torch.as_tensor])
+def test_an_array_that_lent_a_parameter_its_memory_follows_the_versions(lend):
+    array = np.ones((WIDTH, WIDTH), "f4")
+
+    def build():
+        model = layers()
+        model[0].weight = nn.Parameter(lend(array))
+        return model
+
+    rig = Rig(True, build)
+    for version in range(1, 5):
+        own = rig.model[1].weight.data_ptr()
+        rig.arrive(version, rig.mean(version))
+        assert np.array_equal(array, rig.weight.detach().numpy())
+        rig.step(version, token=version)
+        assert np.array_equal(array, rig.weight.detach().numpy()) and (array != 1).any()
+        assert rig.model[1].weight.data_ptr() != own  # the others still exchange theirs
+
+
+class ClipsTogetherLater(optim.Adam):
+    def step(self):
+        if any(state["step"] > 10 for state in self.state.values() if state):
+            nn.utils.clip_grad_norm_([p for group in self.param_groups for p in group["params"]], 1.0)
+        super().step()
+
+
+def test_an_optimizer_that_couples_its_parameters_only_after_the_trial_gives_the_ordinary_bits():
+    plain, ahead = pair(optimizer=ClipsTogetherLater)
+    for version in range(1, 15):
+        ahead.arrive(version, ahead.mean(version))
+        assert ahead.step(version, token=version) == plain.step(version)
+    assert Rig(True).replica.steps_ahead and not ahead.replica.steps_ahead
 
 
 @pytest.mark.parametrize("what", ["weights", "rate"])

@@ -106,6 +106,15 @@ def only_reads_gradients(optimizer: Optimizer) -> bool:
     )
 
 
+def steps_each_alone(optimizer: Optimizer) -> bool:
+    """Whether every step is known to treat each parameter on its own, as those of PyTorch's own classes do.
+
+    No trial can show that of another class, which may do otherwise from any later step on.
+    """
+    kind = type(optimizer)
+    return kind.__module__.startswith("torch.optim.") and _is_stock(kind.step)
+
+
 def has_step_hooks(optimizer: Optimizer) -> bool:
     """Whether it has step hooks, or its `step` has been replaced by anything but a scheduler."""
     own = vars(optimizer).get("step")

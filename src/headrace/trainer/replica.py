@@ -4,10 +4,12 @@ The vector is the gradients (`gradients.py`), then each buffer's change (`buffer
 the optimizer themselves, so the constructor first proves that it is a function of the saved state and
 the gradient alone: a few known steps must give the same bits twice, once through a save and a load.
 A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
+That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
 """
 
 import copy
 import ctypes
+import logging
 import threading
 import warnings
 import weakref
@@ -43,6 +45,8 @@ from headrace.trainer.progress import applying
 from headrace.trainer.saving import ShareCopy
 from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
+
+log = logging.getLogger(__name__)
 
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
 MOST_READS = 16
@@ -125,7 +129,7 @@ class TorchReplica:
                 [type(optimizer).__name__, ema_decay is not None],
             ]
         )
-        self.steps_ahead, self.state_bytes = step_ahead, 0
+        self.state_bytes = 0
         self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         self._hyperparameters = Hyperparameters(
@@ -133,6 +137,13 @@ class TorchReplica:
         )
         fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
         fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
+        if self._ahead and not optimizing.steps_each_alone(optimizer):
+            log.warning(
+                "%s is not PyTorch's own, so it is stepped whole, not ahead", type(optimizer).__name__
+            )
+            self._ahead.close()
+            self._ahead = None
+        self.steps_ahead = self._ahead is not None
         self.spec = ModelSpec(
             elements,
             "float64" if double else "float32",

@@ -8,7 +8,9 @@ last it is flipped: its tensors and the live ones exchange their memory. `ahead.
 import copy
 import sys
 import threading
+import weakref
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,6 +27,7 @@ WEIGHTS = object()  # the key of the parameter itself, beside the keys of its st
 LARGE_BYTES = 1 << 16  # a smaller tensor is copied and hashed again, which costs less than avoiding it
 _SCALARS = (type(None), bool, int, float, str, np.generic)
 _MUTABLE = (Tensor, np.ndarray, list, dict, set)
+_allocated: weakref.WeakSet[torch.UntypedStorage] = weakref.WeakSet()  # see `_note_allocated`
 
 
 def unfit(reason: str) -> HeadraceError:
@@ -39,7 +42,9 @@ def entries_of(parameter: Tensor, optimizer: Optimizer) -> dict[Any, Any]:
         for value in state.values()
     ):
         raise unfit(f"{type(optimizer).__name__} keeps more than dense tensors and numbers for a parameter")
-    return {WEIGHTS: parameter, **state}
+    entries = {WEIGHTS: parameter, **state}
+    _note_allocated(entries.values())
+    return entries
 
 
 class Hashed(NamedTuple):
@@ -112,6 +117,7 @@ class Shadow:
 
     def __init__(self, parameter: Tensor) -> None:
         self.parameter, self.lock = parameter, threading.Lock()
+        _note_allocated([parameter])
         self.copied_from: dict[Any, Any] | None = None  # the summary of an original, once the copy matched it
         self.is_stepped = False  # whether a step has begun since then, so that this is no longer a copy
         self._entries: dict[Any, Any] = {}
@@ -130,6 +136,7 @@ class Shadow:
                 self._entries[key] = torch.empty_strided(
                     value.shape, value.stride(), dtype=value.dtype, device=value.device
                 )
+        _note_allocated(self._entries.values())
         for key, hashed in original.hashes.items():
             if _copy_and_hash(original.entries[key], self._entries[key]) != hashed.hash:
                 return False
@@ -155,14 +162,15 @@ class Shadow:
         """Make the stepped values live, except for the large copies, which the caller makes.
 
         Every live tensor stays the same object. One that has other views, as when the loop has kept a
-        `state_dict`, is written to in place, so that those views follow it as after an ordinary step.
+        `state_dict` or the array that it was made from, is written to in place, so that those views follow it
+        as after an ordinary step.
         """
         live, state, flipped = entries_of(self.parameter, optimizer), {}, []
         for key, new in [*self._entries.items()]:
             old = live.get(key)
             if not (isinstance(new, Tensor) and isinstance(old, Tensor) and _form(new) == _form(old)):
                 old = self._entries.pop(key)  # such as the state that a first step creates
-            elif key in self._hashes and _holders(old) == _SOLE_HOLDER:
+            elif key in self._hashes and _has_no_other_view(old):
                 old.data, new.data = new.data, old.data
                 torch.autograd.graph.increment_version(old)
                 flipped.append(Flipped(old, self._hashes[key], None))
@@ -239,6 +247,21 @@ def _unchanged(before: dict[str, Any], after: dict[str, Any]) -> bool:
 def _flushes_denormals() -> bool:
     """Whether `torch.set_flush_denormal` is in force on this thread."""
     return sys.float_info.min / 2 == 0
+
+
+def _note_allocated(values: Iterable[Any]) -> None:
+    """Remember the storages that PyTorch allocated itself, and did not borrow from NumPy, a file or C.
+
+    Only those can be resized. Hashing one through NumPy takes that sign away, so this comes first.
+    """
+    for value in values:
+        if isinstance(value, Tensor) and (storage := value.untyped_storage()).resizable():
+            _allocated.add(storage)
+
+
+def _has_no_other_view(tensor: Tensor) -> bool:
+    """PyTorch does not count the lender of borrowed memory among its holders."""
+    return tensor.untyped_storage() in _allocated and _holders(tensor) == _SOLE_HOLDER
 
 
 def _holders(tensor: Tensor) -> int:

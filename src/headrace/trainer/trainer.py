@@ -98,7 +98,7 @@ class Trainer:
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
-            model on a CPU, and takes more memory.
+            model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
         fetch_to_device: If the model is on a GPU, so are its batches, unless this is false.
         on_version: Called as `on_version(version, how)` whenever the model has moved to another version.
             `how` is `"update"`, which is always by +1, or `"load"`, for a snapshot on joining, rejoining or a
