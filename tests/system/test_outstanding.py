@@ -2,6 +2,7 @@
 
 import pickle
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -201,3 +202,33 @@ def test_a_dataloader_worker_gets_one_clear_error_and_its_parent_trains_on(site,
         pickle.dumps(trainer)  # as for workers that are spawned
     assert trainer.step(backward(model, next(batches))).version == 2
     assert "Lost the stager" not in caplog.text
+
+
+@pytest.mark.parametrize(("step_ahead", "fetches"), [(False, 1), (True, 2)])
+def test_a_backward_pass_outlasts_a_version_that_comes_while_the_loop_fetches(site, step_ahead, fetches):
+    def join():
+        model = torch.nn.Sequential(torch.nn.Linear(2, 200), torch.nn.Tanh(), torch.nn.Linear(200, 200))
+        options = {"run": site.directory, "node": "stager-0", "step_ahead": step_ahead}
+        site.trainers.append(headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.01), **options))
+        return model, site.trainers[-1]
+
+    def move_on_and_supply():
+        """The other trainer takes a step with the batch that it holds, before any more samples come."""
+        assert other.step(backward(other_model, held)).applied
+        until(lambda: trainer.version == 1)
+        site.put(4 * 3)
+
+    (model, trainer), (other_model, other) = join(), join()
+    site.put(8)  # one batch that it holds, and one that is on its way to it
+    held = next(other.batches(4))
+    site.put(4)
+    batches = trainer.batches(4)
+    loss = model((first := next(batches))["x"]).square().mean()
+    with ThreadPoolExecutor(1) as pool:
+        moved = pool.submit(move_on_and_supply)
+        following = [next(batches) for _ in range(fetches)]
+        moved.result()
+    loss.backward()
+    assert trainer.step(loss, first).status == "missed"
+    other.close()
+    assert trainer.step(backward(model, following[0]), following[0]).version == 2

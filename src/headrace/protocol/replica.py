@@ -213,6 +213,11 @@ class ReplicaMachine:
         return bool(self._held)
 
     @property
+    def is_suspended(self) -> bool:
+        """The loop has begun a gradient that will miss if the replica moves on."""
+        return self._suspension is not Suspension.NONE
+
+    @property
     def has_version(self) -> bool:
         return self.integrity is not Integrity.BLANK
 

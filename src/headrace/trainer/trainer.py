@@ -343,8 +343,7 @@ class Trainer:
         try:
             if self._driver.machine.is_leaving or not self._driver.dismissed:
                 # A signal handler may have called `close` in a pass, which goes on when that returns.
-                is_in_pass = bool(self._handed_out()) and not self._is_model_in_use()
-                with self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext():
+                with self._sparing_graphs(bool(self._handed_out()) and not self._is_model_in_use()):
                     self._await_commit()
         except HeadraceError as error:
             self._failure = error
@@ -472,7 +471,8 @@ class Trainer:
             if (batch := self._next_batch(size, max_bytes, until)) is not None:
                 self._outstanding.append(batch)
             elif self._driver.dismissed and not (self._closed or self._has_final_version):
-                self._take_final_version()
+                with self._sparing_graphs(bool(self._handed_out())):
+                    self._take_final_version()
         if self._failure:  # the thread that closed it may not be one whose error fails the process
             raise self._failure
         if self._outstanding:
@@ -493,6 +493,15 @@ class Trainer:
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
+        with self._sparing_graphs(driver.machine.is_suspended):
+            return self._await_batch(size, max_bytes, until)
+
+    def _sparing_graphs(self, is_in_pass: bool) -> contextlib.AbstractContextManager[None]:
+        """The loop may yet call `backward` on weights that move in here, for a gradient that then misses."""
+        return self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext()
+
+    def _await_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None) -> Batch | None:
+        driver = self._driver
         for _ in self._whenever_read_up(LOOK_UP_EAGERLY_S if until else LOOK_UP_S):
             if (batch := driver.begin()) is not None:
                 return batch
