@@ -15,3 +15,12 @@ And a thread that closes while the loop's thread lives only reads the model: it 
 
 **Tried by a second tester.** A loop that had run in a thread pool kept its claim on the model, since the idle thread lived. If the other trainers had died ahead of it, `close` could not catch up, and failed after five minutes with all since the last commit lost.
 Now, if the loop holds no batch and half of the time limit has passed, the closing thread applies the updates. Test: `test_an_idle_thread_that_ran_the_loop_...`.
+
+**What that left.** If the idle thread still held a batch, `close` failed in the same way, since such a thread cannot be told from one that is about to run a backward pass.
+It no longer has to be told. After half of the limit the closing thread takes the model over in either case (`trainer/takeover.py`). The loop's thread is held at its next call of a layer,
+and each update is made again from the same state until it gives the same bits twice running, so a pass that got in between is undone and never saved.
+That also guards a thread that holds no batch but still calls the model, which the earlier fix took on trust.
+
+**Its cost.** Only in such a close: half a second, a copy of the state, and each update and its step hooks at least twice. A backward pass that runs at the very time of an update may raise in the loop's thread; its batch was missed anyway.
+Compiled code, and a model that calls no layer, are not held back, and have only the repetition to guard against them.
+Tests: `test_an_idle_thread_that_holds_a_batch_...` and `test_a_thread_that_keeps_computing_...` in `tests/system/test_leaving.py`.

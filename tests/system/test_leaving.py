@@ -1,5 +1,6 @@
 """A last trainer that leaves gets its commit or raises, and a loop ends only with the final version."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 import torch
 
 import headrace
+from headrace.trainer.ending import LeavingWait
 from headrace.trainer.gradients import Gradients
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_loops import SIMULATION
@@ -236,6 +238,53 @@ def test_an_idle_thread_that_ran_the_loop_does_not_keep_the_last_replica_from_it
         train_on_and_die(other_model, other)
         trainer.close()
         assert site.committed == 4
+
+
+def left_behind_with_a_batch(site, pool, monkeypatch):
+    """The last replica, at version 2 of 4, with its loop's batch, and the weights of version 4."""
+    monkeypatch.setattr(LeavingWait, "is_half_over", True)
+    (model, optimizer, trainer), (other_model, _, other) = site.join(), site.join()
+    other.skip(next(other.batches(4)))
+    pool.submit(train, model, trainer, 2).result(PATIENCE_S)
+    batch = pool.submit(next, trainer.batches(4)).result(PATIENCE_S)
+    train_on_and_die(other_model, other)
+    return model, optimizer, trainer, batch, other_model.weight
+
+
+def test_an_idle_thread_that_holds_a_batch_neither_stops_nor_spoils_the_last_commit(tmp_path, monkeypatch):
+    def wake_once(*_):
+        if not passes:  # between the mean's becoming `.grad` and the step
+            passes.append(pool.submit(losses[0].backward).result(PATIENCE_S))
+
+    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
+        model, optimizer, trainer, batch, wanted = left_behind_with_a_batch(
+            site := Site(run), pool, monkeypatch
+        )
+        losses = [pool.submit(lambda: model(batch["x"]).sum()).result(), model.weight.square().sum()]
+        passes = []
+        optimizer.register_step_pre_hook(wake_once)
+        trainer.close()
+        assert passes and site.committed == 4 and torch.equal(model.weight, wanted)
+        pool.submit(losses[1].backward).result(PATIENCE_S)
+        assert pool.submit(trainer.step, losses[1]).result(PATIENCE_S).status == "missed"
+
+
+def test_a_thread_that_keeps_computing_on_its_batch_does_not_spoil_the_last_commit(tmp_path, monkeypatch):
+    def compute():
+        while not is_closed.is_set():
+            with contextlib.suppress(RuntimeError):  # if it stalls in a pass until the weights move
+                backward(model, batch)
+
+    with launch(tmp_path, leave_timeout_s=20.0) as run, ThreadPoolExecutor(1) as pool:
+        model, _, trainer, batch, wanted = left_behind_with_a_batch(site := Site(run), pool, monkeypatch)
+        is_closed = threading.Event()
+        computing = pool.submit(compute)
+        try:
+            trainer.close()
+        finally:
+            is_closed.set()
+        computing.result(PATIENCE_S)
+        assert site.committed == 4 and torch.equal(model.weight, wanted)
 
 
 def test_a_step_raises_if_the_close_that_its_hook_asked_for_fails(tmp_path):

@@ -33,7 +33,7 @@ from headrace.core.measures import Maxima
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
-from headrace.trainer import hook_check, optimizing
+from headrace.trainer import hook_check, optimizing, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
 from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, set_by_hand
@@ -119,7 +119,7 @@ class TorchReplica:
         self._names, self._has_submitted = set(model.state_dict()), False
         self._identities, self._checks_hooks = _identities(model), checks_hooks
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
-        self._cleared_at = _autograd_position()
+        self._cleared_at, self._is_taken_over = _autograd_position(), False
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
             [
@@ -289,6 +289,23 @@ class TorchReplica:
                     stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
             yield
 
+    @contextmanager
+    def taken_from(self, thread: threading.Thread) -> Iterator[None]:
+        """Updates and loads in here come out right, although that thread may use the model: takeover.py."""
+        with takeover.holding_back(thread, self._model):
+            try:
+                self._is_taken_over = True
+                yield
+            finally:
+                self._is_taken_over = False
+
+    def _move(self, move: Callable[[], None]) -> None:
+        if not self._is_taken_over:
+            return move()
+        before = snapshot.dumps(self._state(reads=MOST_READS))
+        with self.sparing_graphs():
+            takeover.until_repeated(move, partial(self._load, before), self.digest)
+
     def discard(self) -> None:
         self._go_back_to_version()
         self._show_set_buffers()
@@ -315,10 +332,11 @@ class TorchReplica:
     ) -> None:
         """What was stepped ahead is used only if `token` is the last that `mean_ready` got, and not 0."""
         apply = partial(self._apply, vector, loss, token, decision)
-        if self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer)):
+        checks = self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer))
+        if checks and not self._is_taken_over:
             self._apply_checking_hooks(apply)
         else:
-            apply()
+            self._move(apply)
         self._checks_hooks = False
 
     def _apply_checking_hooks(self, apply: Callable[[], None]) -> None:
@@ -390,7 +408,7 @@ class TorchReplica:
         return ShareCopy(snapshot.image(self._state(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self._load(data)
+        self._move(partial(self._load, data))
         _return_freed_memory()
 
     def _load(self, data: Bytes | bytes) -> None:

@@ -369,12 +369,16 @@ class Trainer:
         for batch in held:
             driver.abandon(batch, "unused")
         driver.leave()
+        takeover = contextlib.ExitStack()
         try:
             while not (machine.may_leave or self._has_left or why):
-                # A thread that holds no batch may never be back, and this may be the last replica.
-                driver.hands_off = self._is_model_in_use() and bool(
-                    self._outstanding or not wait.is_half_over
-                )
+                loop = self._loop_thread
+                if not self._is_model_in_use():
+                    driver.hands_off = False
+                elif loop and driver.hands_off and wait.is_half_over and self._is_next_a_move():
+                    # That thread may never be back, and this may be the last replica.
+                    takeover.enter_context(self._replica.taken_from(loop))
+                    driver.hands_off = False
                 if self._connection:
                     self._receive_while_leaving()
                 elif not self._dial():
@@ -384,6 +388,8 @@ class Trainer:
                 why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
         except HeadraceError as error:
             why = str(error)
+        finally:
+            takeover.close()
         if not machine.has_left_nothing_unsaved:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             undone = "the run was restored without it, and its log says why."
@@ -394,6 +400,9 @@ class Trainer:
         loop = self._loop_thread
         return loop is not None and loop is not threading.current_thread() and loop.is_alive()
 
+    def _is_next_a_move(self) -> bool:
+        return bool(self._deferred) and isinstance(self._deferred[0][0], Update | Load)
+
     def _receive_while_leaving(self) -> None:
         """While another thread may be in a backward pass, nothing may move the replica (I3).
 
@@ -402,7 +411,7 @@ class Trainer:
         """
         if not self._driver.hands_off:
             self._receive(LOOK_UP_S)
-        elif self._deferred and not isinstance(self._deferred[0][0], Update | Load):
+        elif self._deferred and not self._is_next_a_move():
             self._receive(0.0)
         else:
             with self._giving_way():
