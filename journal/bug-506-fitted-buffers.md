@@ -11,12 +11,18 @@ so `skip` raises if no forward pass was recorded, and so does a new loop before 
 
 **Cost.** Before the first step, a forward pass in training mode that changes a buffer of the user's own, for a batch that is not stepped, is refused too. Each batch reads the buffers once more.
 
-**What remains.** A change by hand for an outstanding batch cannot be told from that of its recorded forward pass. It is lost if that batch is skipped or its gradient misses.
-Keeping both would count a batch twice in a running statistic, or keep a skipped outlier in it.
-
 **Test.** `test_buffers_that_were_fitted_to_a_look_at_the_data_are_not_lost_in_silence` in `tests/system/test_script_takes_effect.py`.
 
 **Tried by a second tester.** The first fix raised at every new loop, so it refused scripts that had worked: one that sets a temperature between epochs, and one that fits to batches that it has skipped.
 Such changes are now kept, also through a miss, a skip and an update. It also refused `skip` after a pass under `no_grad` that moved a running statistic of the user's own; a buffer that the last update moved is now exempt.
 See `test_a_buffer_that_is_set_between_two_loops_takes_effect` and `test_a_buffer_that_is_set_between_batches_outlasts_a_miss_and_a_skip` there, and
 `test_a_buffer_that_the_script_has_set_waits_for_a_version_and_is_in_none_before` in `tests/trainer/test_like_pytorch.py`.
+
+**What that left.** A change by hand for an outstanding batch was not told from that of its forward pass, and was lost if the batch was skipped, missed or refused. Keeping both would count a batch twice in a running statistic.
+Now hooks mark where each outermost call of a layer begins and ends (`trainer/passes.py`). What changed inside goes back with the batch, and what changed outside stays, element by element, as in plain PyTorch.
+A gradient that is refused no longer takes such a change with it either, unless that buffer was the cause.
+
+**Its cost.** Each outermost call copies the buffers below it twice, on their own device, and `step` reads them once more. A model with no persistent buffers pays nothing.
+A statistic that the script keeps by hand, outside the model, now counts a batch each time that the loop is given it.
+A call that runs no hooks (compiled code, `model.forward(x)`) is judged as before by its buffers: those of PyTorch's own layers, and any that the last version moved, go back, and the rest stay.
+Tests: `tests/trainer/test_passes.py`, and `test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect` in `tests/system/test_script_takes_effect.py`.

@@ -146,6 +146,30 @@ def test_a_buffer_that_is_set_between_batches_outlasts_a_miss_and_a_skip(site):
     assert [step(1.0), step(1.0)] == ["refused", "applied"] and model.temperature == 0.5
 
 
+@pytest.mark.parametrize("prefetch", [0, 1])
+def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site, prefetch):
+    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
+    trainer = site.trainer(model, scaler=scaler)
+    loader = headrace.Loader(4, lambda batch: batch["x"], prefetch=prefetch, trainer=trainer)
+    batches = iter(loader)
+    for applied, fate in enumerate(["missed", "skipped", "refused", "left"]):
+        x = next(batches)
+        model.temperature += 1
+        loss = model(x).mean()
+        if fate == "skipped":
+            trainer.skip()
+        elif fate == "left":
+            batches.close()
+            batches = iter(loader)
+        else:
+            scaler.scale(loss * (1e38 if fate == "missed" else np.nan)).backward()
+            assert trainer.step(1.0 if fate == "missed" else np.nan).status == fate
+        scaler.scale(model(next(batches)).mean()).backward()
+        assert trainer.step(1.0).applied
+        version = trainer._replica._state()["model"]
+        assert (version["temperature"], version["seen"]) == (2 + applied, 4 + 4 * applied), fate
+
+
 def test_extra_state_that_a_forward_pass_changes_is_refused(site):
     class Counting(nn.Linear):
         passes = 0

@@ -37,7 +37,7 @@ SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 class Buffer:
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
         """`narrow` says that the vector is float32."""
-        self.name, self._module, self._key, self._home = name, module, key, tensor
+        self.name, self.module, self._key, self._home = name, module, key, tensor
         self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
         self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
@@ -49,13 +49,16 @@ class Buffer:
         self._has_warned = False
         self.is_moving = False  # whether the last update changed it
         self._kept: tuple[bytes, Tensor] | None = None  # a settled value, and what the script made of it
+        # Once a forward pass has been seen: the bits without its changes, and those that it left.
+        self._seen: tuple[Tensor, Tensor | None] | None = None
+        self._is_unsendable = False
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
 
     @property
     def current(self) -> Tensor:
         """The module's buffer now: a forward pass may have put another tensor in the first one's place."""
-        tensor = self._module._buffers[self._key]
+        tensor = self.module._buffers[self._key]
         if tensor is None or tensor.shape != self.settled.shape:
             raise HeadraceError(
                 f"The buffer {self.name} changed its shape: give it its final shape before making the "
@@ -68,7 +71,7 @@ class Buffer:
     def write(self, out: NDArray[Any], samples: int) -> bool:
         """Returns whether what was written can be summed."""
         now, before = self._wide(self.current), self._wide(self.settled)
-        out[:] = 0
+        out[:], self._is_unsendable = 0, False
         if now.tobytes() == before.tobytes():
             return True
         change, weight = now - before, self._weight()
@@ -80,6 +83,7 @@ class Buffer:
             out[self._senders_at :] = replaced * (weight * samples)
         out[: self._senders_at] = self._into_lanes(change * weight) * float(samples)
         fits = bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
+        self._is_unsendable = not fits
         if not fits and not self._has_warned:
             self._has_warned = True
             log.warning("The buffer %s is not finite or too large, so the gradient is refused.", self.name)
@@ -105,17 +109,56 @@ class Buffer:
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
 
     def revert(self) -> None:
+        self._seen = None
         self._home.data.copy_(self.settled)
-        self._module._buffers[self._key] = self._home
+        self.module._buffers[self._key] = self._home
 
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
 
+    @property
+    def has_seen_pass(self) -> bool:
+        return self._seen is not None
+
+    def note_pass_begins(self) -> None:
+        """This and the next stay on the buffer's device, so neither waits for a GPU."""
+        if (bits := self._bits()) is not None:
+            self._seen = self._without_passes(bits), None
+
+    def note_pass_ends(self) -> None:
+        if (seen := self._seen) and (bits := self._bits()) is not None:
+            self._seen = seen[0], bits.clone()
+
+    def by_hand(self) -> Tensor:
+        """A copy of the value, less what the forward passes that were seen did to it."""
+        current, bits = self.current, self._bits()
+        if bits is None:
+            return current.detach().to("cpu", copy=True)
+        real = self._without_passes(bits).cpu().view(as_real(self.settled).dtype)
+        return torch.view_as_complex(real.contiguous()) if self.settled.is_complex() else real
+
+    def _without_passes(self, bits: Tensor) -> Tensor:
+        if (seen := self._seen) is None:
+            return bits.clone()
+        before, after = seen
+        return before if after is None else torch.where(bits == after, before, bits)
+
+    def _bits(self) -> Tensor | None:
+        """As integers, which every device can compare. None while something else stands in its place."""
+        tensor, home = self.module._buffers.get(self._key), self._home
+        if tensor is None or (tensor.shape, tensor.device) != (self.settled.shape, home.device):
+            return None
+        real = as_real(tensor.detach().to(self.settled.dtype))
+        return real.view(SAME_SIZE[real.element_size()])
+
     def keep(self) -> None:
-        """The present value is no batch's doing. One that is not finite would have every batch refused."""
-        now, before = self._wide(self.current), self._wide(self.settled)
-        if np.isfinite(now[now != before]).all():
-            self._kept = before.tobytes(), self.current.detach().to("cpu", copy=True)
+        """The script's change is no batch's doing. One that is not finite would have every batch refused."""
+        value = self.by_hand()
+        now, before = self._wide(value), self._wide(self.settled)
+        if now.tobytes() == before.tobytes():
+            self._kept = None
+        elif np.isfinite(now[now != before]).all():
+            self._kept = before.tobytes(), value
 
     def show_kept(self) -> None:
         """Until a version changes the buffer: other trainers have then made the same change, or a later."""
@@ -124,8 +167,8 @@ class Buffer:
         if self._kept:
             self.current.data.copy_(self._kept[1])
 
-    def drop_kept(self) -> None:
-        if self._kept:
+    def drop_kept(self, is_carried: bool) -> None:
+        if self._kept and (is_carried or self._is_unsendable):
             self._kept = None
             self.revert()
 
@@ -239,8 +282,19 @@ class Extreme(Buffer):
 def set_by_hand(buffers: list[Buffer]) -> list[Buffer]:
     """Those that have changed, unless it is plain that a layer's own forward pass did that."""
     changed = [buffer for buffer in buffers if not buffer._is_as_left()]
-    have_run = {buffer._module for buffer in changed if _shows_a_forward_pass(buffer._module, buffer._key)}
-    return [buffer for buffer in changed if buffer._module not in have_run]
+    have_run = {buffer.module for buffer in changed if _shows_a_forward_pass(buffer.module, buffer._key)}
+    return [buffer for buffer in changed if buffer.module not in have_run]
+
+
+def keep_changes_by_hand(buffers: list[Buffer], may_have_run: bool) -> None:
+    """`may_have_run` says that a batch's forward pass may have gone unseen, as in compiled code.
+
+    A buffer that moved with the last version is then taken to be that pass's.
+    """
+    unseen = [buffer for buffer in buffers if not buffer.has_seen_pass]
+    guessed = [buffer for buffer in set_by_hand(unseen) if not (may_have_run and buffer.is_moving)]
+    for buffer in (*guessed, *(buffer for buffer in buffers if buffer.has_seen_pass)):
+        buffer.keep()
 
 
 def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:

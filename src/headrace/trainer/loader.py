@@ -79,6 +79,7 @@ class Loader:
                 if (batch := trainer._take(*self._limits, until)) is None:
                     return False
                 trainer._prefetched[batch] = future = threads.submit(transform, batch)
+                trainer._watch_passes()
                 queue.append((batch, future))  # `close` may have emptied that table already
                 return True
 
@@ -92,6 +93,7 @@ class Loader:
                     pass
                 item = queue.popleft()[1].result()
                 if trainer._prefetched.pop(batch, None) is not None:
+                    trainer._watch_passes()
                     yield batch, item
                 # A loop inside this one, as for a plot, leaves behind what it had prefetched.
                 if strays := trainer._prefetched.copy().keys() - {own for own, _ in queue}:

@@ -36,11 +36,12 @@ from headrace.storage import snapshot
 from headrace.trainer import hook_check, optimizing, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
-from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, set_by_hand
+from headrace.trainer.buffers import Buffer, Extreme, keep_changes_by_hand, persistent_buffers, set_by_hand
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.hyperparameters import Hyperparameters
 from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.passes import PassWatch
 from headrace.trainer.progress import applying
 from headrace.trainer.saving import ShareCopy
 from headrace.trainer.shadow import unfit
@@ -108,6 +109,7 @@ class TorchReplica:
             self._buffers.append((buffer, slice(elements, elements + buffer.elements)))
             elements += buffer.elements
         self._extremes = [buffer for buffer, _ in self._buffers if isinstance(buffer, Extreme)]
+        self.passes = PassWatch(model, [buffer for buffer, _ in self._buffers])
         self._average = None if ema_decay is None else WeightAverage(model, trained, ema_decay)
         # Extra state cannot be averaged, so only an update may change it: see `check_extra_state`.
         self._extras = {
@@ -212,20 +214,19 @@ class TorchReplica:
                 self.check_nothing_fitted()
         elif not (holds_batches and self.is_mid_gradient()):
             self.check_extra_state()
-            self.keep_set_buffers()
+        self.keep_set_buffers(may_have_run=holds_batches and self.is_mid_gradient())
 
-    def keep_set_buffers(self) -> None:
-        """Between batches: what the script has set waits for a gradient that counts, however many miss.
+    def keep_set_buffers(self, may_have_run: bool = False) -> None:
+        """What the script has set outside a forward pass waits for a gradient that counts.
 
         It is in no digest or save until then, and an update or its hooks never see it.
         """
-        for buffer in set_by_hand([buffer for buffer, _ in self._buffers]):
-            buffer.keep()
+        keep_changes_by_hand([buffer for buffer, _ in self._buffers], may_have_run)
 
-    def drop_set_buffers(self) -> None:
-        """A gradient has carried them, or has been refused with them."""
+    def drop_set_buffers(self, are_carried: bool) -> None:
+        """A gradient has carried them. If it was refused instead, only one that was the cause is dropped."""
         for buffer, _ in self._buffers:
-            buffer.drop_kept()
+            buffer.drop_kept(are_carried)
 
     def check_nothing_fitted(self) -> None:
         """Raises if the script has changed buffers for a batch that is put back, so that this would be lost.
@@ -277,6 +278,7 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
+        self.passes.switch(False)
         if self._ahead:
             self._ahead.close()
 

@@ -252,6 +252,7 @@ class Trainer:
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         measures = measures_of(metrics, len(batch), self._replica.new_records())
         with self._starting_over_if_interrupted():
+            self._keep_set_buffers()
             self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
             if self._scaling and not could_count:
@@ -271,7 +272,7 @@ class Trainer:
                 else:
                     self._receive(LOOK_UP_S)
             if outcome.status != "missed":
-                self._replica.drop_set_buffers()
+                self._replica.drop_set_buffers(outcome.applied)
             self._resume()
         if self._failure:  # a step hook's `close` could not raise it, and the loop may end here
             raise self._failure
@@ -285,6 +286,7 @@ class Trainer:
         with self._starting_over_if_interrupted():
             if not (self._closed or self._replica.is_mid_gradient()):
                 self._replica.check_nothing_fitted()
+            self._keep_set_buffers()
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -435,6 +437,15 @@ class Trainer:
     def _handed_out(self) -> list[Batch]:
         return [batch for batch in self._outstanding if batch not in self._prefetched]
 
+    def _keep_set_buffers(self) -> None:
+        """Before anything that puts the buffers back to the version's."""
+        if self.version >= 0 and not self._closed:
+            self._replica.keep_set_buffers(may_have_run=bool(self._handed_out()))
+
+    def _watch_passes(self) -> None:
+        """As the loop's own code goes on."""
+        self._replica.passes.switch(bool(self._handed_out()) and not self._closed)
+
     def _resolve(self, batch: Batch | None, call: str) -> Batch:
         """The outstanding batch that a call of `step` or `skip` means."""
         self._check_process()
@@ -493,14 +504,16 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
-        if self.version >= 0 and not self._handed_out():
-            self._replica.keep_set_buffers()
+        if not self._handed_out():
+            self._keep_set_buffers()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
+            if self._handed_out():
+                self._keep_set_buffers()
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
@@ -596,10 +609,12 @@ class Trainer:
         try:
             with self._working():
                 self._loop_thread, self._driver.hands_off = threading.current_thread(), False
+                self._replica.passes.switch(False)  # `evaluate` or `on_version` may call or save the model
                 yield
                 if self._closed:
                     self._leave()
         finally:
+            self._watch_passes()
             self._in_use.release()
 
     @contextlib.contextmanager
@@ -644,6 +659,7 @@ class Trainer:
     def _put_back(self, batches: list[Batch]) -> None:
         """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
         with self._starting_over_if_interrupted():
+            self._keep_set_buffers()
             for batch in batches:
                 self._prefetched.pop(batch, None)
                 if batch in self._outstanding:

@@ -1,0 +1,92 @@
+"""When a batch does not count, what its forward passes did to the buffers goes back, and the rest stays."""
+
+import copy
+import io
+
+import pytest
+import torch
+from torch import nn, optim
+from torch._dynamo.testing import CompileCounter
+from torch.utils.checkpoint import checkpoint
+
+from headrace.trainer.replica import TorchReplica
+
+X = torch.arange(8.0).view(4, 2)
+
+
+class Counting(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.net = nn.Sequential(nn.BatchNorm1d(2), nn.Linear(2, 1))
+        self.register_buffer("seen", torch.zeros(2))
+        self.register_buffer("level", torch.zeros(()))
+        self.register_buffer("wave", torch.zeros(2, dtype=torch.complex64))
+        self.register_buffer("is_fitted", torch.tensor(False))
+
+    def forward(self, x):
+        self.seen = self.seen + len(x)
+        return self.net(x - self.level)
+
+
+def lose_a_batch(replica, loop):
+    replica.passes.switch(True)
+    loop()
+    replica.passes.switch(False)
+    replica.keep_set_buffers(may_have_run=True)
+    replica.discard()
+
+
+def replica_of(model):
+    return TorchReplica(model, optim.SGD(model.parameters(), 0.01))
+
+
+@pytest.mark.parametrize("passes_before", [0, 1, 2])
+@pytest.mark.parametrize("call", ["plainly", "checkpointed", "compiled"])
+def test_a_scripts_change_stays_wherever_it_comes_among_the_passes(passes_before, call):
+    model = Counting()
+    whole = torch.compile(model, backend="eager") if call == "compiled" else model
+    replica, norm = replica_of(whole), model.net[0]
+    digest = replica.digest()
+
+    def loop():
+        for number in range(3):
+            if number == passes_before:
+                model.level.data.fill_(3)
+                model.seen[1] = 100
+                model.wave = model.wave + 1j
+                model.is_fitted.fill_(True)
+                norm.running_var.data.fill_(7)
+            if number < 2:
+                y = checkpoint(whole, X, use_reentrant=False) if call == "checkpointed" else whole(X)
+                y.sum().backward()
+
+    lose_a_batch(replica, loop)
+    lose_a_batch(replica, lambda: whole(X))
+    assert (model.level, model.seen.tolist(), model.wave.tolist()) == (3, [0, 100], [1j, 1j])
+    assert model.is_fitted and norm.running_var.tolist() == [7, 7]
+    assert not norm.num_batches_tracked and not norm.running_mean.any() and replica.digest() == digest
+
+
+def test_a_change_stays_though_the_pass_is_compiled_whole_and_once():
+    model, counter = Counting(), CompileCounter()
+    replica, compiled = replica_of(model), torch.compile(model, backend=counter, fullgraph=True)
+    for level in range(1, 4):
+        lose_a_batch(replica, lambda level=level: (model.level.fill_(level), compiled(X)))
+        assert model.level == level and not model.net[0].num_batches_tracked
+    assert counter.frame_count == 1
+
+
+def test_a_watched_model_can_be_copied_saved_and_transformed():
+    replica = replica_of(model := Counting().eval())
+
+    def loop():
+        copy.deepcopy(model)(X)
+        torch.save(model, io.BytesIO())
+        torch.func.jacrev(model.net)(X)
+        torch.func.functional_call(model, {"level": torch.tensor(9.0)}, X)
+        with torch.inference_mode():
+            model.net(X)
+
+    lose_a_batch(replica, loop)
+    assert model.level == 0 and not model.seen.any()
+    assert not any(layer._forward_hooks or layer._forward_pre_hooks for layer in model.modules())
