@@ -226,6 +226,33 @@ def test_accelerate_refuses_a_number_for_its_scheduler_and_a_second_optimizer(si
         accelerator.prepare(optim.SGD(model.parameters(), 0.001))
 
 
+def test_accelerate_refuses_a_plateau_that_is_meant_for_epochs_before_it_cuts_the_rate(site):
+    model, accelerator = nn.Linear(2, 1), headrace.Accelerator(trainer_options=site.options)
+    optimizer = optim.SGD(model.parameters(), 1e-9)
+    model, optimizer, loader, scheduler = accelerator.prepare(
+        model, optimizer, headrace.Loader(4), schedules.ReduceLROnPlateau(optimizer, patience=0, eps=0)
+    )
+    batches = iter(loader)
+
+    def step():
+        accelerator.backward(loss := model(next(batches)["x"]).square().mean())
+        optimizer.step()
+        return loss
+
+    try:
+        step()
+        with pytest.raises(HeadraceError, match="cannot wait for an epoch"):
+            step()
+        assert (accelerator.trainer.version, optimizer.param_groups[0]["lr"]) == (1, 1e-9)
+        accelerator.trainer.skip()
+        scheduler.step()
+        for _ in range(2):
+            scheduler.step(step())
+        assert optimizer.param_groups[0]["lr"] == 1e-9 * 0.1 * 0.1
+    finally:
+        accelerator.trainer.close()
+
+
 def test_accelerate_does_the_main_trainers_set_up_before_the_loop():
     assert headrace.Accelerator().is_main_process
 

@@ -41,6 +41,7 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         self.trainer: Trainer | None = None
         self._trainer_options = dict(trainer_options or {})
         self._loss: Any = 0.0  # of the present batch
+        self._is_plateau_owed = False  # a step was applied, and the script has not stepped its plateau since
         self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
         if torch.cuda.is_available():
             torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
@@ -135,7 +136,15 @@ class _PreparedOptimizer(AcceleratedOptimizer):  # type: ignore[misc]
             raise HeadraceError(NEEDS_CLOSURE)
         if accelerator.trainer is None:
             raise HeadraceError("This step has no batch from Headrace: loop over a prepared headrace.Loader.")
+        if accelerator._is_plateau_owed:  # one step only sets its best loss, so nothing has been cut yet
+            raise HeadraceError(
+                "ReduceLROnPlateau is stepped with each version's loss, so it cannot wait for an epoch or "
+                "for another metric: call scheduler.step(loss) after every optimizer.step(), with a patience "
+                'in versions, or use Lightning\'s "monitor".'
+            )
         self._is_overflow = not accelerator.trainer.step(accelerator._loss, metrics=metrics).applied
+        has_plateau = any(isinstance(each.scheduler, ReduceLROnPlateau) for each in accelerator._schedulers)
+        accelerator._is_plateau_owed = has_plateau and not self._is_overflow
 
 
 class _PreparedScheduler(AcceleratedScheduler):  # type: ignore[misc]
@@ -153,6 +162,7 @@ class _PreparedScheduler(AcceleratedScheduler):  # type: ignore[misc]
                 "it cannot take this trainer's own number: call scheduler.step() with nothing or, for "
                 "ReduceLROnPlateau, with the loss that went to accelerator.backward."
             )
+        self._accelerator._is_plateau_owed = False
 
     def _is_loss(self, value: Any) -> bool:
         value, trainer = float(torch.as_tensor(value).detach()), self._accelerator.trainer
