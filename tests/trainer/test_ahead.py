@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -482,3 +483,42 @@ replica.mean_ready(1, mean, [(0, len(mean))])
 """
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=120)
     assert (done.returncode, done.stdout, done.stderr) == (0, "True\n", "")
+
+
+def test_an_interrupt_at_any_call_of_a_step_leaves_no_lock_held():
+    script = """
+import faulthandler, itertools, sys
+from tests.trainer.test_ahead import pair
+
+def interrupt_at(calls):
+    def profile(frame, event, _):
+        is_near_locks = frame.f_code.co_filename.endswith(("/ahead.py", "/threading.py", "/thread.py"))
+        if is_near_locks and event in ("call", "c_return") and not next(calls):  # where handlers run
+            raise KeyboardInterrupt
+    sys.setprofile(profile)
+
+plain, ahead = pair()
+views, saved, wanted = ahead.model.state_dict(), plain.replica.save(), plain.step(1)
+for token in itertools.count(1):
+    faulthandler.dump_traceback_later(60, exit=True)
+    mean, calls = ahead.mean(1), itertools.count(1 - token)
+    try:
+        interrupt_at(calls)
+        ahead.replica.mean_ready(token, mean, [(0, len(mean))])
+        ahead.replica.apply(mean, 0.5, token)
+    except KeyboardInterrupt:
+        pass
+    sys.setprofile(None)
+    ahead.rest()
+    ahead.replica.load(saved)
+    assert ahead.step(1) == wanted
+    ahead.replica.load(saved)
+    if next(calls) <= 0:
+        break
+ahead.replica.close()
+print(token)
+"""
+    root = Path(__file__).parents[2]
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, cwd=root)
+    assert done.returncode == 0, done.stderr
+    assert int(done.stdout) > 100

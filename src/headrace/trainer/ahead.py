@@ -13,6 +13,8 @@ change to it is either replaced by the flip, or found by `finish`. Weights are n
 gradient may have come from them at any time.
 
 Any thread may call the methods here, but only one at a time. The background threads run only `_advance`.
+A second Ctrl-C can interrupt the caller anywhere (signals.py). So it takes only plain locks, and only by
+`with`: a semaphore, a future or a bare `acquire` could be left locked for good.
 """
 
 import threading
@@ -186,22 +188,32 @@ class AheadStepper:
 
     def _copy_in(self, pairs: list[tuple[Tensor, Tensor]]) -> None:
         """The next batch waits for these copies, so the stepping threads share them with the caller."""
-        left = deque(pairs)
+        left, errors = deque(pairs), []
 
-        def copy() -> None:
-            with suppress(IndexError):  # none is left
-                while True:
-                    target, source = left.popleft()
-                    target.copy_(source)
+        def copy(busy: Any) -> None:
+            with busy:
+                try:
+                    while True:
+                        target, source = left.popleft()
+                        target.copy_(source)
+                except IndexError:  # none is left
+                    pass
+                except Exception as error:
+                    errors.append(error)
 
-        helpers = []
-        with suppress(RuntimeError):  # the replica is closed or the process is exiting
-            helpers += [self._steppers.submit(copy) for _ in range(min(STEPPING_THREADS, len(pairs) - 1))]
+        helpers = [threading.Lock() for _ in range(min(STEPPING_THREADS, len(pairs) - 1))]
         try:
-            copy()
+            with suppress(RuntimeError):  # the replica is closed or the process is exiting
+                for busy in helpers:
+                    self._steppers.submit(copy, busy)
+            copy(threading.Lock())
         finally:
-            for helper in helpers:
-                helper.result()
+            left.clear()
+            for busy in helpers:
+                with busy:
+                    pass
+        if errors:
+            raise errors[0]
 
     def void(self) -> None:
         """Forget the attempt and the last digest, because the state is about to change."""
@@ -279,23 +291,19 @@ class AheadStepper:
 
         It takes the lock, since a thread that holds it may still be acting on an earlier digest.
         """
-        if not (lock := self._shadows[number].lock).acquire(wait):
+        if (lock := self._shadows[number].lock).locked() and not wait:
             return False
-        try:
+        with lock:
             return number in attempt.stepped and self._is_copied(number)
-        finally:
-            lock.release()
 
     def _help(self, attempt: _ArrivingMean, numbers: list[int]) -> None:
         """Step those that no thread has begun, then wait for the others, and do again any that failed."""
         with optimizing.as_written(), optimizing.on_one_thread():
             for blocking in (False, True):
                 for number in numbers:
-                    if (lock := self._shadows[number].lock).acquire(blocking):
-                        try:
+                    if not (lock := self._shadows[number].lock).locked() or blocking:
+                        with lock:
                             self._advance(number)
-                        finally:
-                            lock.release()
         if not all(self._is_done(attempt, number, wait=True) for number in numbers):
             raise StateChanged
 
@@ -369,4 +377,5 @@ def _start_threads(count: int, name: str) -> ThreadPoolExecutor:
         started.abort()
         if own != 1:  # that setting is each thread's own, but it is also the default for threads yet to come
             torch.set_num_threads(own)
+    vars(threads)["_adjust_thread_count"] = lambda: None  # all have started, and it takes a semaphore
     return threads
