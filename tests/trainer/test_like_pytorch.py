@@ -205,3 +205,86 @@ def test_a_good_batch_that_was_computed_at_a_bad_ones_scale_is_tried_again():
     assert not fits(0, 1e38) and scaler.get_scale() == 4
     assert not fits(1, 1.0) and scaler.get_scale() == 8
     assert fits(1, 1.0)
+
+
+@pytest.mark.parametrize("step_ahead", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "setting", "moment"),
+    [
+        (optim.AdamW, {"amsgrad": True}, "max_exp_avg_sq"),
+        (optim.RMSprop, {"momentum": 0.9}, "momentum_buffer"),
+        (optim.RMSprop, {"centered": True}, "grad_avg"),
+    ],
+)
+def test_a_resume_may_switch_on_a_setting_that_needs_another_moment(kind, setting, moment, step_ahead):
+    first, resumed = Script(), Script()
+    first.optimizer, resumed.optimizer = (
+        kind(first.model.parameters()),
+        kind(resumed.model.parameters(), **setting),
+    )
+    first.train(range(3), replica := first.replica())
+    (later := TorchReplica(resumed.model, resumed.optimizer, step_ahead=step_ahead)).load(replica.save())
+    assert later.digest() == replica.digest()
+    resumed.train(range(3, 6), later)
+    first.optimizer.param_groups[0].update(setting)
+    for parameter, state in first.optimizer.state.items():
+        state[moment] = torch.zeros_like(parameter)
+    first.train(range(3, 6))
+    torch.testing.assert_close(resumed.model.state_dict(), first.model.state_dict())
+
+
+class MayAverage(optim.Optimizer):
+    def __init__(self, parameters, averages):
+        super().__init__(parameters, {"averages": averages})
+
+    def step(self):
+        (group,) = self.param_groups
+        for p in group["params"]:
+            if not (state := self.state[p]):
+                state["mean" if group["averages"] else "sum"] = p.detach().clone()
+            state["mean" if group["averages"] else "sum"].add_(p.grad)
+
+
+def test_a_setting_that_cannot_step_from_the_saved_state_is_refused_as_that_is_loaded():
+    first, resumed = Script(), Script()
+    first.optimizer = MayAverage(first.model.parameters(), False)
+    resumed.optimizer = MayAverage(resumed.model.parameters(), True)
+    first.train(range(2), replica := first.replica())
+    with pytest.raises(HeadraceError, match="resume with the earlier settings"):
+        resumed.replica().load(replica.save())
+
+
+class Shaped(schedules.LRScheduler):
+    def __init__(self, optimizer, shape):
+        self.shape = shape
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        return [rate * (self.shape(self.last_epoch) if self.shape else 1) for rate in self.base_lrs]
+
+
+SHAPED = {
+    **SCHEDULERS,
+    "shaped": lambda optimizer: Shaped(optimizer, lambda step: 1 / (1 + step)),
+    "shapeless": lambda optimizer: Shaped(optimizer, None),
+    "chained": lambda optimizer: schedules.ChainedScheduler([Shaped(optimizer, lambda step: 0.5**step)]),
+}
+
+
+@pytest.mark.parametrize(("before", "after"), [*itertools.permutations(SHAPED, 2)])
+def test_a_scheduler_that_holds_a_function_can_be_exchanged_on_a_resume(before, after):
+    first, resumed, peer, plain = scripts = [Script() for _ in range(4)]
+    for script in scripts:
+        script.scheduler = SHAPED[before if script is first else after](script.optimizer)
+    first.train(range(3), replica := first.replica())
+    later, joiner = resumed.replica(), peer.replica()
+    for each in (later, later, joiner):
+        each.load(replica.save())
+        assert each.digest() == replica.digest()
+    resumed.train([3], later)
+    joiner.load(later.save())
+    for script, each in ((resumed, later), (peer, joiner)):
+        script.train([4], each)
+    plain.train(range(5))
+    assert later.digest() == joiner.digest()
+    assert resumed.optimizer.param_groups[0]["lr"] == plain.optimizer.param_groups[0]["lr"]

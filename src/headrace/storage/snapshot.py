@@ -40,6 +40,7 @@ _LAYOUTS = {str(layout): layout for layout in (torch.sparse_coo, torch.sparse_cs
 LOCAL = ["local", None]
 ABSENT = object()
 
+_LOCAL_KINDS = (torch.dtype, torch.device, torch.optim.Optimizer)  # beside whatever is callable
 _PLAIN = frozenset({type(None), bool, int, str})
 _MAPPINGS: dict[str, type] = {"counter": Counter, "ordered": OrderedDict, "dict": dict}
 _SEQUENCES: dict[str, type] = {"list": list, "tuple": tuple, "set": set, "frozenset": frozenset}
@@ -94,6 +95,10 @@ def encode(value: Any, other: Callable[[Any], Any], *, canonical: bool = False) 
         )
 
     return node(value)
+
+
+def is_local(value: Any) -> bool:
+    return callable(value) or isinstance(value, _LOCAL_KINDS)
 
 
 def _check_stateless(code: Any) -> None:
@@ -172,6 +177,17 @@ def local_values(state: Any, saved: Container[Tensor] | None = None) -> list[Any
     return found
 
 
+@dataclass(frozen=True)
+class Lenient:
+    """As a part of `like`: a local value that this lacks is read as a stand-in, which is saved as it was."""
+
+    like: Any
+
+
+def _stand_in(*_: Any, **__: Any) -> Any:
+    raise HeadraceError("This function is another script's, and was not saved: resume with that script.")
+
+
 def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT) -> Any:
     """Local values come from `like`. Where it has none, a dictionary omits them and a list holds None.
 
@@ -181,17 +197,21 @@ def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT)
     if not isinstance(tree, list):
         return tree
     tag, payload = tree
+    if is_lenient := isinstance(like, Lenient):
+        like = like.like
+    inner: Callable[[Any], Any] = Lenient if is_lenient else lambda part: part
     if tag in _MAPPINGS:
         mapping = defaultdict(like.default_factory) if isinstance(like, defaultdict) else _MAPPINGS[tag]()
         for key_node, value_node in payload:
             key = decode(key_node, other)
-            value = decode(value_node, other, like.get(key, ABSENT) if isinstance(like, dict) else ABSENT)
+            counterpart = like.get(key, ABSENT) if isinstance(like, dict) else ABSENT
+            value = decode(value_node, other, inner(counterpart))
             if value is not ABSENT:
                 mapping[key] = value
         return mapping
     if tag in _SEQUENCES:
         alike = dict(enumerate(like)) if isinstance(like, list | tuple) else {}
-        items = (decode(item, other, alike.get(i, ABSENT)) for i, item in enumerate(payload))
+        items = (decode(item, other, inner(alike.get(i, ABSENT))) for i, item in enumerate(payload))
         return _SEQUENCES[tag](None if item is ABSENT else item for item in items)
     match tag:
         case "local" if isinstance(like, Enum):
@@ -199,6 +219,8 @@ def decode(tree: Any, other: Callable[[str, Any, Any], Any], like: Any = ABSENT)
                 f"This checkpoint was made before Enums were saved, and lacks the {type(like).__name__} that "
                 "the script has: start a new run from the weights that `headrace export` gives."
             )
+        case "local" if is_lenient and not is_local(like):
+            return _stand_in
         case "local":
             return like
         case "enum":
@@ -345,8 +367,7 @@ def flatten(state: Any, canonical: bool, real: bool = True) -> tuple[bytes, list
 
     def node(value: Any) -> Any:
         if not isinstance(value, Tensor):
-            local = isinstance(value, (torch.dtype, torch.device, torch.optim.Optimizer))
-            return LOCAL if local else None
+            return LOCAL if isinstance(value, _LOCAL_KINDS) else None
         if value.layout is not torch.strided:
             entries = value.detach().to_sparse(layout=torch.sparse_coo).coalesce()
             return [

@@ -63,6 +63,10 @@ class Hyperparameters:
         return snapshot.digest(self._noted)
 
     @property
+    def are_in_force(self) -> bool:
+        return bool(self._in_force == self.own)
+
+    @property
     def _is_own_schedule(self) -> bool:
         return bool(self._in_force["scheduler"] == self.own["scheduler"])
 
@@ -98,13 +102,14 @@ class Hyperparameters:
             group.update(copy.deepcopy(values))
         self._replay(scheduler)
 
-    def adopt(self, optimizer: Optimizer, scheduler: Any) -> None:
+    def adopt(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Put this script's settings in force, as if it had trained from the start. The moments are kept.
 
         Only what the scripts differ in is set, since some optimizers keep running values in their groups.
+        Returns whether the new settings needed more moments.
         """
-        if self._in_force == self.own:
-            return
+        if self.are_in_force:
+            return False
         digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
         for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
             for key in was.keys() - now.keys():
@@ -115,6 +120,7 @@ class Hyperparameters:
         if not self._is_own_schedule and scheduler is not None:
             self._replay(scheduler)
         self._in_force, self._foreign_schedule = self.own, None
+        return optimizing.add_missing_moments(optimizer)
 
     def _replay(self, scheduler: Any) -> None:
         """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh."""
@@ -130,10 +136,12 @@ class Hyperparameters:
 
 
 def _outline(value: Any) -> Any:
-    """The names in a state, however deep they lie, without the values."""
+    """The names in a state, however deep they lie, and the places of its functions, without the values."""
     if isinstance(value, dict):
         return {key: _outline(each) for key, each in value.items() if isinstance(key, str)}
     inner = [_outline(each) for each in value] if isinstance(value, list | tuple) else []
+    if snapshot.is_local(value):
+        return "local"
     return inner if any(each is not None for each in inner) else None
 
 

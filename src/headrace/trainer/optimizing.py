@@ -29,6 +29,12 @@ from headrace.trainer.gradients import as_real
 
 # A test runs each of these, with each of its options, to see that it neither changes nor keeps a gradient.
 READ_ONLY_OPTIMIZERS = (SGD, Adam, AdamW, Adadelta, Adagrad, Adamax, NAdam, RAdam, RMSprop)
+# Moments that PyTorch makes only in a parameter's first step, and only with these settings, from zeros.
+OPTIONAL_MOMENTS: dict[type, dict[str, str]] = {
+    Adam: {"amsgrad": "max_exp_avg_sq"},
+    AdamW: {"amsgrad": "max_exp_avg_sq"},
+    RMSprop: {"momentum": "momentum_buffer", "centered": "grad_avg"},
+}
 NEEDS_CLOSURE = (
     "An optimizer that needs a closure, such as L-BFGS, cannot work, since it evaluates the loss again at "
     "weights of its own and a version has only one averaged gradient: use one that needs only that gradient."
@@ -78,6 +84,24 @@ def shaped_like_weights(optimizer: Optimizer) -> list[Tensor]:
         if isinstance(parameter, Tensor) and not parameter.dim():
             alike += [v for k, v in state.items() if k != "step" and isinstance(v, Tensor) and not v.dim()]
     return alike
+
+
+def add_missing_moments(optimizer: Optimizer) -> bool:
+    """For settings that were switched on after the first step. Returns whether there were any."""
+    missing = [
+        (state, name, parameter)
+        for each in optimizers_in(optimizer)
+        for kind, moments in OPTIONAL_MOMENTS.items()
+        if isinstance(each, kind)
+        for group in each.param_groups
+        for setting, name in moments.items()
+        if group.get(setting)
+        for parameter in group["params"]
+        if (state := each.state.get(parameter)) and name not in state
+    ]
+    for state, name, parameter in missing:
+        state[name] = torch.zeros_like(parameter)
+    return bool(missing)
 
 
 def is_thread_proof(optimizer: Optimizer) -> bool:

@@ -366,8 +366,10 @@ class TorchReplica:
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
         with applying(decision):
-            self._hyperparameters.adopt(self._optimizer, self._scheduler)
+            has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
+            if has_grown:
+                self._ahead.void()
             self._ahead.finish(vector, token)
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
@@ -411,13 +413,31 @@ class TorchReplica:
 
     def load(self, data: Bytes | bytes) -> None:
         self._move(partial(self._load, data))
+        if not (self._hyperparameters.are_in_force or self._is_taken_over):
+            self._try_adopting(data)
         _return_freed_memory()
+
+    def _try_adopting(self, data: Bytes | bytes) -> None:
+        """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
+        try:
+            with self._leaving_no_trace():
+                self._hyperparameters.adopt(self._optimizer, self._scheduler)
+                self._step_optimizer(self._known_values())
+        except Exception as error:
+            raise HeadraceError(
+                f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
+                "with the earlier settings, or start a new run from the weights that `headrace export` gives."
+            ) from error
+        finally:
+            self._load(data)
 
     def _load(self, data: Bytes | bytes) -> None:
         self._check_trained()
         own = self._state()
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
+        # The state may be of another scheduler, whose functions this script lacks.
+        own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = snapshot.loads(data, like=own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts"}
         if not is_alike or state["structure"] != self._structure:
@@ -546,12 +566,9 @@ class TorchReplica:
         finally:
             self._clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
-    def _fingerprint(self) -> int:
-        """Run the trial, and leave everything as it was found."""
-        optimizing.wake_vector_math()
-        grads = [parameter.grad for parameter in self._parameters]
-        original = self.save()
-        name = type(self._optimizer).__name__
+    @contextmanager
+    def _leaving_no_trace(self) -> Iterator[None]:
+        """For trial steps: in hooks, random numbers or warnings. The caller puts the state back."""
         gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
         with (
             optimizing.hooks_suspended(self._optimizer),
@@ -559,6 +576,15 @@ class TorchReplica:
             warnings.catch_warnings(),
         ):
             warnings.simplefilter("ignore")
+            yield
+
+    def _fingerprint(self) -> int:
+        """Run the trial, and leave everything as it was found."""
+        optimizing.wake_vector_math()
+        grads = [parameter.grad for parameter in self._parameters]
+        original = self.save()
+        name = type(self._optimizer).__name__
+        with self._leaving_no_trace():
             try:
                 direct = self._trial(reload=False)
                 self.load(original)
