@@ -69,3 +69,8 @@ def test_an_absent_kind_is_empty_and_a_shared_name_needs_its_kind():
         batch["tile"]
     with pytest.raises(KeyError, match="rain"):
         batch["rain"]
+
+
+def test_a_batch_says_which_of_all_its_samples_are_fresh():
+    batch = served({"mixed": SCHEMA, "other": OTHER})
+    assert batch.fresh.dtype == bool and batch.fresh.tolist() == [True] * 5 + [False] * 3 + [True] * 2

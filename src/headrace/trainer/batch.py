@@ -237,6 +237,12 @@ class Batch:
             )
         return self.kinds[owners[0]][name]
 
+    @cached_property
+    @outside_modes
+    def fresh(self) -> NDArray[np.bool_]:
+        """False for each sample that is replayed. Several kinds follow each other as in `kinds`."""
+        return np.concatenate([np.empty(0, np.bool_), *(samples.fresh for samples in self.kinds.values())])
+
     def __repr__(self) -> str:
         return f"Batch({', '.join(map(repr, self.kinds.values()))})"
 
