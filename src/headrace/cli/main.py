@@ -237,7 +237,14 @@ def dashboard(
         port = server.server_port
         print(f"Open {server.url}", flush=True)
         print(f"From another machine, first: ssh -N -L {port}:127.0.0.1:{port} {socket.gethostname()}")
-        print(f"Prometheus can scrape /metrics, with the bearer token {server.metrics_token}", flush=True)
+        try:
+            lasting = f"Every start makes a new one, so give it the file {server.write_metrics_token()}"
+        except OSError as error:
+            lasting = f"It could not be written to a file ({error.strerror}), and lasts only until this ends"
+        print(
+            f"Prometheus can scrape /metrics, with the bearer token {server.metrics_token}\n{lasting}",
+            flush=True,
+        )
         server.serve_forever()
 
 
@@ -332,7 +339,7 @@ def export(
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")
     commit, data = source.checkpoint(commit) if commit else (None, b"")
-    for caveat in source.caveats() if source.may_be_behind else ():
+    for caveat in source.doubts():
         print(caveat)
     weights: Part = "ema" if ema else "model"
     others: list[Part] = ["optimizer", "scheduler"] if optimizer else []

@@ -203,6 +203,11 @@ Row = (
 
 
 Put = tuple[Int31, int, Tally, Tally, Amount]  # rank, step, samples offered and kept, milliseconds blocked
+Blocked = tuple[Amount, int, Int31]  # how long a rank was blocked: milliseconds, step, rank
+NOT_BLOCKED: Blocked = (0.0, 0, 0)
+
+
+Batches = tuple[tuple[int, Natural], ...]  # event batches, each by its writer and number
 
 
 class Handoff(Struct, array_like=True, gc=False):
@@ -217,13 +222,20 @@ class Handoff(Struct, array_like=True, gc=False):
     offered_in: Natural = 0  # as in Block, for those received
 
 
+class PassedOn(Struct, array_like=True, gc=False):
+    """Samples that the writer has had from another stager, while no earlier count of them may be filed."""
+
+    counted_in: Batches  # as in Block
+    samples: Tally
+
+
 class Correction(Struct, array_like=True):
     """Counts to add in the name of a dead feeder, whose heir has taken over some of its puts."""
 
     feeder: int
     counts: dict[Name, Tally]
     # Feeders and their event batches. If there are any, the counts apply once, as soon as one is filed.
-    once_filed: tuple[tuple[int, Natural], ...] = ()
+    once_filed: Batches = ()
 
 
 class EventBatch(Record, tag="Page"):  # the tag is its name on disk
@@ -245,6 +257,15 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     trainers: tuple[tuple[int, Name], ...] = ()  # the id and name of each that a row tells of
     handoffs: tuple[Handoff, ...] = ()
     corrections: tuple[Correction, ...] = ()
+    # The longest of the puts' blocks, less freezes and waits for a core. Older runs do not say.
+    unexcused: Blocked | None = None
+    passed_on: tuple[PassedOn, ...] = ()
+    failed_unasked: tuple[Int31, ...] = ()  # those of `failed_ranks` that had not been told of a stop
+
+    @property
+    def longest_unexcused(self) -> Blocked:
+        raw = ((blocked_ms, step, rank) for rank, step, _, _, blocked_ms in self.puts)
+        return self.unexcused or max(raw, default=NOT_BLOCKED)
 
 
 # Entries, written by the leader.
@@ -349,6 +370,7 @@ class Commit(Record):
     file: FileRef
     state: int
     time: float
+    used_since: int | None = None  # fresh samples in the later versions so far, if its leader saw them all
 
 
 class PhaseChange(Record):

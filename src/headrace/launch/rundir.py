@@ -5,6 +5,7 @@ import os
 import random
 import secrets
 import socket
+import time
 from collections.abc import Iterator, Mapping
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -15,7 +16,10 @@ import numpy as np
 
 from headrace.core.config import Config, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, check_path, create_secret, locked
+from headrace.core.messages import Ask
+from headrace.core.run import Run, check_path, create_secret, is_held, locked
+from headrace.ledger.keepers import ask
+from headrace.transport.local import count_ours
 
 Settings = Mapping[str, Mapping[str, Any]]
 
@@ -62,6 +66,7 @@ NOTES = {
 }
 
 FIRST_PORT = 10_002
+ASK_S, DYING_S = 1.0, 5.0
 
 
 def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextManager[None]:
@@ -72,16 +77,28 @@ def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextMa
 
 def claim_secret(run: Run) -> AbstractContextManager[object]:
     """Keep a second run on this machine from using the same secret, with which it would join this one."""
-    claim = socket.socket(socket.AF_UNIX)
-    try:
-        claim.bind(f"\0headrace-launcher-{run.key('launcher').hex()[:32]}")
-    except OSError:
+    # Anybody can bind a name that was seen before, so each claim has a new one, and only this user's count.
+    prefix, claim = f"headrace-launcher-{run.key('launcher').hex()[:32]}-", socket.socket(socket.AF_UNIX)
+    claim.bind(f"\0{prefix}{secrets.token_hex(8)}")
+    if count_ours(f"@{prefix}") > 1:
         claim.close()
         raise HeadraceError(
             f"A run on this machine has the same secret as {run.directory}, which may be a copy of it: "
             "wait for it to end, or give this one a new secret and, by `headrace move`, other ports."
-        ) from None
+        )
     return claim
+
+
+def check_not_live(run: Run) -> None:
+    """For a launcher that would start all the keepers. Those of one that was just killed get time to go."""
+    keepers, give_up_at = range(len(run.config.run.keepers)), time.monotonic() + DYING_S
+    while any(is_held(run.keeper_lock(index)) for index in keepers) or ask(run, Ask(), ASK_S).alive:
+        if time.monotonic() > give_up_at:
+            raise HeadraceError(
+                f"{run.directory} is in use, by keepers that are running already: stop that run first. "
+                "To add a trainer to it, start `headrace stager` and then the training program."
+            )
+        time.sleep(0.2)
 
 
 def create_run(directory: Path, settings: Settings) -> None:

@@ -61,7 +61,9 @@ def out_of_touch(seen: dict[str, Any], replies: Replies, run: Run) -> Verdict:
     """The verdict on a run that has not closed, and has no leader."""
     keepers, answering = ", ".join(run.config.run.keepers), len(replies.alive)
     old = f"these figures are {duration(seen['age_s'])} old"
-    if seen.get("may_be_behind"):
+    if seen.get("superseded"):
+        old += " and are behind, as reached-N.json shows that the run got further"
+    elif seen.get("may_be_behind"):
         old += " and may be behind, as too few of the keepers' directories are here to tell"
     if seen["error"]:
         return _verdict("critical", _error(seen["error"]))
@@ -135,8 +137,8 @@ def _failures(run: Situation) -> Iterator[Finding]:
         yield Finding(
             "blocked",
             "The simulation was blocked too long",
-            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}",
-            "see that it has a core and memory to itself, or lower simulation.deadline_ms",
+            f"rank {rank} for {blocked_ms:,.0f} ms in step {step:,}, less its freezes and waits for a core",
+            "see that it has memory to itself, or lower simulation.deadline_ms",
         )
     if not run.count("used") and (refused := _refused(run)):
         yield refused._replace(what="Not learning")
@@ -145,6 +147,9 @@ def _failures(run: Situation) -> Iterator[Finding]:
 
 
 def _bad_endings(run: Situation) -> Iterator[Finding]:
+    if run.status.get("superseded"):
+        evidence = "the run got further than the keepers' directories here, as reached-N.json shows"
+        yield Finding("unreadable", "Later records are missing", evidence, "put the later directories back")
     # Where a launcher saw the simulation exit, that decides: a rank may end well with its Producer open.
     exits = run.exits or Exits()
     if simulation := _unclosed_ranks(run) if exits.simulation is None else exits.simulation:
@@ -160,6 +165,8 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if exits.resumed_at:  # a closed run's last surviving update is its checkpoint
         version, offered = exits.resumed_at
         in_vain |= run.status["samples"]["offered"] > offered and run.status["committed"] <= version
+    elif not run.exits and run.attendance:  # a launcher that restarts everything has not resumed the run
+        in_vain |= run.attendance.resumed_in_vain
     if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
