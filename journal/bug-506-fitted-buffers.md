@@ -19,10 +19,14 @@ See `test_a_buffer_that_is_set_between_two_loops_takes_effect` and `test_a_buffe
 `test_a_buffer_that_the_script_has_set_waits_for_a_version_and_is_in_none_before` in `tests/trainer/test_like_pytorch.py`.
 
 **What that left.** A change by hand for an outstanding batch was not told from that of its forward pass, and was lost if the batch was skipped, missed or refused. Keeping both would count a batch twice in a running statistic.
-Now hooks mark where each outermost call of a layer begins and ends (`trainer/passes.py`). What changed inside goes back with the batch, and what changed outside stays, element by element, as in plain PyTorch.
-A gradient that is refused no longer takes such a change with it either, unless that buffer was the cause.
+Now hooks mark where each outermost call of a layer begins and ends (`trainer/passes.py`). What changed outside them is put by when its batch is lost. If the script steps its next batch without writing to that buffer,
+the change was meant to last: it is kept, and that batch, which was computed without it, is missed and tried again. A gradient that is refused no longer takes a kept change with it either, unless that buffer was the cause.
 
-**Its cost.** Each outermost call copies the buffers below it twice, on their own device, and `step` reads them once more. That came to 4 to 8 ms a step for 53 batch norms on a busy CPU. A model with no persistent buffers pays nothing.
-A statistic that the script keeps by hand, outside the model, now counts a batch each time that the loop is given it.
-A call that runs no hooks (compiled code, `model.forward(x)`) is judged as before by its buffers: those of PyTorch's own layers, and any that the last version moved, go back, and the rest stay.
+**A wrong guess.** At first every change by hand stayed, as in plain PyTorch. The check from outside adds to a buffer by hand for every batch, and found lost batches counted (V10, and V1) on both seeds that were tried.
+
+**What cannot be told apart.** If a script adds to a buffer for two batches running, and the first is lost, that may be a statistic of each batch or two lasting changes. It is taken for the first, so only the second addition counts.
+Where no call is seen, as in compiled code, the same goes for a change by hand to a buffer that the forward pass writes too.
+
+**Its cost.** One more missed gradient for each such change. Each outermost call copies the buffers below it twice, on their own device, and `step` reads them once more:
+4 to 8 ms a step for 53 batch norms on a busy CPU. A model with no persistent buffers pays nothing.
 Tests: `tests/trainer/test_passes.py`, and `test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect` in `tests/system/test_script_takes_effect.py`.

@@ -164,8 +164,9 @@ def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site,
         else:
             scaler.scale(loss * (1e38 if fate == "missed" else np.nan)).backward()
             assert trainer.step(1.0 if fate == "missed" else np.nan).status == fate
-        scaler.scale(model(next(batches)).mean()).backward()
-        assert trainer.step(1.0).applied
+        for status in ("missed", "applied"):  # the first is computed without the change
+            scaler.scale(model(next(batches)).mean()).backward()
+            assert trainer.step(1.0).status == status
         version = trainer._replica._state()["model"]
         assert (version["temperature"], version["seen"]) == (2 + applied, 4 + 4 * applied), fate
 

@@ -87,17 +87,20 @@ class Mix:
             if self.replica and is_lost_first:
                 self._compute(x, is_rare)
                 self.replica.discard()
+                if sets:  # the next try shows that the change was meant to last
+                    self._compute(x, is_rare, is_redone=True)
+                    self.replica.discard()
             loss = self._compute(x, is_rare)
             self._apply(loss) if self.replica else self._step(loss)
 
-    def _compute(self, x, is_rare):
+    def _compute(self, x, is_rare, is_redone=False):
         self.model.zero_grad()
         if self.replica:
             self.replica.passes.switch(True)
         self.scaler.scale(loss := self.model(x, is_rare)).backward()
         if self.replica:
             self.replica.passes.switch(False)
-            self.replica.keep_set_buffers(may_have_run=True)
+            assert self.replica.end_batch(is_stepped=True) == is_redone
         return loss.item()
 
     def _apply(self, loss):

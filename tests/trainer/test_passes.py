@@ -1,4 +1,4 @@
-"""When a batch does not count, what its forward passes did to the buffers goes back, and the rest stays."""
+"""When a batch does not count, what was done to the buffers for it goes back, but a lasting change stays."""
 
 import copy
 import io
@@ -29,11 +29,13 @@ class Counting(nn.Module):
 
 
 def lose_a_batch(replica, loop):
+    """Returns whether it would have had to be computed again in any case."""
     replica.passes.switch(True)
     loop()
     replica.passes.switch(False)
-    replica.keep_set_buffers(may_have_run=True)
+    is_redone = replica.end_batch(is_stepped=True)
     replica.discard()
+    return is_redone
 
 
 def replica_of(model):
@@ -61,7 +63,7 @@ def test_a_scripts_change_stays_wherever_it_comes_among_the_passes(passes_before
                 y.sum().backward()
 
     lose_a_batch(replica, loop)
-    lose_a_batch(replica, lambda: whole(X))
+    assert [lose_a_batch(replica, lambda: whole(X)) for _ in range(2)] == [True, False]
     assert (model.level, model.seen.tolist(), model.wave.tolist()) == (3, [0, 100], [1j, 1j])
     assert model.is_fitted and norm.running_var.tolist() == [7, 7]
     assert not norm.num_batches_tracked and not norm.running_mean.any() and replica.digest() == digest
@@ -72,8 +74,16 @@ def test_a_change_stays_though_the_pass_is_compiled_whole_and_once():
     replica, compiled = replica_of(model), torch.compile(model, backend=counter, fullgraph=True)
     for level in range(1, 4):
         lose_a_batch(replica, lambda level=level: (model.level.fill_(level), compiled(X)))
-        assert model.level == level and not model.net[0].num_batches_tracked
+        assert lose_a_batch(replica, lambda: compiled(X))
+        assert model.level == level and not model.seen.any() and not model.net[0].num_batches_tracked
     assert counter.frame_count == 1
+
+
+def test_a_change_that_the_script_makes_for_every_batch_goes_back_with_each():
+    replica = replica_of(model := Counting())
+    for amount in (3, 0, 2, 2):
+        assert not lose_a_batch(replica, lambda amount=amount: (model.level.add_(amount), model(X)))
+        assert model.level == 0
 
 
 def test_a_watched_model_can_be_copied_saved_and_transformed():
@@ -88,5 +98,6 @@ def test_a_watched_model_can_be_copied_saved_and_transformed():
             model.net(X)
 
     lose_a_batch(replica, loop)
+    assert not lose_a_batch(replica, lambda: model(X))
     assert model.level == 0 and not model.seen.any()
     assert not any(layer._forward_hooks or layer._forward_pre_hooks for layer in model.modules())

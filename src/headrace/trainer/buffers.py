@@ -51,6 +51,8 @@ class Buffer:
         self._kept: tuple[bytes, Tensor] | None = None  # a settled value, and what the script made of it
         # Once a forward pass has been seen: the bits without its changes, and those that it left.
         self._seen: tuple[Tensor, Tensor | None] | None = None
+        self._reserved: tuple[bytes, Tensor] | None = None  # as `_kept`, but for a batch, and not shown
+        self._stamp, self._is_written = self._present_stamp(), False  # by the script, for this batch
         self._is_unsendable = False
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
@@ -112,9 +114,11 @@ class Buffer:
         self._seen = None
         self._home.data.copy_(self.settled)
         self.module._buffers[self._key] = self._home
+        self._stamp = self._present_stamp()
 
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
+        self._stamp = self._present_stamp()
 
     @property
     def has_seen_pass(self) -> bool:
@@ -122,12 +126,13 @@ class Buffer:
 
     def note_pass_begins(self) -> None:
         """This and the next stay on the buffer's device, so neither waits for a GPU."""
+        self.note_writes()
         if (bits := self._bits()) is not None:
             self._seen = self._without_passes(bits), None
 
     def note_pass_ends(self) -> None:
         if (seen := self._seen) and (bits := self._bits()) is not None:
-            self._seen = seen[0], bits.clone()
+            self._seen, self._stamp = (seen[0], bits.clone()), self._present_stamp()
 
     def by_hand(self) -> Tensor:
         """A copy of the value, less what the forward passes that were seen did to it."""
@@ -152,13 +157,42 @@ class Buffer:
         return real.view(SAME_SIZE[real.element_size()])
 
     def keep(self) -> None:
-        """The script's change is no batch's doing. One that is not finite would have every batch refused."""
+        """The present value is no batch's doing."""
+        self._kept, self._reserved = self._as_change(self.by_hand()) or self._kept, None
+
+    def reserve(self) -> None:
+        """The script's change for this batch is put by, in case the batch does not count: see `end_batch`."""
         value = self.by_hand()
+        left = self._kept[1] if self._kept else self.settled
+        if self._wide(value).tobytes() != self._wide(left).tobytes():
+            self._reserved, self._is_written = self._as_change(value), True
+
+    def note_writes(self) -> None:
+        """Outside a pass. PyTorch also counts one that changes nothing, as when 0 is added."""
+        self._is_written |= self._stamp != self._present_stamp()
+
+    def end_batch(self, is_stepped: bool) -> bool:
+        """Returns whether a change for an earlier batch, which did not count, is now kept after all.
+
+        A script that writes to the buffer again makes that change for each batch, and would count one twice.
+        If it steps a batch and has not, the change was meant to last.
+        """
+        is_written, self._is_written = self._is_written, False
+        if is_written or not is_stepped or not (reserved := self._reserved):
+            return False
+        self._reserved = None
+        if is_current := reserved[0] == self._wide(self.settled).tobytes():
+            self._kept = reserved
+        return is_current
+
+    def _as_change(self, value: Tensor) -> tuple[bytes, Tensor] | None:
+        """One that is not finite would have every batch refused."""
         now, before = self._wide(value), self._wide(self.settled)
-        if now.tobytes() == before.tobytes():
-            self._kept = None
-        elif np.isfinite(now[now != before]).all():
-            self._kept = before.tobytes(), value
+        return (before.tobytes(), value) if np.isfinite(now[now != before]).all() else None
+
+    def _present_stamp(self) -> tuple[int, int]:
+        tensor = self.module._buffers.get(self._key)
+        return id(tensor), 0 if tensor is None or tensor.is_inference() else tensor._version
 
     def show_kept(self) -> None:
         """Until a version changes the buffer: other trainers have then made the same change, or a later."""
@@ -168,6 +202,8 @@ class Buffer:
             self.current.data.copy_(self._kept[1])
 
     def drop_kept(self, is_carried: bool) -> None:
+        if is_carried:
+            self._reserved = None
         if self._kept and (is_carried or self._is_unsendable):
             self._kept = None
             self.revert()
@@ -286,15 +322,13 @@ def set_by_hand(buffers: list[Buffer]) -> list[Buffer]:
     return [buffer for buffer in changed if buffer.module not in have_run]
 
 
-def keep_changes_by_hand(buffers: list[Buffer], may_have_run: bool) -> None:
-    """`may_have_run` says that a batch's forward pass may have gone unseen, as in compiled code.
-
-    A buffer that moved with the last version is then taken to be that pass's.
-    """
+def reserve_changes(buffers: list[Buffer]) -> None:
+    """Before a batch's changes go back. Where no pass was seen, as in compiled code, any may be by hand."""
     unseen = [buffer for buffer in buffers if not buffer.has_seen_pass]
-    guessed = [buffer for buffer in set_by_hand(unseen) if not (may_have_run and buffer.is_moving)]
-    for buffer in (*guessed, *(buffer for buffer in buffers if buffer.has_seen_pass)):
-        buffer.keep()
+    for buffer in (*set_by_hand(unseen), *(buffer for buffer in buffers if buffer.has_seen_pass)):
+        buffer.reserve()
+    for buffer in buffers:
+        buffer.note_writes()
 
 
 def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:

@@ -1,7 +1,7 @@
 """Tells each buffer when a forward pass begins and ends, so that its changes can be told from the rest.
 
 A pass's changes go back with a batch that does not count, or one that is tried again would be in a running
-statistic twice. The script's own changes stay, as in plain PyTorch (see `Buffer.by_hand`).
+statistic twice. The script's own changes are put by, and may be kept (see `Buffer.end_batch`).
 
 The hooks are on only while the loop holds a batch, and only on layers with buffers in or below them. They are
 plain functions, so that a model can be copied or pickled meanwhile, and do nothing in such a copy.

@@ -36,7 +36,7 @@ from headrace.storage import snapshot
 from headrace.trainer import hook_check, optimizing, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
-from headrace.trainer.buffers import Buffer, Extreme, keep_changes_by_hand, persistent_buffers, set_by_hand
+from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, reserve_changes, set_by_hand
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.hyperparameters import Hyperparameters
@@ -214,14 +214,26 @@ class TorchReplica:
                 self.check_nothing_fitted()
         elif not (holds_batches and self.is_mid_gradient()):
             self.check_extra_state()
-        self.keep_set_buffers(may_have_run=holds_batches and self.is_mid_gradient())
+            self.keep_set_buffers()
+        if holds_batches:
+            self.end_batch(is_stepped=False)
 
-    def keep_set_buffers(self, may_have_run: bool = False) -> None:
-        """What the script has set outside a forward pass waits for a gradient that counts.
+    def keep_set_buffers(self) -> None:
+        """Between batches: what the script has set waits for a gradient that counts, however many miss.
 
         It is in no digest or save until then, and an update or its hooks never see it.
         """
-        keep_changes_by_hand([buffer for buffer, _ in self._buffers], may_have_run)
+        for buffer in set_by_hand([buffer for buffer, _ in self._buffers]):
+            buffer.keep()
+
+    def reserve_set_buffers(self) -> None:
+        """While the loop holds a batch, before anything that may put the buffers back to the version's."""
+        reserve_changes([buffer for buffer, _ in self._buffers])
+
+    def end_batch(self, is_stepped: bool) -> bool:
+        """Returns whether the gradient lacked a change that the script meant to last, so must not count."""
+        self.reserve_set_buffers()
+        return sum(buffer.end_batch(is_stepped) for buffer, _ in self._buffers) > 0
 
     def drop_set_buffers(self, are_carried: bool) -> None:
         """A gradient has carried them. If it was refused instead, only one that was the cause is dropped."""

@@ -253,12 +253,14 @@ class Trainer:
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         measures = measures_of(metrics, len(batch), self._replica.new_records())
         with self._starting_over_if_interrupted():
-            self._keep_set_buffers()
+            is_redone = not self._closed and self._replica.end_batch(is_stepped=True) and could_count
             self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
-            if self._scaling and not could_count:
+            if self._scaling and (is_redone or not could_count):
                 self._scaling.forget()
-            if self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch)):
+            if is_redone or (
+                self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch))
+            ):
                 driver.forgo(batch)
             else:
                 driver.submit(batch, value, measures)
@@ -287,7 +289,8 @@ class Trainer:
         with self._starting_over_if_interrupted():
             if not (self._closed or self._replica.is_mid_gradient()):
                 self._replica.check_nothing_fitted()
-            self._keep_set_buffers()
+            if not self._closed:
+                self._replica.end_batch(is_stepped=False)
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -442,11 +445,6 @@ class Trainer:
     def _handed_out(self) -> list[Batch]:
         return [batch for batch in self._outstanding if batch not in self._prefetched]
 
-    def _keep_set_buffers(self) -> None:
-        """Before anything that puts the buffers back to the version's."""
-        if self.version >= 0 and not self._closed:
-            self._replica.keep_set_buffers(may_have_run=bool(self._handed_out()))
-
     def _watch_passes(self) -> None:
         """As the loop's own code goes on."""
         self._replica.passes.switch(bool(self._handed_out()) and not self._closed)
@@ -509,8 +507,8 @@ class Trainer:
         driver = self._driver
         if self._closed or driver.dismissed:
             return None
-        if not self._handed_out():
-            self._keep_set_buffers()
+        if self.version >= 0 and not self._handed_out():
+            self._replica.keep_set_buffers()
         self._recorder.enter("waiting for a batch")
         driver.want(size, max_bytes)
         if self._outstanding:
@@ -518,7 +516,7 @@ class Trainer:
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
             if self._handed_out():
-                self._keep_set_buffers()
+                self._replica.reserve_set_buffers()
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
@@ -664,7 +662,10 @@ class Trainer:
     def _put_back(self, batches: list[Batch]) -> None:
         """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
         with self._starting_over_if_interrupted():
-            self._keep_set_buffers()
+            if self._handed_out():
+                self._replica.reserve_set_buffers()
+            else:
+                self._replica.keep_set_buffers()
             for batch in batches:
                 self._prefetched.pop(batch, None)
                 if batch in self._outstanding:
