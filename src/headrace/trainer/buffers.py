@@ -150,7 +150,7 @@ class Buffer:
 
     def _bits(self) -> Tensor | None:
         """As integers, which every device can compare. None while something else stands in its place."""
-        tensor, home = self.module._buffers.get(self._key), self._home
+        tensor, home = self.module._buffers[self._key], self._home
         if tensor is None or (tensor.shape, tensor.device) != (self.settled.shape, home.device):
             return None
         real = as_real(tensor.detach().to(self.settled.dtype))
@@ -191,7 +191,7 @@ class Buffer:
         return (before.tobytes(), value) if np.isfinite(now[now != before]).all() else None
 
     def _present_stamp(self) -> tuple[int, int]:
-        tensor = self.module._buffers.get(self._key)
+        tensor = self.module._buffers[self._key]
         return id(tensor), 0 if tensor is None or tensor.is_inference() else tensor._version
 
     def show_kept(self) -> None:
