@@ -14,14 +14,14 @@ from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import ArchiveRef, Phase
-from headrace.core.run import Run, check_settled, settle
+from headrace.core.run import Run, check_settled, drew_by_rank, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger.client import close_before_stop
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.keepers import ask
-from headrace.storage.identity import check_identity, record_identity
+from headrace.storage.identity import FORMAT, check_identity, record_identity
 from tests.ledger.book import Book
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 from tests.system.test_missed_end import close_empty_run
@@ -127,7 +127,9 @@ def test_the_record_of_an_earlier_a_later_and_a_damaged_format(tmp_path):
     record.write_bytes(good.replace(b"a:1", b"c:1"))
     check_identity(run, 0)
     assert record_identity(run, 0) and record.read_bytes() == good
-    record.write_bytes(seal_json(unseal_json(good).replace(b'"format":2', b'"format":3')))
+    record.write_bytes(
+        seal_json(unseal_json(good).replace(b'"format":%d' % FORMAT, b'"format":%d' % (FORMAT + 1)))
+    )
     with pytest.raises(headrace.HeadraceError, match="a later Headrace"):
         check_identity(run, 0)
 
@@ -172,6 +174,19 @@ def test_an_archive_of_another_version_is_refused_and_a_damaged_one_is_not(tmp_p
         check_identity(run, 0)
     path.write_bytes(b"\x91\x02")
     check_identity(run, 0)
+
+
+def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed(tmp_path):
+    create_run(tmp_path, {"training": {"held_out_share": 0.1}})
+    run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
+    Book().store(note.parent)
+    settle(run, 0)
+    assert not drew_by_rank(run)
+    note.write_bytes(seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_steps":1,"ensemble":""}'))
+    check_settled(run, only_to_read=True)
+    assert drew_by_rank(run)
+    with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
+        settle(run, 0)
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

@@ -33,6 +33,7 @@ from headrace.core.messages import (
     Load,
     MeanArrived,
     Message,
+    Outvoted,
     Present,
     Probe,
     Reached,
@@ -46,7 +47,7 @@ from headrace.core.messages import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.rounds import FORGOTTEN
+from headrace.core.messages.rounds import FORGOTTEN, Computed
 from headrace.core.messages.trainers import MOST_OUTSTANDING
 from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol import session_events as ev
@@ -98,6 +99,9 @@ class TrainerSession:
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
+        self._loaded = attach.loaded
+        # What it computed before it was last reloaded: until a gradient counts, and so the leader has heard.
+        self._given_up: Computed | None = None
         # What it has not answered yet: an update's vector, or None for a Load or a Keep.
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
@@ -111,7 +115,7 @@ class TrainerSession:
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
-        self.submitted_on = -1  # the version that the latest builds on
+        self.submitted_on = -1  # the latest version whose round it is done with
         self.orphaned_gradient = attach.orphaned_gradient  # whose verdict the leader must give, or 0
         self.orphaned_base = attach.orphaned_base
         self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
@@ -149,6 +153,11 @@ class TrainerSession:
         """It takes part, and has not been silent for long while it owed a message."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
         return not self.dismissed and not (is_silent and self.obliged) and not self.is_candidate(run)
+
+    def computed(self, is_active: bool) -> list[Computed]:
+        """For the stager's status."""
+        now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
+        return [] if self.dismissed else [*now, self._given_up] if self._given_up else now
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -255,6 +264,8 @@ class TrainerSession:
                 else:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
+            case Outvoted(version):
+                self._given_up = Computed(version - 1, version, 0, is_past=True, is_outvoted=True)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -289,12 +300,11 @@ class TrainerSession:
         batch, effects = self.batches.pop(abandon.batch), self._end_draft()
         if abandon.why == "non_finite":
             effects.append(self._record("non_finite"))
-        if batch.revoked:
-            return effects
-        if abandon.why == "unused":
-            return [*effects, ev.ReturnSamples(batch.draws)]
+        if abandon.why in ("unused", "crashed"):
+            effects += [] if batch.revoked else [ev.ReturnSamples(batch.draws)]
+            return [*effects, ev.NoteDeath(batch.draws)] if abandon.why == "crashed" else effects
         # Retrying could go on for ever, if the samples themselves are the trouble.
-        return [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
+        return effects if batch.revoked else [*effects, ev.DiscardSamples(batch.draws, Reason(abandon.why))]
 
     def _watch_in_drain(self, run: RunFacts, now: float) -> Effects:
         """The drain ends only if a frozen trainer's samples go to others, and no update may come to test it.
@@ -368,8 +378,11 @@ class TrainerSession:
         gradient, batch, speed = judged.gradient, judged.batch, self.speed
         if judged.applied:
             speed.note_hit()
+            self._given_up = None
             return [Verdict(gradient.number, gradient.base + 1), ev.MarkUsed(batch.draws, gradient.base + 1)]
         speed.note_miss()
+        if gradient.base == run.version:  # I18: it may try again, as nobody else may end this round
+            self.submitted_on = run.version - 1
         effects: Effects = [Verdict(gradient.number, 0, run.version)]
         if speed.too_slow and speed.misses == 2 * EXTENSION_AFTER_MISSES:  # smaller batches have not helped
             effects.append(self._record("cannot_fit"))
@@ -452,7 +465,10 @@ class TrainerSession:
     def _on_reached(self, reached: Reached, run: RunFacts, now: float) -> Effects:
         effects: Effects = []
         if reached.answers and self.owed:
-            self.owed.popleft()
+            is_load = self.owed.popleft() is None and reached.version >= 0
+            if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
+                self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
+            self._loaded = reached.version if is_load else self._loaded
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
         if reached.version < 0 <= self.version:
             effects.append(self._record("diverged"))
@@ -501,7 +517,12 @@ class TrainerSession:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        return [*effects, *self._end_draft(), *self._revoke(), self._record("left"), ev.StatusChanged()]
+        touched = [] if self.dismissed or self.leaving >= 0 else list(self.batches.values())
+        if self.is_computing and not self.wants:  # it asks for another as it takes one, so the last is unread
+            touched = touched[:-1] or touched
+        effects += self._end_draft() + self._revoke()
+        effects += [ev.NoteDeath(batch.draws) for batch in touched]  # I18: no sample kills for ever
+        return [*effects, self._record("left"), ev.StatusChanged()]
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)

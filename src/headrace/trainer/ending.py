@@ -11,6 +11,7 @@ import logging
 import multiprocessing
 import multiprocessing.util
 import os
+import sys
 import time
 
 from headrace.core.errors import HeadraceError
@@ -44,6 +45,11 @@ def not_saved_again(committed: int, why: str) -> HeadraceError:
         f"No keeper in reach has a good copy of checkpoint {committed}, and this trainer left before it was "
         f"saved again, so save its model yourself: {why or 'see `headrace status`.'}"
     )
+
+
+def is_crashing() -> bool:
+    """Whether an error is passing through the caller, as in a `finally`, or has ended the script."""
+    return isinstance(sys.exception() or getattr(sys, "last_value", None), Exception)
 
 
 class LeavingWait:

@@ -1,8 +1,8 @@
 """Samples: feeder to stager, and stager to stager."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from headrace.core.bounds import Amount, Chance, Int31, Natural
 from headrace.core.messages.base import Cargo, Message
@@ -46,6 +46,17 @@ class Hello(Message):
     number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
 
 
+MOST_DEATHS_NOTED = 256  # for one block
+
+
+class Death(Struct, array_like=True, frozen=True):
+    """A trainer died with these samples of a block, which count from the block's start."""
+
+    lo: Natural
+    hi: Natural
+    trainer: int
+
+
 class Block(Cargo):
     span: Span
     schema: bytes
@@ -57,6 +68,7 @@ class Block(Cargo):
     # From a stager: that event batch, and those that count the block's arrival at each stager so far. Empty
     # once one of them is known to be filed.
     counted_in: Batches = ()
+    deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
 
 
 class Taken(Message):
