@@ -24,6 +24,7 @@ from headrace.core.host import Link, Receiver
 from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Stocking, Taken
 from headrace.core.records import Batches, Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
+from headrace.stager import deaths
 from headrace.stager.eval_buffer import EvalBuffer
 from headrace.stager.gate import Gate
 from headrace.stager.replay_buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
@@ -347,7 +348,9 @@ class Shuffler:
         event_buffer.write(Held(block.span, block.hop, self._view.me))
         if not self.eval_buffer.claim(block.span, arrival.columns):
             counted_in = arrival.inlet.counted_in(block)
-            self.buffer.add(block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in)
+            self.buffer.add(
+                block.span, arrival.columns, block.hop, arrival.born, block.chance, counted_in, block.deaths
+            )
             self._stocked_at = self._view.clock()
         arrival.inlet.take(block)
         self._on_samples()
@@ -370,6 +373,7 @@ class Shuffler:
                 parts = stored.columns.cut(draw.lo, draw.hi)
                 age_s = view.host.now() - stored.born
                 block = Block(checksum(*parts), draw.span, stored.columns.schema, stored.hop + 1, age_s)
+                block.deaths = deaths.within(stored.deaths, draw.lo, draw.hi)
                 if stored.counted_in and stored.counted_in[-1][1] > view.event_buffer.durable:
                     block.counted_in = stored.counted_in
                 outlet.send(replace(block, chance=max(LEAST_CHANCE, draw.chance)), *parts)

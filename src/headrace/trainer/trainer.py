@@ -99,7 +99,7 @@ class Trainer:
         ema_decay: Keep a moving average of the weights, with this decay: see `ema_state_dict`.
         scaler: A `torch.amp.GradScaler`, which `step` then owns too. A gradient that overflows is missed.
         step_ahead: Step the optimizer during the backward pass, on a hidden copy. It is faster for a large
-            model on a CPU, and takes more memory.
+            model on a CPU, and takes more memory. Only PyTorch's own optimizers gain from it.
         fetch_to_device: If the model is on a GPU, so are its batches, unless this is false.
         on_version: Called as `on_version(version, how)` whenever the model has moved to another version.
             `how` is `"update"`, which is always by +1, or `"load"`, for a snapshot on joining, rejoining or a
@@ -259,11 +259,14 @@ class Trainer:
         value = float(loss.detach() if hasattr(loss, "detach") else loss)
         measures = measures_of(metrics, len(batch), self._replica.new_records())
         with self._starting_over_if_interrupted():
+            is_redone = not self._closed and self._replica.end_batch(is_stepped=True) and could_count
             self._passed_over = self._outstanding[: self._outstanding.index(batch)]
             self._outstanding.remove(batch)
-            if self._scaling and not could_count:
+            if self._scaling and (is_redone or not could_count):
                 self._scaling.forget()
-            if self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch)):
+            if is_redone or (
+                self._scaling and could_count and not self._scaling.unscale(value, driver.number_of(batch))
+            ):
                 driver.forgo(batch)
             else:
                 driver.submit(batch, value, measures)
@@ -278,7 +281,7 @@ class Trainer:
                 else:
                     self._receive(LOOK_UP_S)
             if outcome.status != "missed":
-                self._replica.drop_set_buffers()
+                self._replica.drop_set_buffers(outcome.applied)
             self._resume()
         if self._failure:  # a step hook's `close` could not raise it, and the loop may end here
             raise self._failure
@@ -292,6 +295,8 @@ class Trainer:
         with self._starting_over_if_interrupted():
             if not (self._closed or self._replica.is_mid_gradient()):
                 self._replica.check_nothing_fitted()
+            if not self._closed:
+                self._replica.end_batch(is_stepped=False)
             self._put_down(batch, "skipped")
             self._resume()
 
@@ -350,8 +355,7 @@ class Trainer:
         try:
             if self._driver.machine.is_leaving or not self._driver.dismissed:
                 # A signal handler may have called `close` in a pass, which goes on when that returns.
-                is_in_pass = bool(self._handed_out()) and not self._is_model_in_use()
-                with self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext():
+                with self._sparing_graphs(bool(self._handed_out()) and not self._is_model_in_use()):
                     self._await_commit()
         except HeadraceError as error:
             self._failure = error
@@ -375,14 +379,18 @@ class Trainer:
         held, self._outstanding = self._outstanding, self._handed_out()  # the loop may yet step those
         self._prefetched.clear()
         for batch in held:
-            driver.abandon(batch, "unused")
+            driver.abandon(batch, "crashed" if ending.is_crashing() else "unused")
         driver.leave()
+        takeover = contextlib.ExitStack()
         try:
             while not (machine.may_leave or self._has_left or why):
-                # A thread that holds no batch may never be back, and this may be the last replica.
-                driver.hands_off = self._is_model_in_use() and bool(
-                    self._outstanding or not wait.is_half_over
-                )
+                loop = self._loop_thread
+                if not self._is_model_in_use():
+                    driver.hands_off = False
+                elif loop and driver.hands_off and wait.is_half_over and self._is_next_a_move():
+                    # That thread may never be back, and this may be the last replica.
+                    takeover.enter_context(self._replica.taken_from(loop))
+                    driver.hands_off = False
                 if self._connection:
                     self._receive_while_leaving()
                 elif not self._dial():
@@ -394,6 +402,8 @@ class Trainer:
                 why = wait.why_give_up(machine.leaves_at, has_stager=self._connection is not None)
         except HeadraceError as error:
             why = str(error)
+        finally:
+            takeover.close()
         if machine.is_checkpoint_intact is False:
             raise ending.not_saved_again(self.committed, why)
         if not machine.has_left_nothing_unsaved:
@@ -406,6 +416,9 @@ class Trainer:
         loop = self._loop_thread
         return loop is not None and loop is not threading.current_thread() and loop.is_alive()
 
+    def _is_next_a_move(self) -> bool:
+        return bool(self._deferred) and isinstance(self._deferred[0][0], Update | Load)
+
     def _receive_while_leaving(self) -> None:
         """While another thread may be in a backward pass, nothing may move the replica (I3).
 
@@ -414,7 +427,7 @@ class Trainer:
         """
         if not self._driver.hands_off:
             self._receive(LOOK_UP_S)
-        elif self._deferred and not isinstance(self._deferred[0][0], Update | Load):
+        elif self._deferred and not self._is_next_a_move():
             self._receive(0.0)
         else:
             with self._giving_way():
@@ -437,6 +450,10 @@ class Trainer:
 
     def _handed_out(self) -> list[Batch]:
         return [batch for batch in self._outstanding if batch not in self._prefetched]
+
+    def _watch_passes(self) -> None:
+        """As the loop's own code goes on."""
+        self._replica.passes.switch(bool(self._handed_out()) and not self._closed)
 
     def _resolve(self, batch: Batch | None, call: str) -> Batch:
         """The outstanding batch that a call of `step` or `skip` means."""
@@ -483,7 +500,8 @@ class Trainer:
             if (batch := self._next_batch(size, max_bytes, until)) is not None:
                 self._outstanding.append(batch)
             elif self._driver.dismissed and not (self._closed or self._has_final_version):
-                self._take_final_version()
+                with self._sparing_graphs(bool(self._handed_out())):
+                    self._take_final_version()
         if self._failure:  # the thread that closed it may not be one whose error fails the process
             raise self._failure
         if self._outstanding:
@@ -503,7 +521,18 @@ class Trainer:
             # An update would spoil a gradient that is under way, so read nothing unless we have to.
             if (batch := driver.begin()) is not None or (until and until()):
                 return batch
+            if self._handed_out():
+                self._replica.reserve_set_buffers()
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
+        with self._sparing_graphs(driver.machine.is_suspended):
+            return self._await_batch(size, max_bytes, until)
+
+    def _sparing_graphs(self, is_in_pass: bool) -> contextlib.AbstractContextManager[None]:
+        """The loop may yet call `backward` on weights that move in here, for a gradient that then misses."""
+        return self._replica.sparing_graphs() if is_in_pass else contextlib.nullcontext()
+
+    def _await_batch(self, size: int, max_bytes: int, until: Callable[[], bool] | None) -> Batch | None:
+        driver = self._driver
         for _ in self._whenever_read_up(LOOK_UP_EAGERLY_S if until else LOOK_UP_S):
             if (batch := driver.begin()) is not None:
                 return batch
@@ -589,10 +618,12 @@ class Trainer:
         try:
             with self._working():
                 self._loop_thread, self._driver.hands_off = threading.current_thread(), False
+                self._replica.passes.switch(False)  # `evaluate` or `on_version` may call or save the model
                 yield
                 if self._closed:
                     self._leave()
         finally:
+            self._watch_passes()
             self._in_use.release()
 
     @contextlib.contextmanager
@@ -637,6 +668,10 @@ class Trainer:
     def _put_back(self, batches: list[Batch]) -> None:
         """For a `Loader` or a framework: these outstanding batches return to the buffer, unused."""
         with self._starting_over_if_interrupted():
+            if self._handed_out():
+                self._replica.reserve_set_buffers()
+            else:
+                self._replica.keep_set_buffers()
             for batch in batches:
                 self._prefetched.pop(batch, None)
                 if batch in self._outstanding:
