@@ -58,6 +58,15 @@ def test_each_member_reads_a_stream_of_its_own(rig):
     assert sorted(sample.fields["u"].max() for sample in rig.samples("k")) == [0, 1]
 
 
+def test_each_member_of_one_job_reads_a_stream_of_its_own(rig):
+    """No member is named, so the ranks' numbers already run through all of them."""
+    for rank in range(4):
+        write(rig, [[(4, 0, 4, rank)]], f"s-{rank}")
+    bridge = rig.bridge("wait_s = 60\n[kinds.k]\ntile = [4, 4]", "s-{rank}")
+    rig.finish(rig.launch(bridge, ranks=4, settings={"simulation": {"ranks": 4, "ranks_per_member": 2}}))
+    assert sorted(sample.fields["u"].max() for sample in rig.samples("k")) == [0, 1, 2, 3]
+
+
 def test_a_hole_in_an_array_of_bytes_is_refused_though_its_blocks_overlap(rig):
     rig.launch(training=False)
     write(rig, [[(8, 0, 4, 200), (8, 0, 4, 200)]])

@@ -15,6 +15,14 @@ def encode(value):
     return array.dtype.str, array.shape, array.tobytes().hex()
 
 
+def refuses_to_guess(attributes):
+    try:
+        attributes.get("/", {}).get("never written")
+    except headrace.HeadraceError:
+        return True
+    return False
+
+
 notes, model = Notes(sys.argv[1]), torch.nn.Linear(1, 1)
 trainer = headrace.Trainer(model, torch.optim.SGD(model.parameters(), 0.1))
 for batch in trainer.batches(256):
@@ -32,4 +40,5 @@ for batch in trainer.batches(256):
                 position=samples.position[at].tolist(),
                 fields={name: encode(samples[name][at]) for name in samples._fields if name != POSITION},
                 attributes=samples.attributes,
+                refuses_to_guess=refuses_to_guess(samples.attributes),
             )

@@ -60,6 +60,7 @@ class Frame(NamedTuple):
     attributes: Attributes  # those that belong to no array
     arrays: Callable[[Kind], dict[str, Array]]  # empty for an optional kind that this step lacks
     is_openpmd: bool
+    has_all_attributes: bool = True
 
 
 def choose(names: Iterable[str], kind: Kind, where: str) -> list[str]:

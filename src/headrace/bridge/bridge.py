@@ -10,6 +10,7 @@ import logging
 from headrace.bridge import openpmd
 from headrace.bridge.arrays import Array, Frame, choose, listed
 from headrace.bridge.intake import Intake, PutArguments
+from headrace.bridge.remembered import RememberedAttributes
 from headrace.bridge.settings import BridgeSettings, Kind, RowShare
 from headrace.bridge.step import Step
 from headrace.bridge.stream import SstStream
@@ -22,7 +23,7 @@ STEPS = 2  # one on its way out, and one coming in
 HEADROOM = 1.125  # so that slow growth does not reserve in every step
 
 
-def plain_frames(step: Step, step_variable: str | None) -> list[Frame]:
+def plain_frames(step: Step, step_variable: str | None, has_all_attributes: bool) -> list[Frame]:
     """Read a stream that is not openPMD: each variable is a field, and each step a simulation step."""
     names = {name.strip("/"): name for name in step.variables}
     counter = step_variable and step_variable.strip("/")
@@ -42,7 +43,9 @@ def plain_frames(step: Step, step_variable: str | None) -> list[Frame]:
             f"Set `step` to a variable that is one integer from 0 on, not {step_variable!r}: "
             f"step {step.number} of the stream has {listed(names)}."
         )
-    return [Frame(number, step.attributes(""), arrays, is_openpmd=False)]
+    return [
+        Frame(number, step.attributes(""), arrays, is_openpmd=False, has_all_attributes=has_all_attributes)
+    ]
 
 
 class Reservation:
@@ -74,8 +77,10 @@ class Reservation:
 
 
 class Bridge:
-    def __init__(self, out: Producer, settings: BridgeSettings, share: RowShare) -> None:
-        self._out, self._settings = out, settings
+    def __init__(
+        self, out: Producer, settings: BridgeSettings, share: RowShare, remembered: RememberedAttributes
+    ) -> None:
+        self._out, self._settings, self._remembered = out, settings, remembered
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
         self._reservation = Reservation()
         self._last_step: int | None = None
@@ -94,13 +99,14 @@ class Bridge:
             self._out.relayed(stream.id, step.number, self._last_step or 0)
             _tell_of_gap(due, step.number)
             due = step.number + 1
+        self._remembered.forget()
         if stream.length is not None:
             self._out.relayed(stream.id, max(due, stream.length), None)
             _tell_of_gap(due, stream.length)
 
     def _frames(self, step: Step) -> list[Frame]:
         if not openpmd.is_openpmd(step):
-            return plain_frames(step, self._settings.step)
+            return plain_frames(step, self._settings.step, self._remembered.complete(step))
         if self._settings.step is not None:
             raise HeadraceError("Remove `step` from the bridge's file: an openPMD iteration has its number.")
         return openpmd.frames(step)

@@ -14,7 +14,7 @@ import numpy as np
 
 from headrace.bridge.arrays import Array, Attributes, Frame, Values, listed
 from headrace.bridge.settings import Kind, RowShare, with_halo
-from headrace.core.columns import POSITION
+from headrace.core.columns import MISSED, POSITION
 from headrace.core.errors import HeadraceError
 from headrace.producer import declaration
 from headrace.producer.whole import Whole
@@ -24,7 +24,7 @@ log = logging.getLogger(__name__)
 STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
 MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
 MOST_FIELD_BYTES = declaration.MAX_ATTRIBUTES_BYTES - 2 * MOST_STREAM_BYTES
-RESERVED = ("self", "step", "kind", POSITION, STREAM_KEY)
+RESERVED = ("self", "step", "kind", POSITION, MISSED, STREAM_KEY)
 GIVES_MEANING = re.compile("unit|^grid|^position$", re.IGNORECASE)
 
 
@@ -84,7 +84,8 @@ class Intake:
             )
         self._check_layout({name: (array.dtype.name, array.shape[axes:]) for name, array in arrays.items()})
         pairing = {"target_after": kind.target_after, "targets": kind.targets, "match": kind.matched_by}
-        options = {"attributes": self._steady_attributes(frame, arrays), **pairing}
+        missed = {} if frame.has_all_attributes else {MISSED: True}
+        options = {"attributes": self._steady_attributes(frame, arrays) | missed, **pairing}
         if self._tile:
             return self._read_mesh(self._tile, arrays, options)
         rows = self._share.rows(first.shape[0], kind.bunch or 1, overlap=False)

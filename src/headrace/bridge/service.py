@@ -24,6 +24,7 @@ def run_bridge(
     settings = BridgeSettings.load(file)
     _check_adios()
     from headrace.bridge.bridge import Bridge
+    from headrace.bridge.remembered import RememberedAttributes
     from headrace.bridge.stream import SstStream
 
     # ADIOS2 waits with the interpreter held, so Python would never see Ctrl-C.
@@ -38,9 +39,10 @@ def run_bridge(
                 f"Say with --ranks how many bridges share the stream: this is rank {share.rank}."
             )
         # Through all of an ensemble's members, or each would read the streams of the first.
-        number = out.member * Run.open(run).config.simulation.ranks_per_member + out.rank
+        number = out._rank.rank
+        note = Run.open(run).directory / "logs" / f"bridge-{number}.attributes"
         with SstStream(stream.replace(RANK_MARK, str(number)), settings, verbose_log) as opened:
-            Bridge(out, settings, share).relay(opened)
+            Bridge(out, settings, share, RememberedAttributes(note, opened.id)).relay(opened)
 
 
 def _ranks_from_environment() -> int:

@@ -91,6 +91,7 @@ class Step:
                 f"Write every attribute as UTF-8, which {error.object[:80]!r} is not."
             ) from None
         self.owners: defaultdict[str, list[str]] = defaultdict(list)  # `phi/unit` is `unit`, owned by `phi`
+        self.inherited: dict[str, Attributes] = {}  # by owner: what was sent before this process joined
         for name in self._described:
             self.owners[name.rpartition("/")[0]].append(name)
 
@@ -112,7 +113,8 @@ class Step:
     def attributes(self, owner: str) -> Attributes:
         """The owner's attributes that JSON can hold."""
         plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
-        return {name: value for name, value in plain.items() if value is not None}
+        heard = {name: value for name, value in plain.items() if value is not None}
+        return self.inherited.get(owner, {}) | heard
 
     def is_array(self, name: str) -> bool:
         return bool(self._io.InquireVariable(name).ShapeID() != adios.ShapeID.GlobalValue)

@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 Bytes = NDArray[np.uint8]
 LENGTH = np.dtype("<u4")
 POSITION = "@position"  # the field that a feeder adds to what it cuts
+MISSED = "@missed"  # among a bridge's attributes: its stream may have others, which it did not hear
 
 
 class Field(msgspec.Struct, frozen=True):

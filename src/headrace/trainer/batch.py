@@ -14,6 +14,7 @@ from headrace.core.columns import LENGTH, POSITION, Bytes, Ragged, gather_runs, 
 from headrace.core.config import Config
 from headrace.core.messages import BatchRef, Part
 from headrace.core.samples import Permutation, SampleId
+from headrace.trainer.attributes import guarded
 from headrace.trainer.modes import outside_modes
 
 LEAST_BYTES = 256 << 10  # malloc does well with anything smaller
@@ -184,7 +185,7 @@ class Samples:
     @outside_modes
     def attributes(self) -> dict[str, Any]:
         """The dictionary that was declared, or `{}`."""
-        return parse_attributes(self._schema)
+        return guarded(parse_attributes(self._schema))
 
     @cached_property
     @outside_modes

@@ -1,0 +1,20 @@
+# Bug 422: a restarted or late bridge sent samples with no attributes
+
+**How it showed.** A plain ADIOS2 writer defined `unitSI` once. After its bridge was restarted, every sample had `{}`, and a loop with `.get("unitSI", 1)` trained on wrong values.
+
+**Who found it.** A tester from outside.
+
+**Cause.** SST sends attributes only with a step that defines or changes one. The bridge took those of its own first step for all there are.
+
+**Fix.** A bridge that has followed a stream from its first step notes the attributes in the run directory, under the stream's id, and its successor inherits them (`bridge/remembered.py`).
+One that joins later with no note marks its samples. They are still trained on, but asking for an attribute that was not heard raises an error that names the fix (`trainer/attributes.py`).
+To refuse such a bridge would also have refused every stream that has no attributes, and every loop that reads none.
+
+**Tried first.** To get them from the writer. With `UseOneTimeAttributes` off, or a `ReserveQueueLimit`, a late reader still got none. `FirstTimestepPrecious` sends the first step again, with its arrays, to each restarted bridge.
+`MarshalMethod=BP` sends them in every step, but [cannot carry all streams](bridge.md#sharing). And all of those are the writer's to set.
+
+**Cost.** A small file for each bridge, written when a unit or the set of names changes. A bridge reads all of a plain stream's attributes in each step. A late bridge's samples share no batch with those of one that was in time.
+
+**Test.** `tests/bridge/test_attributes.py`.
+
+**What is left.** A unit that changes while no bridge is there, and never again, arrives with its old value. The successor hears the same bytes whether or not it changed, so the only cure is to trust no note, and to fail every loop that reads a unit after any restart.

@@ -1,0 +1,72 @@
+"""SST sends attributes once. A bridge that was not there inherits them, or its samples refuse to guess."""
+
+import os
+import signal
+
+import pytest
+
+import headrace
+from headrace.bridge.remembered import RememberedAttributes
+from headrace.core.columns import MISSED
+from headrace.trainer.attributes import guarded
+from tests.bridge.test_skips import NEVER_WAIT, recorded_steps, write_until_one_comes_in
+from tests.system.rig import until
+
+KINDS = "step = 'cycle'\n[kinds.mesh]\ntake = ['phi']\ntile = [22, 12]"
+
+
+def test_a_restarted_bridge_has_the_attributes_that_the_first_one_heard(rig):
+    writer, run = rig.writer(), rig.launch(rig.bridge(KINDS), restart_ranks=True)
+    writer.write()
+    until(lambda: recorded_steps(rig))
+    os.kill(run.pid("rank-0"), signal.SIGKILL)
+    until(lambda: "died" in headrace.Ledger.open(rig.directory).endings().values())
+    write_until_one_comes_in(rig, writer)
+    writer.close()
+    rig.finish(run)
+    first, *later = sorted(rig.samples("mesh"), key=lambda sample: sample.step)
+    assert (first.attributes["phi"]["unit"], first.attributes["/"]["code"]) == ("V", "plain")
+    assert later
+    assert all(sample.attributes == first.attributes and not sample.refuses_to_guess for sample in later)
+    assert not list(rig.directory.glob("logs/*.attributes"))
+
+
+def test_the_samples_of_a_late_bridge_do_not_pass_for_having_no_unit(rig):
+    writer = rig.writer(**NEVER_WAIT)
+    writer.write()
+    run = rig.launch(rig.bridge(KINDS))
+    write_until_one_comes_in(rig, writer)
+    writer.close()
+    rig.finish(run)
+    assert {sample.refuses_to_guess for sample in rig.samples("mesh")} == {True}
+
+
+@pytest.mark.parametrize(
+    "ask", [lambda own: own["unit"], lambda own: own.get("unit", 1), lambda own: "unit" in own]
+)
+def test_only_an_attribute_that_was_heard_can_be_asked_for(ask):
+    attributes = guarded({"heard": {"unit": 1000}, "not": {}, MISSED: True})
+    assert ask(attributes["heard"]) == ask({"unit": 1000})
+    with pytest.raises(headrace.HeadraceError, match="RendezvousReaderCount"):
+        ask(attributes["not"])
+
+
+class Heard:
+    """Stands in for a step."""
+
+    def __init__(self, number, **owners):
+        self.number, self.owners, self.inherited = number, owners, {}
+
+    def attributes(self, owner):
+        return self.inherited.get(owner, {}) | self.owners.get(owner, {})
+
+
+def test_a_note_has_the_latest_units_and_serves_only_whole_and_for_its_own_stream(tmp_path):
+    first = RememberedAttributes(note := tmp_path / "note", 7)
+    assert first.complete(Heard(0, T={"unit": 1}))
+    assert first.complete(Heard(1, T={"unit": 2}))
+    assert not RememberedAttributes(note, 8).complete(Heard(5))
+    assert RememberedAttributes(note, 7).complete(step := Heard(5))
+    assert step.inherited == {"T": {"unit": 2}}
+    note.write_bytes(note.read_bytes()[:-1])
+    assert not RememberedAttributes(note, 7).complete(Heard(5))
