@@ -176,11 +176,21 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return !internals::selection(&variable).memory_count.empty() || !variable.Operations().empty();
     }
 
-    void keep_scalar(const std::string &name, const Scalar &value) {
-        single_values[name] = value;
+    // As in ADIOS2's files, a step keeps each Put of a local value, and the last of a global value or cell.
+    void keep_scalar(const internals::Selection &put, const Scalar &value) {
+        const std::string &name = put.name;
+        std::shared_ptr<ScalarPuts> &puts = single_values[name];
+        bool is_again = put.shape_id == adios2::ShapeID::GlobalValue ||
+                        (put.shape_id == adios2::ShapeID::GlobalArray && puts && puts->start == put.start);
+        if (!puts || puts->step_id != step_id || (is_again && puts->values.size() == 1))
+            puts = std::make_shared<ScalarPuts>(ScalarPuts{step_id, {}, {}});
+        else if (is_again) puts->values.pop_back();
+        puts->start = put.start;
+        puts->values.push_back(value);
+        puts->differ |= std::memcmp(value.bytes, puts->values[0].bytes, sizeof value.bytes) != 0;
         for (const Kind &kind : settings.kinds)
             if (name != settings.step && std::count(kind.scalars.begin(), kind.scalars.end(), name))
-                process.scalars[kind.name][name] = value;
+                process.scalars[kind.name][name] = puts;
     }
 
     Block describe(const Type &type, const internals::Selection &put, const void *data, bool is_span,
@@ -214,7 +224,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
                     throw Mistake("Name as `step` or among `scalars` only a single number, not " +
                                   quoted(name) + ".");
-                keep_scalar(name, Scalar::of(type_of<T>(), data));
+                keep_scalar(put, Scalar::of(type_of<T>(), data));
             } else if (Written *written = is_value ? nullptr : find(name)) {
                 blocks.add(*written, describe(type_of<T>(), put, data, false, blocks.likely_next(*written)),
                            is_deferred && !is_taken_at_once(variable));
@@ -269,7 +279,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::set<std::string> ended_early; // iterations of this step that have gone in before its end
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::unordered_map<std::string, Written *> known; // what `find` has found
-    std::map<std::string, Scalar> single_values;
+    SingleValues single_values;
     bool was_begun = false; // whether this step has had its BeginStep
     bool has_put = false;   // or any Put
     size_t adios2_step = 0;

@@ -238,8 +238,16 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
                : "";
 }
 
-Scalar Frame::scalar(const std::string &name) const {
-    if (single_values.count(name)) return single_values.at(name);
+Scalar Frame::scalar(const std::string &name, const Block *block) const {
+    if (auto found = single_values.find(name); found != single_values.end()) {
+        const ScalarPuts &puts = *found->second;
+        if (!puts.differ) return puts.values[0];
+        if (block && block->among == static_cast<int64_t>(puts.values.size()))
+            return puts.values[static_cast<size_t>(block->number)];
+        std::string fix = name == settings.step ? "" : ", or one for each block, with arrays in one order";
+        throw Mistake("Put one value of " + quoted(name) + " in a step" + fix + ": it has " +
+                      std::to_string(puts.values.size()) + ", which differ.");
+    }
     for (const std::string &path : {iteration + "/" + name, name, "/" + name})
         if (std::optional<Scalar> found = Attribute(io, path).scalar) return *found;
     throw Mistake("Write " + quoted(name) +
@@ -315,6 +323,9 @@ Block Intake::repeated(const Scalar &scalar, const Numbers &count) {
 // Adds what is not a block to the box, and gives its fields the names that the trainer will see.
 void Intake::complete(const Kind &kind, const Frame &frame, const std::string &root, Box &box) {
     const Block first = box.fields.begin()->second;
+    bool has_one_number = std::all_of(box.fields.begin(), box.fields.end(), [&](const auto &field) {
+        return field.second.number == first.number && field.second.among == first.among;
+    });
     for (const std::string &name : components)
         if (auto value = openpmd::constant(frame.io, root + name, frame.adios2_step);
             value && !box.fields.count(name))
@@ -339,7 +350,8 @@ void Intake::complete(const Kind &kind, const Frame &frame, const std::string &r
                                         frame.blocks));
         else if (!openpmd::is_offset(kind, name)) add(name, block);
     }
-    for (const std::string &name : kind.scalars) add(name, repeated(frame.scalar(name), {}));
+    for (const std::string &name : kind.scalars)
+        add(name, repeated(frame.scalar(name, has_one_number ? &first : nullptr), {}));
     for (const auto &[name, renamed] : kind.rename)
         if (!fields.count(renamed)) throw Mistake("Rename only what the kind has, not " + quoted(name) + ".");
     if (tile.empty() && !kind.bunch && !kind.target_after) {

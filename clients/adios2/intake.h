@@ -10,17 +10,27 @@
 
 namespace headrace_adios2 {
 
+// A scalar's Puts in the latest step that had any. If they differ, each belongs to one block.
+struct ScalarPuts {
+    size_t step_id;
+    adios2::Dims start; // of the last, if it is a cell of a global array
+    std::vector<Scalar> values;
+    bool differ = false;
+};
+
+using SingleValues = std::map<std::string, std::shared_ptr<ScalarPuts>>; // by name
+
 // One step of the simulation. An ADIOS2 step is one, unless it has several openPMD iterations.
 struct Frame {
     adios2::IO io;
     const Settings &settings;
     Blocks &blocks;
-    const std::map<std::string, Scalar> &single_values; // the latest of each
+    const SingleValues &single_values;
     size_t adios2_step;
     std::string iteration; // its path, or empty if this is not openPMD
 
-    // A single value, or else an attribute.
-    Scalar scalar(const std::string &name) const;
+    // A single value, or else an attribute. One that differs between blocks needs the block that it is for.
+    Scalar scalar(const std::string &name, const Block *block = nullptr) const;
 };
 
 // What the kind calls this variable, or nothing if the kind does not need it.

@@ -23,7 +23,7 @@ class Process {
     void lap();            // adds it
 
     // By kind, the latest of its scalars. They hold in the kind's next file too.
-    std::map<std::string, std::map<std::string, Scalar>> scalars;
+    std::map<std::string, SingleValues> scalars;
 
     std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
 

@@ -3,7 +3,8 @@
 //   begin, end, write (PerformDataWrite), end? (if a step is open), free (unmap the array), ack (answer)
 //   put NAME ROWS VALUE (a deferred local block, of 1,024 columns)
 //   at NAME SIZE START ROWS VALUE (the same, of a global array of SIZE rows), select (give blocks a memory
-//   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD)
+//   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD),
+//   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array)
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
@@ -33,9 +34,19 @@ int main(int, char **argv) {
         std::string name;
         size_t size, first, rows;
         float value;
-        if (call == "scalar") {
+        auto defined = [&](auto... dims) {
+            auto found = io.InquireVariable<float>(name);
+            return found ? found : io.DefineVariable<float>(name, adios2::Dims{dims}...);
+        };
+        if (call == "scalar" || call == "local") {
             std::cin >> name >> value;
-            engine.Put(io.DefineVariable<float>(name), value);
+            engine.Put(call == "local" ? defined(adios2::LocalValueDim) : defined(), value);
+        }
+        if (call == "cell") {
+            std::cin >> name >> first >> value;
+            auto cells = defined(columns, size_t{0}, size_t{1});
+            cells.SetSelection({{first}, {1}});
+            engine.Put(cells, value);
         }
         if (call != "put" && call != "at") continue;
         std::cin >> name;

@@ -81,6 +81,36 @@ def test_a_scalar_holds_in_the_next_file(rig):
     assert run_calls(rig, ROW | {"kinds.k.scalars": "nu"}, calls) == [(0, 0, 7), (1, 1, 7)]
 
 
+def test_a_scalar_that_is_put_for_each_block_arrives_with_its_own(rig):
+    """Each block has the value that its `dx` should have."""
+    steps = [
+        "local dx 1 put a 1 1 local dx 9 put a 0 9 local dx 2 put a 1 2",
+        "put a 1 1 put a 0 9 put a 1 2",  # they hold
+        "put a 1 3 put a 1 4 local dx 3 local dx 4",
+        "local dx 5 put a 1 5 put a 1 5",
+        "local dx 6 local dx 6 put a 1 6",
+    ]
+    calls = " ".join(f"begin {step} end reopen" for step in steps).removesuffix(" reopen")
+    blocks = [(1, 2), (1, 2), (3, 4), (5, 5), (6,)]
+    expected = [(step, value, value) for step, own in enumerate(blocks) for value in own]
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "dx"}, calls) == expected
+
+
+def test_cells_go_with_their_blocks_and_a_global_value_is_its_last(rig):
+    calls = "begin scalar t 8 cell dx 1 9 cell dx 1 1 at a 2 1 1 1 cell dx 0 2 at a 2 0 1 2 scalar t 7 end"
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "dx, t"}, calls) == [(0, 1, 1, 7), (0, 2, 2, 7)]
+
+
+@pytest.mark.parametrize(
+    "blocks", ["put a 1 0 put a 1 0 put a 1 0", "at a 2 0 1 0 at a 2 1 1 0 at b 2 1 1 0 at b 2 0 1 0"]
+)
+def test_scalars_that_differ_and_match_no_blocks_are_refused(rig, blocks):
+    rig.serve(1)
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=ROW | {"kinds.k.scalars": "dx"}))
+    writer.write(line=f"begin local dx 1 local dx 2 {blocks} end ack")
+    assert "Put one value of 'dx' in a step, or one for each block" in writer.close()
+
+
 def test_openpmd_iterations_stream_though_their_step_never_ends(rig):
     """`run_calls` waits for a sample before it lets the writer close."""
     calls = " ".join(f"at /data/{step}/meshes/a 1 0 1 {step} perform" for step in (9, 10, 20))
