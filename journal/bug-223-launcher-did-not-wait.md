@@ -11,3 +11,6 @@
 **Cost.** `Stop.patience_s` may be `None`. A training program that never makes a `Trainer` now holds such a run open, as it always did with `ranks` set; `status` says that there is no trainer.
 
 **Test.** `tests/protocol/test_ending_the_stream.py`, and `test_the_end_of_the_simulation_sets_no_limit_on_a_trainer_that_is_still_starting` in `tests/cli/test_launcher_limits.py`.
+
+**Under Slurm** the job did the same. Its nodes now leave a note for each trainer that has exited for good or keeps dying in the drain, and for each stager that keeps failing. The job names a patience only once no trainer is left.
+The test is `test_the_drain_waits_for_a_trainer_that_is_starting_but_not_for_one_that_has_gone` in `tests/slurm/test_endings.py`.

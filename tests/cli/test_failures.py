@@ -12,6 +12,7 @@ import headrace
 from headrace.core.metrics import SinceOpened
 from headrace.core.records import Decision, Version
 from headrace.core.run import Run
+from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.watch.overview import Watcher
 from tests.cli.programs import SAMPLES, simulation, training
@@ -105,6 +106,16 @@ def test_members_that_were_never_trained_on_are_run_again(tmp_path):
     (tmp_path / "again").touch()
     assert launch(directory, simulate, training(), "--members=3").returncode == 0
     assert [member.used for member in headrace.Ledger.open(directory).members()] == [SAMPLES] * 3
+
+
+def test_a_start_that_puts_nothing_does_not_make_up_for_samples_that_were_dropped(tmp_path):
+    directory, finished = tmp_path / "run", tmp_path / "run/finished-members"
+    typo = shell(f"until [ -s {finished} ]; do sleep 0.1; done", ["false"])
+    simulate = shell("[ $HEADRACE_MEMBER = 0 ] || sleep 300", simulation())
+    assert launch(directory, simulate, typo, "--members=2").returncode == 1
+    at_its_last_step = [*simulation()[:2], "import headrace; headrace.Producer().close()"]
+    launch(directory, at_its_last_step, training(), "--members=2")
+    assert MemberQueue(Run.open(directory), 2).left == {0}
 
 
 def test_a_member_that_aborts_and_exits_with_0_has_failed_and_is_run_again(tmp_path):

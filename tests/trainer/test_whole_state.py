@@ -12,9 +12,11 @@ from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
 from headrace import HeadraceError
+from headrace.cli.weights import write_weights
 from headrace.core.chunks import WHOLE
 from headrace.core.records import Commit, Decision, FileRef
 from headrace.ledger.ledger import parts_of
+from headrace.storage import snapshot
 from headrace.trainer.replica import TorchReplica
 
 
@@ -110,6 +112,30 @@ def test_parameters_outside_the_model_can_be_read_from_a_checkpoint():
     commit = Commit(FileRef("checkpoint", 1, 0, 0), 0, 0.0)
     (saved,) = parts_of(commit, lambda _: replica.save(), ["outside"])["outside"].values()
     assert saved.any() and torch.equal(saved, viscosity)
+
+
+class Versioned(nn.Linear):
+    _version = 3
+
+    def _load_from_state_dict(self, entries, prefix, metadata, *others):
+        self.loaded_version = metadata.get("version")
+        super()._load_from_state_dict(entries, prefix, metadata, *others)
+
+
+@pytest.mark.parametrize("part", ["model", "ema"])
+def test_an_export_has_its_modules_versions(part, tmp_path):
+    model = nn.Sequential(Versioned(2, 2))
+    replica = TorchReplica(model, optim.Adam(model.parameters()), ema_decay=0.9)
+    update(replica, 1)
+    commit = Commit(FileRef("checkpoint", 1, 0, 0), 0, 0.0)
+    write_weights(parts_of(commit, lambda _: replica.save(), [part])[part], tmp_path / "model.pt")
+    for weights in (torch.load(tmp_path / "model.pt", weights_only=True), replica.averaged()):
+        (loaded := nn.Sequential(Versioned(2, 2))).load_state_dict(weights)
+        assert loaded[0].loaded_version == 3
+
+    older = snapshot.dumps({k: v for k, v in snapshot.loads(replica.save()).items() if k != "modules"})
+    replica.load(older)
+    assert parts_of(commit, lambda _: older, [part])[part].keys() == model.state_dict().keys()
 
 
 def scheduled(rate, schedule):

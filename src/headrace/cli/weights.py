@@ -29,7 +29,7 @@ def write_weights(weights: dict[str, Any], path: Path) -> None:
                 if path.suffix == ".safetensors":
                     file.write(_as_safetensors(weights))
                 else:
-                    torch.save(dict(weights), file)
+                    torch.save(weights, file)
                 file.flush()
                 os.fsync(descriptor)  # or a power cut could leave an empty file in an earlier export's place
             os.replace(draft, path)

@@ -49,7 +49,7 @@ class MemberQueue:
         noted = self._read_notes()
         self._failures, self.has_succeeded = 0, bool(noted)
         self.exited_well: set[int] = set()  # in this launch
-        left = set(range(members)) - self._confirm(run, noted)
+        self.left = left = set(range(members)) - self._confirm(run, noted)
         # Held-out samples are only in the stagers' memory, so a launch that trains needs those members again.
         # They go first, so that there is something to evaluate on from the start.
         held_out = {member for member in run.config.training.held_out_members if member < members}

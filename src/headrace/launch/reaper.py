@@ -3,7 +3,7 @@
 A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for.
 But a trainer that was still starting would wait for a stager for ever, and a simulation that was
 stopped from outside might never end. The commit pointer of a closed run tells them apart. Every node of a job
-comes here at once, so none may read the ledger.
+comes to `reap` at once, so none may read the ledger.
 """
 
 import logging
@@ -13,9 +13,13 @@ from pathlib import Path
 
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
+from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.ledger.close_detector import latest_pointer
 from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
+from headrace.ledger.ledger import Ledger
+from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source, await_keepers
 from headrace.protocol.log_state import FinalAttendance
 from headrace.ring.notes import all_notes
@@ -54,6 +58,27 @@ def reap(supervisor: Supervisor, run: Run) -> None:
                 measured[child.name] = now, (cpu_s := supervisor.cpu_s(child))
                 if abs(cpu_s - before_s) < BUSY_SHARE * IDLE_S:
                     _end_idle(supervisor, child)
+
+
+def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> bool:
+    """For a batch script: whether a simulation that began after that segment has closed all its Producers.
+
+    The attendance also has the ranks of earlier starts, so the ledger has the last word.
+    """
+    settings, pointer = run.config.simulation, latest_pointer(run)
+
+    def is_its(rank: int) -> bool:
+        return member is None or settings.member_of(rank) == member
+
+    attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
+    if attendance and any(map(is_its, attendance.unfinished_ranks(settings.ranks))):
+        return False
+    try:
+        summary = Source.with_records(run).follow(Ledger.of).summary
+    except HeadraceError:
+        return True  # it is given the benefit of the doubt
+    lives = lives_since(summary, lambda rank: after_segment if is_its(rank) else math.inf)
+    return {life.closed for life in lives.values()} == {"finished"}
 
 
 def _left_after(supervisor: Supervisor, seconds: float) -> list[Child]:

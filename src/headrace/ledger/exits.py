@@ -94,6 +94,13 @@ def last_launch(run: Run) -> Exits | None:
     return None
 
 
+def note_unseen_close(run: Run) -> None:
+    """For a job that was requeued: if the run closed just as it was killed, its record answers for that."""
+    exits, close = last_launch(run), last_close(run)
+    if exits and not exits.final and not exits.close and close not in (None, exits.earlier_close):
+        ExitsWriter(run, replace(exits, close=close)).release()
+
+
 def recorded_exits(run: Run) -> Exits | None:
     """For a closed run. None if no launcher saw this close; not `final` if one has more to do."""
     is_launched, exits = _is_locked(run.directory / LOCK_FILE), last_launch(run)

@@ -415,6 +415,7 @@ def parts_of(
         state = snapshot.loads(data)
         state["outside"] = dict(enumerate(state.get("outside", ())))
         readers: dict[str, Callable[[dict[str, Any]], Any]] = {
+            "model": snapshot.model_weights,
             "ema": snapshot.averaged_weights,
             "optimizer": snapshot.optimizer_state,
             "scheduler": snapshot.scheduler_state,

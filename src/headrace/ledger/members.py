@@ -74,7 +74,8 @@ def complete_members(
 
     All their ranks that were heard of closed their Producers, no sample met with a mishap, and unless there
     were none, some were trained on or held out. A rank that was not heard of need not have had a Producer,
-    so it counts against its member only if a start of it was noted, or a feeder was lost.
+    so it counts against its member only if a start of it was noted, or a feeder was lost. A start
+    that put nothing, as from a restart file at its last step, does not make up for earlier mishaps.
     """
     member_of = config.simulation.member_of
 
@@ -91,7 +92,7 @@ def complete_members(
         if unheard and (may_be_any or unheard & noted):
             wanting.add(member)
     offering = {member_of(rank) for rank, life in lives.items() if life.unrecorded}
-    of_use = set[int]()
+    of_use, missed_before = set[int](), set[int]()
     for judged in batches:
         missed = judged.samples_by_put(_was_missed)
         taken = judged.samples_by_put(lambda fate: fate.state in ("used", "held_out"))
@@ -101,7 +102,9 @@ def complete_members(
                 for members, samples in ((offering, put.count), (wanting, put_missed), (of_use, put_taken)):
                     if samples:
                         members.add(member_of(put.rank))
-    return heard_of - wanting - (offering - of_use)
+            elif put_missed:
+                missed_before.add(member_of(put.rank))
+    return heard_of - wanting - (offering - of_use) - (missed_before - offering)
 
 
 def _was_missed(fate: Fate) -> bool:

@@ -166,7 +166,7 @@ class LogState(Struct):
     attendance: Attendance = field(default_factory=Attendance)
     applied_at: dict[int, float] = field(default_factory=dict)  # by trainer: the time of its last_applied
     stop_train_on: TrainOn | None = None  # what a stop asked for, in place of the settings
-    training_on_from: tuple[float, int] | None = None  # the time of day and the version when that began
+    training_on_from: tuple[float, int] | None = None  # when that began, and the version to count from
     furthest_step: int = 0  # that any rank has put
     metrics: dict[str, float] = field(default_factory=dict)  # the latest value of each of the user's
     forgotten_through: int = 0  # the latest version with a trainer that `last_applied` has dropped since
@@ -441,6 +441,11 @@ class LogState(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
+                since, start = self.training_on_from
+                # A checkpoint from before the last restore is the state that that one went back to.
+                kept = max(0, max(version.decision.restores, self.restore[0]) - start)
+                self.training_on_from = since, number - kept
             self.uncommitted, self.restore = [], (number, version.decision.restores)
             self.lost_nodes = {}
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}

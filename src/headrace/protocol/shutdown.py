@@ -107,6 +107,7 @@ class Shutdown:
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
         self._drain = True  # no stop has asked to do without
+        self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
 
     @property
     def frozen(self) -> bool:
@@ -144,7 +145,7 @@ class Shutdown:
             case ShutdownPhase.RUNNING, HoldReleased():
                 return self._enter(Phase.DRAINING, now)
             case ShutdownPhase.TRAINING_ON, Announcing() if self._has_trained_enough(now):
-                self.phase = ShutdownPhase.SAVING
+                self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
             case ShutdownPhase.CLOSED, Reopen():
                 return self._enter(Phase.RUNNING, now)
         return []
@@ -203,10 +204,14 @@ class Shutdown:
         drained = self._has_drained(progress.feeders_drained, now) or self._is_past_deadline(now)
         if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
             self._awaited_at = now.awake
+        if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
+            self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
         if self._is_out_of_patience(now) or not self._drain:
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
-            if self._has_trained_enough(now) or self._cannot_train_on(now):
+            if self._has_trained_enough(now):
+                self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
+            elif self._cannot_train_on(now):
                 self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.DRAINING and drained:
             if self.train_on:

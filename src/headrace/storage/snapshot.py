@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from enum import Enum, Flag
 from functools import cache, partial
 from types import CodeType, FunctionType, MethodType
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -291,9 +291,26 @@ def loads(data: Bytes | bytes, like: Any = ABSENT) -> Any:
         raise ValueError(f"not a saved state: {error!r}") from None
 
 
+def module_metadata(state_dict: dict[str, Any]) -> dict[str, dict[str, Any]]:
+    """Each module's version, which PyTorch keeps in an attribute, with any plain value that is beside it."""
+    return {
+        name: {key: value for key, value in entries.items() if type(value) in (*_PLAIN, float)}
+        for name, entries in getattr(state_dict, "_metadata", {}).items()
+        if isinstance(entries, dict)
+    }
+
+
+def model_weights(state: dict[str, Any]) -> dict[str, Any]:
+    """A replica's `state_dict`. A module that finds no version in it would convert its entries as old."""
+    weights: Any = OrderedDict(state["model"])
+    if modules := state.get("modules"):
+        weights._metadata = OrderedDict((name, dict(entries)) for name, entries in modules.items())
+    return cast(dict[str, Any], weights)
+
+
 def averaged_weights(state: dict[str, Any]) -> dict[str, Any]:
     """A replica's `state_dict`, with its moving averages (trainer/average.py) in place of the weights."""
-    weights, average = dict(state["model"]), state["average"]
+    weights, average = model_weights(state), state["average"]
     if average is None:
         raise HeadraceError("This run keeps no average of its weights: give the Trainer an ema_decay.")
     if average["updates"]:

@@ -113,6 +113,7 @@ class TorchReplica:
         }
 
         self._names, self._has_submitted = set(model.state_dict()), False
+        self._modules = snapshot.module_metadata(model.state_dict())
         self._identities, self._checks_hooks = _identities(model), checks_hooks
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
         self._cleared_at = _autograd_position()
@@ -172,7 +173,8 @@ class TorchReplica:
 
     def averaged(self) -> dict[str, Any]:
         weights = snapshot.averaged_weights(self._state())
-        return {name: v.detach().clone() if isinstance(v, Tensor) else v for name, v in weights.items()}
+        weights.update({name: v.detach().clone() for name, v in weights.items() if isinstance(v, Tensor)})
+        return weights
 
     def require_gradient(self) -> None:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
@@ -388,7 +390,7 @@ class TorchReplica:
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
         state = snapshot.loads(data, like=own)
-        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts"}
+        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
         if not is_alike or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model or optimizer")
         if self._ahead:
@@ -467,6 +469,7 @@ class TorchReplica:
         return {
             "structure": self._structure,
             "model": model,
+            "modules": self._modules,
             "outside": self._outside,
             "average": self._average and self._average.state(),
             **self._optimizing_state(),
@@ -580,6 +583,7 @@ class TorchReplica:
             *(value and float(value) for value in (self._clip_norm, self._ema_decay)),
             places,
             *self._saved_layouts.values(),
+            self._modules,  # replicas write shares of one file
         ]
 
     def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:

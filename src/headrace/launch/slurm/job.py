@@ -5,7 +5,12 @@ resume. No promise depends on how the job before ended: a clean end only saves t
 
 A run is closed for a pause just as it is for good, and a job can die in the middle of either. So one that
 means a pause leaves a mark, and the next, once it has seen that closing through, begins again. So does a job
-that is newly submitted, whatever the closing was for. But `headrace stop` outranks a pause.
+that is newly submitted, whatever the closing was for. But `headrace stop` outranks a pause. A close with no
+mark is for good, and a requeue never undoes it.
+
+What is staged and the reservoirs are only in memory, so no later job can go on with a drain or with training
+on. If either is cut short, an ensemble pauses, to run again the members that were not trained on. Where there
+are none, the job fails: it is for the user to say whether a finished simulation is run again.
 
 policy.py says what the job does when processes fail.
 """
@@ -31,11 +36,11 @@ from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory, free_keepers
 from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
-from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps
+from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps, members_run_to_the_end
 from headrace.launch.supervisor import Supervisor
 from headrace.ledger.client import GIVE_UP_S
 from headrace.ledger.close_detector import phase_on_disk
-from headrace.ledger.exits import Exits, forget_stop, is_stop_asked, last_launch
+from headrace.ledger.exits import Exits, forget_stop, is_stop_asked, last_launch, note_unseen_close
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
 from headrace.transport.machine import RANKS_VARIABLE
@@ -66,6 +71,7 @@ class Closing:
     def __init__(self, seconds_left: float) -> None:
         self._began_at, self._span_s = time.monotonic(), min(seconds_left, LONGEST_S)
         self._whole_s = seconds_left  # only the job's own limit may cut the wait for the commit short
+        self.cut_at: dict[str, Any] = {}  # the status when training was ended, if it had not ended by itself
 
     def end_simulations(self, simulations: list[Simulation], warning: signal.Signals | None) -> None:
         if warning:
@@ -88,9 +94,14 @@ class Closing:
             answer = ask(run, Stop(patience_s, drain), 1.0).answer
             if answer and not answer.status.get("error"):
                 heard_at = time.monotonic()
+                if not drain and not self.cut_at and answer.status["phase"] in ("running", "draining"):
+                    self.cut_at = answer.status
                 drain = drain and heard_at < drain_until and bool(answer.status["trainers"])
             time.sleep(TICK_S)
-        nodes.wait(min(self._left_s(EVERYTHING), EXIT_S))
+
+    def await_trainers(self, nodes: Nodes) -> None:
+        """At a pause, they have what time the requeue can spare."""
+        nodes.wait(self._left_s(EVERYTHING))
 
     def _is_past(self, share: float) -> bool:
         return time.monotonic() >= self._began_at + share * self._whole_s
@@ -141,16 +152,18 @@ def run_job(directory: Path, options: Options) -> None:
         supervisor = Supervisor()
         exits.callback(supervisor.close)
         earlier = last_launch(run)  # Slurm may requeue a job that has never run, and that is a new one too
-        if not (allocation.requeues and earlier and earlier.job == allocation.id):
+        if allocation.requeues and earlier and earlier.job == allocation.id:
+            note_unseen_close(run)
+        else:
             forget_stop(run.directory)
-            if phase_on_disk(run) in (Phase.DRAINING, Phase.CLOSING):
+            if phase_on_disk(run) not in (None, Phase.RUNNING):
                 (run.directory / PAUSE_FILE).touch()
         while True:
             launch = Launch(run := Run.open(directory), allocation.id)
             exits.callback(launch.leave)
-            if launch.earlier_close and is_stop_asked(run.directory):
+            if launch.earlier_close and not _goes_on(run):
                 launch.leave()
-                log.info("The run was stopped while this job waited")
+                log.info("The run has ended, so this job has nothing more to do")
                 return _check_succeeded(run)
             job = SlurmJob(run, launch, options, allocation, supervisor, warnings)
             try:
@@ -171,6 +184,11 @@ def run_job(directory: Path, options: Options) -> None:
             if job.is_over:
                 return _check_succeeded(launch.run, launch.record.exits)
             log.info("That was the end of an earlier job; going on")
+
+
+def _goes_on(run: Run) -> bool:
+    """Whether the run is to be opened again after its close."""
+    return (run.directory / PAUSE_FILE).exists() and not is_stop_asked(run.directory)
 
 
 def _check_succeeded(run: Run, exits: Exits | None = None) -> None:
@@ -219,6 +237,7 @@ class SlurmJob:
             allocation.requeues,
             ", ".join(run.config.run.keepers),
         )
+        self._cut_short = self._cut_by_requeue()  # what of the run's end was; None if nothing was disturbed
         (run.directory / "logs").mkdir(exist_ok=True)
         may_requeue = allocation.requeues < options.requeues
         spec = NodeSpec.of(run, placement, options.training, options.trainers_per_node, "", may_requeue)
@@ -236,7 +255,7 @@ class SlurmJob:
     @property
     def is_over(self) -> bool:
         """Whether the run has closed for good, and not merely to be resumed by the next job."""
-        return self._closed and (self._is_stopped or not self._pause_mark.exists())
+        return self._closed and not _goes_on(self._run)
 
     def run_to_close(self) -> None:
         """Run the simulation, and return once the run has closed."""
@@ -249,28 +268,33 @@ class SlurmJob:
         while not self._closed:
             self._heed_warning()
             if self._finished and self._status and time.monotonic() > stop_at:
-                ask(self._run, Stop(STOP_PATIENCE_S), 1.0)
+                # Trainers may take as long as they need, to start and over what is staged.
+                ask(self._run, Stop(None if self._nodes.has_trainers() else STOP_PATIENCE_S), 1.0)
                 stop_at = time.monotonic() + HANDOVER_S
             self._watch()
-        for simulation in self._simulations:
-            if simulation.code:
-                self._exits[simulation.member] = simulation.child.failure()
         self._report()
-        end_steps(self._simulations)
-        while self._nodes.code is None and not self._warnings:  # trainers may go on to evaluate
-            time.sleep(TICK_S)
-        if not self.is_over:
-            self._heed_warning()
+        self._make_up_for_cut()
+        self._await_programs()
 
     def commit_and_close(self) -> None:
         """Commits and closes, if the keepers still can, in the time that the job has left."""
         closing = Closing(self._allocation.seconds_left())
-        # If all that is left is draining, after the simulation's end or a stop, that is worth no other job.
-        if not (self._finished or self._status.get("phase") in ("draining", "closing") or self._closed):
+        is_ending = self._finished or self._status.get("phase") in ("draining", "closing") or self._closed
+        if not (is_ending or self._is_stopped):
             self._pause_mark.touch()
-        closing.end_simulations(self._simulations, self._options.warning)
+            closing.end_simulations(self._simulations, self._options.warning)
+            self._simulations = []  # their exits say nothing, as they were told to
         closing.close(self._run, self._nodes, self._options.drain_s)
         self._report()
+        if self._finished and closing.cut_at:
+            self._cut_short = self._cut_short or self._work_left(closing.cut_at["samples"]["in_flight"] > 0)
+        self._make_up_for_cut()
+        if self.is_over:
+            self._await_programs()
+        else:
+            closing.end_simulations(self._simulations, None)
+            if self._closed:
+                closing.await_trainers(self._nodes)
 
     def finish(self, gave_up: str = "") -> None:
         """Record what this job saw, for the verdict."""
@@ -279,7 +303,54 @@ class SlurmJob:
         if not gave_up and not paused:
             feeders = {f"feeder-{node}" for node in self._placement.simulation(self._allocation.nodes)}
             gave_up = self._nodes.failure("keeper") or unheard_ranks(feeders.intersection(self._nodes.failed))
+            if self._cut_short and not self._is_stopped:
+                gave_up = gave_up or f"the job ran out of time or lost its nodes before {self._cut_short}"
         self._launch.finish(gave_up, paused)
+
+    def _cut_by_requeue(self) -> str | None:
+        """A job may find the run ending. Samples that are lost in a crash do not by themselves fail a run."""
+        phase = phase_on_disk(self._run)
+        if phase is Phase.CLOSING:
+            return "its programs had exited"
+        return self._work_left(has_samples=False) if phase is Phase.DRAINING else None
+
+    def _work_left(self, has_samples: bool) -> str:
+        training = self._run.config.training
+        if training.train_on_s or training.train_on_versions:
+            return "the run had trained on for as long as run.toml asks"
+        return "the last samples were trained on" if has_samples else ""
+
+    def _make_up_for_cut(self) -> None:
+        """Turn the close into a pause, if running members again is a remedy."""
+        if self._cut_short is None or not self._options.members or not self.is_over or self._is_stopped:
+            return
+        if self._launch.record.exits.simulation:  # a member was given up, which a pause would forget
+            return
+        if MemberQueue(self._run, self._options.members).left & members_run_to_the_end(self._run):
+            self._pause_mark.touch()
+
+    def _await_programs(self) -> None:
+        """Trainers may go on to evaluate, and ranks that did their part to write their own output.
+
+        After the last close they have all the job's time. If Slurm ends it first, its record is left
+        unfinished, which is a failure.
+        """
+        unwanted = [each for each in self._simulations if each.code is None and not each.did_its_part()]
+        end_steps(unwanted)
+        self._simulations = [each for each in self._simulations if each not in unwanted]
+        for simulation in self._simulations:
+            log.info("Waiting for %s, whose ranks have closed their Producers", simulation.child.name)
+        while self._simulations or self._nodes.code is None:
+            if not self.is_over:
+                self._heed_warning()
+            time.sleep(TICK_S)
+            for ended in [each for each in self._simulations if each.code is not None]:
+                self._simulations.remove(ended)
+                if not self._has_finished(ended):
+                    self._exits[ended.member] = ended.child.failure()
+                    self._note_exits()
+        if not self.is_over:
+            self._heed_warning()
 
     def _note_exits(self, training: str = "") -> None:
         simulation = next(filter(None, self._exits.values()), "") if self._exits else None
@@ -418,7 +489,10 @@ class SlurmJob:
         return ended
 
     def _has_finished(self, ended: Simulation) -> bool:
-        return set(ended.nodes) <= set(self._allocation.nodes) and ended.has_finished()
+        """Ask once, as it also notes that a member's next start is a fresh one."""
+        if has_finished := set(ended.nodes) <= set(self._allocation.nodes) and ended.has_finished():
+            ended.note_end()
+        return has_finished
 
     def _is_given_up(self, ended: Simulation) -> bool:
         """Counts a failure, unless a node was lost, which is not the simulation's fault."""

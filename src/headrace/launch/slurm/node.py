@@ -1,7 +1,8 @@
 """Supervises Headrace's processes on one node of a Slurm job, and restarts them as `headrace run` would.
 
 It talks to the batch script only through the job's directory: it reads its spec there, and leaves a note
-for each process that keeps failing, and at the end for each whose last exit fails the run.
+for each process that keeps failing, for each that a drain should not wait for, and at the end for each whose
+last exit fails the run.
 """
 
 import os
@@ -13,19 +14,19 @@ from pathlib import Path
 import msgspec
 
 from headrace.core.errors import HeadraceError
-from headrace.core.records import FileRef
+from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run
 from headrace.launch.children import ChildFactory
 from headrace.launch.policy import phase_since
 from headrace.launch.reaper import reap
 from headrace.launch.slurm.allocation import Allocation, NodeRoles
-from headrace.launch.supervisor import Child, Supervisor
+from headrace.launch.supervisor import STRIKES, Child, Supervisor
 from headrace.ledger.close_detector import last_close
 
 SILENCE_S = 3.0
 TURN_S = 2.0
 
-SPEC_FILE, FAILED, EXITED = "brief.json", ".failed", ".exited"
+SPEC_FILE, FAILED, GONE, EXITED = "brief.json", ".failed", ".gone", ".exited"
 TICK_S = 0.2
 LOOKS_PER_S = 100  # at the shared file system, by all nodes together
 
@@ -110,17 +111,27 @@ def run_node(directory: Path) -> None:
     watchdog = JobWatchdog(
         directory / SPEC_FILE, _this_node(), spec.script_node, spec.may_requeue, turn, nodes
     )
-    look_at, noted = time.monotonic(), dict[str, bool]()
+    look_at, noted = time.monotonic(), dict[str, tuple[bool, bool]]()
+    starts, starts_before_drain = dict[str, int](), dict[str, int]()
     try:
         supervisor.add(*children)
         while not any(child.is_role and child.finished for child in children):
             if supervisor.failure:
                 raise HeadraceError(supervisor.failure)
             for child in children:
-                if (failing := child.keeps_failing) != noted.get(child.name):
+                if child.starts != starts.get(child.name):
+                    starts[child.name] = child.starts
+                    if child.is_role or phase_since(run, spec.earlier_close) is not Phase.DRAINING:
+                        starts_before_drain[child.name] = child.starts
+                # However long each start lives, one that dies again and again will never finish the drain.
+                is_hopeless = starts[child.name] - starts_before_drain.get(child.name, 0) >= STRIKES
+                failing = child.keeps_failing
+                gone = failing or child.done or is_hopeless
+                if (failing, gone) != noted.get(child.name):
                     with suppress(OSError):  # the file system may be away for a while
                         _leave_note(directory / f"{child.name}{FAILED}", child.complaint() if failing else "")
-                        noted[child.name] = failing
+                        _leave_note(directory / f"{child.name}{GONE}", "gone" if gone else "")
+                        noted[child.name] = failing, gone
             if time.monotonic() > look_at:
                 look_at = time.monotonic() + max(1.0, nodes / LOOKS_PER_S)
                 watchdog.look()

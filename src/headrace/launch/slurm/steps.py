@@ -21,9 +21,11 @@ from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run
 from headrace.launch.policy import gist
+from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.slurm.allocation import Allocation
-from headrace.launch.slurm.node import EXITED, FAILED, SPEC_FILE, NodeSpec
+from headrace.launch.slurm.node import EXITED, FAILED, GONE, SPEC_FILE, NodeSpec
 from headrace.launch.supervisor import Child, Supervisor
+from headrace.ledger.close_detector import latest_pointer
 
 log = logging.getLogger(__name__)
 
@@ -35,7 +37,8 @@ echo "$SLURM_STEP_NUM_TASKS" >> {directory}/"$SLURMD_NODENAME".ends
 exec {users_epilog}
 """
 
-STARTS_FILE = "simulation-starts"
+STARTS_FILE = "simulation-starts"  # a line for each, and one for each time that a member ran to its end
+END_WORD = "finished"
 TICK_S = 0.5
 END_S = 30.0
 # srun cannot restart one task of a step, so a shell does, if it was a signal that ended it.
@@ -120,7 +123,7 @@ def end_steps(steps: Sequence[JobStep], timeout_s: float = END_S) -> None:
 
 class Nodes(JobStep):
     def __init__(self, supervisor: Supervisor, allocation: Allocation, run: Run, spec: NodeSpec) -> None:
-        self.spec = spec
+        self.spec, self._allocation = spec, allocation
         self.failed: dict[str, str] = {}  # why, for each process that keeps failing
         self._directory = run.directory / "jobs" / f"{allocation.id}.{allocation.requeues}"
         shutil.rmtree(self._directory, ignore_errors=True)
@@ -141,6 +144,17 @@ class Nodes(JobStep):
             for name in self.failed.keys() - before.keys():
                 log.error("%s", self.failed[name])
 
+    def has_trainers(self) -> bool:
+        """Whether any of this job's trains, or may yet: it is starting, say."""
+        gone: set[str] = set()
+        with suppress(OSError):
+            gone.update(self._notes(GONE))
+        return any(
+            gone.isdisjoint((f"trainer-{node}{self.spec.suffix}-{index}", f"stager-{node}{self.spec.suffix}"))
+            for node in set(self.spec.placement.trainers).intersection(self._allocation.nodes)
+            for index in range(self.spec.trainers_per_node)
+        )
+
     def failure(self, role: str) -> str:
         """How a trainer, or a keeper, ended in failure, if one has. Ask when the step has ended."""
         # A trainer that keeps failing is given up, and its node may have gone before the end.
@@ -156,6 +170,21 @@ class Nodes(JobStep):
             with suppress(FileNotFoundError):  # it has just been taken back
                 notes[note.stem] = note.read_text()
         return notes
+
+
+def _read_starts(run: Run) -> list[str]:
+    path = run.directory / STARTS_FILE
+    return path.read_text().splitlines() if path.exists() else []
+
+
+def members_run_to_the_end(run: Run) -> set[int]:
+    """Those whose latest start did."""
+    latest = {}
+    for line in _read_starts(run):
+        member, _, word = line.partition(" member-")[2].partition(" ")
+        if member.isdecimal():
+            latest[int(member)] = word
+    return {member for member, word in latest.items() if word == END_WORD}
 
 
 class Simulation(JobStep):
@@ -176,17 +205,21 @@ class Simulation(JobStep):
         name, what = (
             ("simulation", "the simulation") if member is None else (f"member-{member}", f"member {member}")
         )
-        starts_file = run.directory / STARTS_FILE  # a line for each
-        lines = starts_file.read_text().splitlines() if starts_file.exists() else []
-        starts = sum(member is None or line.endswith(f" {name}") for line in lines)
-        with starts_file.open("a") as file:
-            print(time.strftime("%Y-%m-%d %H:%M:%S"), "job", allocation.id, name, file=file)
-        log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), starts)
+        self._run, self._job, pointer = run, allocation.id, latest_pointer(run)
+        self._after_segment = pointer.segment.number if pointer and pointer.segment else 0
+        starts = restarts = 0
+        for line in _read_starts(run):
+            if line.endswith(f" {name} {END_WORD}"):
+                restarts = 0  # it is run again for the sake of its samples, so it must put them all
+            elif member is None or line.endswith(f" {name}"):
+                starts, restarts = starts + 1, restarts + 1
+        self._note(name)
+        log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         own = ("HEADRACE_NODE", "HEADRACE_RANK", MEMBER_VARIABLE)
         env = {name: value for name, value in allocation.env.items() if name not in own} | {
             "HEADRACE_RUN": str(run.directory),
             "HEADRACE_RANKS": str(len(nodes) * ranks_per_node),
-            "HEADRACE_RESTARTS": str(starts),
+            "HEADRACE_RESTARTS": str(restarts),
             **(variables or {}),
         }
         # The others would wait for ever in MPI for a rank that has died.
@@ -198,6 +231,18 @@ class Simulation(JobStep):
     def has_finished(self) -> bool:
         """Whether every task has exited, and none with an error."""
         return self.code == 0 and self._ends.are_complete()
+
+    def note_end(self) -> None:
+        if self.member is not None:
+            self._note(f"{self.child.name} {END_WORD}")
+
+    def did_its_part(self) -> bool:
+        """Whether its ranks had closed their Producers by the run's close."""
+        return have_ranks_finished(self._run, self.member, self._after_segment)
+
+    def _note(self, what: str) -> None:
+        with (self._run.directory / STARTS_FILE).open("a") as file:
+            print(time.strftime("%Y-%m-%d %H:%M:%S"), "job", self._job, what, file=file)
 
     def complaint(self) -> str:
         if self.code:
