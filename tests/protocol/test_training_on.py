@@ -5,11 +5,11 @@ import pytest
 from headrace.core.records import TrainOn
 from tests.protocol.script import story
 
-VERSIONS = 60
+VERSIONS = 130
 
 
-@pytest.mark.parametrize("checkpoint_every_s", [5.0, 0.5])  # the last is from before it began, or since
-@pytest.mark.parametrize("deaths_after", [[40], [30, 5], [VERSIONS]])
+@pytest.mark.parametrize("checkpoint_every_s", [8.0, 0.5])  # the last is from before it began, or since
+@pytest.mark.parametrize("deaths_after", [[60, 60], [VERSIONS]])  # sooner, a stager has a snapshot to give
 def test_versions_that_were_undone_are_made_again(deaths_after, checkpoint_every_s):
     with story(homes=(0,), compute_s=0.03, checkpoint_every_s=checkpoint_every_s) as run:
         # A restore empties the reservoirs of what its checkpoint was not trained on (I13).
