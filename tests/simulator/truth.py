@@ -15,13 +15,13 @@ from headrace.core.columns import Bytes
 from headrace.core.layout import ModelSpec
 from headrace.core.messages import Part
 from headrace.core.records import CommitPointer, Phase, Started, Version
-from headrace.core.samples import PutId
+from headrace.core.samples import PutId, Span
 from headrace.producer.rank import Receipt
 from headrace.protocol.commit_log import VERSION_PREFIX
 from headrace.protocol.swap import POINTER_KEY
 from tests.simulator.model import Gradient, Vector
 from tests.simulator.storage import Platter
-from tests.simulator.world import Broken, World
+from tests.simulator.world import Broken, Process, World
 
 
 @dataclass
@@ -60,6 +60,7 @@ class Truth:
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
         self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
+        self.takers: defaultdict[PutId, list[tuple[Span, Process]]] = defaultdict(list)  # of fresh samples
         self.missed_on: set[int] = set()  # versions on which some gradient was computed in vain
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []
@@ -67,6 +68,7 @@ class Truth:
         self.steps: dict[int, Step] = {}  # by the state that resulted
         self.states: dict[int, int] = {}  # by version, as loaded
         self.computed: defaultdict[int, set[int]] = defaultdict(set)  # by version, as reached by an update
+        self.backers: Counter[tuple[int, int]] = Counter()  # of each such version and state
         self.updates: dict[int, Step] = {}  # by version, if any trainer applied it
         self.glitched: set[int] = set()  # states from which some optimizer took a wrong step
         self.wrong: Counter[int] = Counter()  # the states that such steps gave, and how often
@@ -153,6 +155,7 @@ class Truth:
             raise Broken("P3", f"{trainer} went back from version {was} to {version}")
         if how == "update":
             self.computed[version].add(state)
+            self.backers[version, state] += 1
         elif self.states.setdefault(version, state) != state:
             raise Broken("P3", f"{trainer} loaded other weights at version {version} than another did")
 
