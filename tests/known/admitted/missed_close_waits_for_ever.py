@@ -1,10 +1,10 @@
-"""A feeder on a machine of its own that misses the close waits for ever.
+"""A stager on a machine of its own that misses the close waits for ever.
 
 Promised: "Each service exits with 0 once the run has closed."
-Happens: two feeders are paused while the run closes. The control can see the keeper's directory, and exits. The other has
+Happens: two stagers are paused while the run closes. The control can see the keeper's directory, and exits. The other has
 only a copy of run.toml and the secret, as the guide for separate machines says, and goes on waiting.
 Cause: keepers exit soon after the close, so nobody is left to ask. ledger/close_detector.py then has only the disk to go by.
-Keepers, stagers and trainers wait in the same way.
+Keepers and trainers wait in the same way, and so does a feeder that is cut off.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ import _tools as tools
 
 import headrace
 
-PATIENCE_S = 6.0  # a feeder looks once a second
+PATIENCE_S = 6.0  # a stager looks once a second
 
 
 def judge(scratch):
@@ -26,25 +26,25 @@ def judge(scratch):
             far.mkdir(0o700)
             for name in ("run.toml", "secret"):
                 shutil.copy(directory / name, far)
-            control, feeder = (
+            control, stager = (
                 processes.start(
-                    [*tools.HEADRACE, "feeder", place, "--node", place.name, "--host", "127.0.0.1"]
+                    [*tools.HEADRACE, "stager", place, "--node", place.name, "--host", "127.0.0.1"]
                 )
                 for place in (directory, far)
             )
-            tools.until(lambda: run.status().get("feeders") == 3, "the feeders to join", 20)
-            for process in (control, feeder):
+            tools.until(lambda: sum(map(len, run.status().get("groups", []))) == 3, "the stagers to join", 20)
+            for process in (control, stager):
                 process.send_signal(signal.SIGSTOP)
             subprocess.run([*tools.HEADRACE, "stop", directory], capture_output=True, timeout=60)
             run.wait(60)
-        for process in (control, feeder):
+        for process in (control, stager):
             process.send_signal(signal.SIGCONT)
         if code := control.wait(30):
             raise tools.CannotTell(f"the control exited with {code}")
         with contextlib.suppress(subprocess.TimeoutExpired):
-            feeder.wait(PATIENCE_S)
-        how = "is still waiting" if feeder.poll() is None else f"has exited with {feeder.returncode}"
-        return feeder.poll() != 0, f"{PATIENCE_S:g} s after the control exited, the other feeder {how}"
+            stager.wait(PATIENCE_S)
+        how = "is still waiting" if stager.poll() is None else f"has exited with {stager.returncode}"
+        return stager.poll() != 0, f"{PATIENCE_S:g} s after the control exited, the other stager {how}"
 
 
 tools.main(judge)
