@@ -65,3 +65,14 @@ def test_a_stranger_who_binds_the_launchers_name_does_not_keep_the_run_from_star
         stranger = subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[squatter.fileno()], user=65534)
     with stranger, claim_secret(run), pytest.raises(HeadraceError, match="same secret"):
         claim_secret(run)
+
+
+def test_a_stranger_cannot_forge_a_row_that_calls_one_of_our_sockets_a_launchers(tmp_path):
+    """A socket's name may have a newline in it, which /proc/net/unix shows as it is."""
+    create_run(tmp_path, {})
+    run = Run.open(tmp_path)
+    with claim_secret(run) as claim:
+        seen = claim.getsockname()[1:].decode()
+    with socket.socket() as ours, socket.socket(socket.AF_UNIX) as forger:
+        forger.bind(f"\0\n0 0 0 0 0 0 {os.fstat(ours.fileno()).st_ino} @{seen}")
+        claim_secret(run).close()

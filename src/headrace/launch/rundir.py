@@ -77,10 +77,14 @@ def claim_directory(directory: Path, patience_s: float = 0) -> AbstractContextMa
 
 def claim_secret(run: Run) -> AbstractContextManager[object]:
     """Keep a second run on this machine from using the same secret, with which it would join this one."""
+
     # Anybody can bind a name that was seen before, so each claim has a new one, and only this user's count.
-    prefix, claim = f"headrace-launcher-{run.key('launcher').hex()[:32]}-", socket.socket(socket.AF_UNIX)
-    claim.bind(f"\0{prefix}{secrets.token_hex(8)}")
-    if count_ours(f"@{prefix}") > 1:
+    def name_for(inode: str) -> str:
+        return f"headrace-launcher-{run.key(f'launcher/{inode}').hex()[:32]}"
+
+    claim = socket.socket(socket.AF_UNIX)
+    claim.bind(f"\0{name_for(str(os.fstat(claim.fileno()).st_ino))}")
+    if count_ours(name_for) > 1:
         claim.close()
         raise HeadraceError(
             f"A run on this machine has the same secret as {run.directory}, which may be a copy of it: "

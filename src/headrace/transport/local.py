@@ -14,7 +14,7 @@ import socket
 import struct
 import sys
 import termios
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 _CREDENTIALS = struct.Struct("iII")  # process, user, group
@@ -64,10 +64,14 @@ def _close_by_a_child(sock: socket.socket) -> None:
         os.waitpid(child, 0)
 
 
-def count_ours(prefix: str) -> int:
-    """How many sockets of this user's processes have a name that begins so. It may read much of /proc."""
+def count_ours(name_for: Callable[[str], str]) -> int:
+    """How many sockets of this user's processes have the name that goes with their inode.
+
+    A stranger must be unable to work that out: with a newline in a name, anybody can add a row to the list.
+    It may read much of /proc.
+    """
     rows = (row.split() for row in Path("/proc/net/unix").read_text(errors="replace").splitlines())
-    others = {f"socket:[{row[6]}]" for row in rows if len(row) == 8 and row[7].startswith(prefix)}
+    others = {f"socket:[{row[6]}]" for row in rows if len(row) == 8 and row[7] == f"@{name_for(row[6])}"}
     named = len(others)
     for process in [Path("/proc/self"), *Path("/proc").glob("[0-9]*")]:
         with contextlib.suppress(OSError):  # it has ended

@@ -21,12 +21,14 @@ import ssl
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 # Newcomers are always accepted, and push out the oldest. So a crowd cannot keep anybody waiting, and a true
 # caller has as long for its handshake as this many others take to call.
 MAX_UNPROVED = 256
 PROOF_S = 5.0
+MAX_HANDSHAKE_BYTES = 8 << 10  # a true caller's takes 1 to 3 KB
 GIVE_UP_S = 20  # on a link to a machine that has vanished
 CHUNK_BYTES = 1 << 16
 COMPLAIN_EVERY_S = 10.0
@@ -37,35 +39,74 @@ READABLE = select.EPOLLIN | select.EPOLLET
 class Visit:
     """One caller's connection and, once it is proved, ours to etcd for it."""
 
-    def __init__(self, outer: ssl.SSLSocket, name: str, poller: select.epoll) -> None:
+    def __init__(
+        self, outer: socket.socket, name: str, context: ssl.SSLContext, poller: select.epoll
+    ) -> None:
         self.outer, self.name, self.began = outer, name, time.monotonic()
         self.inner: socket.socket | None = None
         self._poller = poller
         self._unsent: dict[socket.socket, bytes] = {}
+        # OpenSSL is not given the socket, or it would read and parse as much as a stranger cared to send.
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._handshake_bytes_left = MAX_HANDSHAKE_BYTES
 
     def is_proved(self) -> bool:
+        """Takes the handshake one step on. Raises OSError if it has failed."""
         try:
-            self.outer.do_handshake()
-        except (ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            arrived = _receive(self.outer, self._handshake_bytes_left)
+            self._handshake_bytes_left -= self._incoming.write(arrived)
+            self._tls.do_handshake()
+        except (BlockingIOError, ssl.SSLWantReadError):
+            if not self._handshake_bytes_left:
+                raise ConnectionAbortedError("its handshake is too long") from None
             return False
+        finally:
+            if self._outgoing.pending:  # a new socket always has room for this kilobyte or two
+                self.outer.sendall(self._outgoing.read())
         return True
 
-    def carry(self, source: socket.socket, sink: socket.socket) -> None:
-        """Until either would block. Raises OSError once the visit is over."""
+    def let_in(self) -> None:
+        assert self.inner is not None
+        self.inner.connect(self.name)
+        self._unsent[self.inner] = self._decrypt(b"")  # what came with the end of the handshake
+
+    def carry(self) -> None:
+        """Both ways, until each would block. Raises OSError once the visit is over."""
+        assert self.inner is not None
+        self._carry(self.outer, self._decrypt, self.inner)
+        self._carry(self.inner, self._encrypt, self.outer)
+
+    def _carry(self, source: socket.socket, convert: Callable[[bytes], bytes], sink: socket.socket) -> None:
         while True:
-            if sink not in self._unsent:
+            if not self._unsent.get(sink):
                 try:
-                    self._unsent[sink] = source.recv(CHUNK_BYTES)
-                except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+                    self._unsent[sink] = convert(_receive(source, CHUNK_BYTES))
+                except BlockingIOError:
                     return
-                if not self._unsent[sink]:
-                    raise ConnectionResetError
             try:
                 sent = sink.send(self._unsent[sink])
-            except (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError):
+            except BlockingIOError:
                 return self._poller.modify(sink, READABLE | select.EPOLLOUT)
-            if rest := self._unsent.pop(sink)[sent:]:
-                self._unsent[sink] = rest
+            self._unsent[sink] = self._unsent[sink][sent:]
+
+    def _decrypt(self, arrived: bytes) -> bytes:
+        self._incoming.write(arrived)
+        records = []
+        with contextlib.suppress(ssl.SSLWantReadError):
+            while record := self._tls.read(CHUNK_BYTES):  # none after TLS's farewell, which TCP's follows
+                records.append(record)
+        return b"".join(records)
+
+    def _encrypt(self, plain: bytes) -> bytes:
+        self._tls.write(plain)
+        return self._outgoing.read()
+
+
+def _receive(sock: socket.socket, most_bytes: int) -> bytes:
+    if not (arrived := sock.recv(most_bytes)):
+        raise ConnectionResetError("it hung up")
+    return arrived
 
 
 class Doorman:
@@ -75,6 +116,7 @@ class Doorman:
         self._shut, self._open = ports, dict[int, tuple[socket.socket, str]]()
         self._visits: dict[int, Visit] = {}  # by either descriptor
         self._unproved: dict[Visit, None] = {}  # oldest first
+        self._due: dict[int, None] = {}  # ports and unproved callers that await their turn, oldest first
         self._places = min(MAX_UNPROVED, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
         self._complained_at = -COMPLAIN_EVERY_S
         self._poller = select.epoll()
@@ -84,9 +126,15 @@ class Doorman:
         """Returns once etcd has ended."""
         while True:
             self._open_ports()
-            for fd, _ in self._poller.poll(0.005 if self._shut else 1.0):
+            for fd, _ in self._poller.poll(0 if self._due else 0.005 if self._shut else 1.0):
                 if fd == self._lifeline:
                     return
+                if fd in self._visits and self._visits[fd].inner:
+                    self._advance(self._visits[fd])
+                else:
+                    self._due[fd] = None
+            if self._due:  # only one, so that no crowd's handshakes hold up a swap or a heartbeat
+                del self._due[fd := next(iter(self._due))]
                 if fd in self._open:
                     self._accept(*self._open[fd])
                 elif fd in self._visits:
@@ -107,12 +155,11 @@ class Doorman:
         if len(self._unproved) >= self._places:
             self._end(next(iter(self._unproved)), "it was slow while many others called")
         try:
-            with port.accept()[0] as plain:
-                _tune(plain)
-                outer = self._context.wrap_socket(plain, server_side=True, do_handshake_on_connect=False)
+            outer = port.accept()[0]
+            _tune(outer)
         except OSError:  # it has hung up, or no descriptor is free
             return
-        visit = self._visits[outer.fileno()] = Visit(outer, name, self._poller)
+        visit = self._visits[outer.fileno()] = Visit(outer, name, self._context, self._poller)
         self._unproved[visit] = None
         self._poller.register(outer, READABLE)
 
@@ -125,9 +172,8 @@ class Doorman:
                 visit.inner = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
                 self._visits[visit.inner.fileno()] = visit
                 self._poller.register(visit.inner, READABLE)
-                visit.inner.connect(visit.name)
-            visit.carry(visit.outer, visit.inner)
-            visit.carry(visit.inner, visit.outer)
+                visit.let_in()
+            visit.carry()
         except FileNotFoundError:
             raise  # something has cleared the temporary directory, and only a new start mends that
         except OSError as error:
@@ -158,9 +204,13 @@ def _say(words: str) -> None:
 
 
 def _bind(host: str, port: int) -> socket.socket:
-    sock = socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET)
+    # Every address means both kinds, since a name may lead one machine to IPv4 and another to IPv6.
+    both = host in ("0.0.0.0", "::") and socket.has_dualstack_ipv6()
+    sock = socket.socket(socket.AF_INET6 if both or ":" in host else socket.AF_INET)
+    if both:
+        sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    sock.bind((host, port))
+    sock.bind(("::" if both else host, port))
     sock.setblocking(False)
     sock.set_inheritable(True)  # so that `ss -p` shows the port as etcd's
     return sock
@@ -169,6 +219,8 @@ def _bind(host: str, port: int) -> socket.socket:
 def _context(authority: str, certificate: str, key: str) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode, context.num_tickets = ssl.CERT_REQUIRED, 0
+    with contextlib.suppress(ValueError, ssl.SSLError):  # an older OpenSSL, which has no dear ones
+        context.set_ecdh_curve("X25519")  # or a stranger could choose a group that takes 150 ms
     context.load_verify_locations(authority)
     context.load_cert_chain(certificate, key)
     return context
@@ -179,6 +231,26 @@ def _signal_on_hang_up(lifeline: socket.socket, signal_number: int) -> None:
     fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
     fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal_number)
     fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
+
+
+def _enter_private_directory(names: set[str]) -> str:
+    """In the first place that can hold those sockets. A full disk must not keep a member from starting."""
+    places = ["/tmp", "/dev/shm", "/var/tmp"]
+    with contextlib.suppress(KeyError, OSError):
+        places.insert(0, os.path.abspath(os.environ["TMPDIR"] or "/tmp"))
+    for place in places:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
+            private = tempfile.mkdtemp(prefix=PREFIX, dir=place)
+            undo.callback(shutil.rmtree, private, ignore_errors=True)
+            os.chdir(private)
+            for name in names:  # if etcd failed at this, its data would be blamed
+                with socket.socket(socket.AF_UNIX) as trial:
+                    trial.bind(name)
+            for name in names:
+                os.unlink(name)
+            undo.pop_all()
+            return private
+    raise OSError(f"no usable temporary directory among {places}: set TMPDIR")
 
 
 def _clear_stale(directory: Path) -> None:
@@ -199,7 +271,7 @@ def main(routes: list[tuple[str, int, str]], credentials: list[str], etcd: list[
     ports, context = {_bind(host, port): name for host, port, name in routes}, _context(*credentials)
     # etcd takes only a bare name for a Unix socket. The keeper's directory will not do: it may be on a file
     # system that has no sockets, and people copy it.
-    os.chdir(private := tempfile.mkdtemp(prefix=PREFIX))
+    private = _enter_private_directory(set(ports.values()))
     fcntl.flock(os.open(private, os.O_RDONLY), fcntl.LOCK_EX)
     etcds, doormans = socket.socketpair()
     _signal_on_hang_up(etcds, signal.SIGKILL)
