@@ -71,20 +71,27 @@ def test_kinds_share_a_deadline_and_the_ledger_has_each_cut(make_world):
 def test_a_full_table_still_counts_every_sample(world, rewinds):
     out = world.producer()
     steps = [*range(4100), *[7, 6] * rewinds]
-    receipts = [out.put(step, x=np.ones(10)) for step in steps]
+    receipts, late = [], set()
+    for step in steps:
+        began = time.monotonic()
+        receipts.append(receipt := out.put(step, x=np.ones(10)))
+        if "deadline" in receipt.dropped:  # as when this process's garbage is collected during the put
+            assert time.monotonic() - began >= world.run.config.simulation.deadline_ms / 1e3
+            late.add(id(receipt))  # it has a slot and rows of its own, and so is staged and in no tally
     assert receipts[4099].dropped == receipts[-1].dropped == {"ring_full": 10}
     world.feeder()
-    world.until(lambda: all(receipt.staged for receipt in receipts if receipt.kept))
+    world.until(lambda: all(receipt.staged for receipt in receipts if receipt.kept or id(receipt) in late))
     last = out.put(8, x=np.ones(10))
     out.close()
     world.until(lambda: RankClosed(0, last.incarnation, "finished") in world.keeper.of(RankClosed))
     world.until(lambda: last.staged)
-    assert all(receipt.staged == bool(receipt.kept) for receipt in receipts)
+    assert all(receipt.staged == bool(receipt.kept or id(receipt) in late) for receipt in receipts)
     incarnations = list(dict.fromkeys(receipt.incarnation for receipt in receipts))
     assert [row.incarnation for row in world.keeper.of(RankOpened)] == incarnations
     for incarnation in incarnations:
         tallied = sum(row.samples for row in world.keeper.of(Unrecorded) if row.incarnation == incarnation)
-        assert tallied == sum(r.offered - r.kept for r in receipts if r.incarnation == incarnation)
+        timely = [r for r in receipts if r.incarnation == incarnation and id(r) not in late]
+        assert tallied == sum(r.offered - r.kept for r in timely)
 
 
 def test_a_small_ring_is_reused_for_ever_and_receipts_stay_staged(make_world):
