@@ -12,3 +12,8 @@ Either process ends when the other does. Nothing changed on the wire or on the d
 **Cost.** One more process for each keeper, of about 15 MB, through which every swap and every message between members passes. A keeper needs a temporary directory that it can write in.
 
 **Test.** `tests/etcd/test_doorman.py`, first of all `test_a_certificate_that_crashes_go_never_gets_to_it`.
+
+**Tried by a second tester.** Two things that had worked no longer did. With no room in any temporary directory, as when `/tmp` is on the disk that has filled up, etcd never started.
+The doorman now tries its sockets in `TMPDIR`, `/tmp`, `/dev/shm` and `/var/tmp` in turn. And a port that is open on every address took only IPv4, where etcd's own had taken IPv6 too.
+The tests are `test_etcd_starts_although_no_usual_temporary_directory_has_room` and `test_a_port_that_is_open_on_every_address_takes_ipv6_too`.
+Pauses and kills of either process, a snapshot of 48 MB to a lagging member, `[::1]`, a host name and moves all held, and so did Debian 13's etcd 3.5.16.

@@ -25,3 +25,9 @@ An earlier try, `stock = "memory"`, only widened the margin, and a second reader
 
 In one full run, `test_every_view_agrees_with_the_ledger` and the observer's fault run both failed on P1. In the first, all three ranks were blocked for 1.7 to 1.8 s in one step, of which
 255 ms were not excused. In the second, one rank was blocked for 520 ms. The host probably stalled the machine; that is not proved. Neither test was changed.
+
+## A put of ten numbers met its deadline
+
+`test_a_full_table_still_counts_every_sample[1-python]` failed once at `receipt.staged == bool(receipt.kept)`. A put that meets its deadline keeps nothing, but has a slot, and is staged once the ledger has its rows.
+Burning 450 ms in one put fails the test at that line. We infer that the garbage collector did so: a full collection takes 450 to 530 ms in a process that has imported every test.
+The test now allows a put to be cut by the deadline only if it took that long by the test's own clock, and requires it to be staged and in no tally. For all other puts its assertions are unchanged.

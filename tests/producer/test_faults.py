@@ -269,6 +269,29 @@ def test_a_rank_with_other_settings_is_refused_told_so_and_given_a_range(make_wo
         refused.put(1, x=np.ones(8))
 
 
+def test_a_feeder_with_other_settings_does_not_end_a_rank_that_the_run_has_known(world, capfd):
+    def is_turned_away():
+        out.put(1, x=np.ones(8))
+        return "did not prove" in capfd.readouterr().err
+
+    feeder, out = world.spawn(), world.producer()
+    first = out.put(0, x=np.ones(8))
+    world.until(lambda: first.staged)
+    feeder.kill()
+    feeder.wait()
+    settings = world.directory / "run.toml"
+    unedited = settings.read_text()
+    settings.write_text(unedited.replace("[run]", "[run]\nseed = 7"))
+    feeder = world.spawn()
+    world.until(lambda: world.run_for(0.1) or is_turned_away())
+    feeder.kill()
+    feeder.wait()
+    settings.write_text(unedited)
+    world.spawn()
+    last = out.put(2, x=np.ones(8))
+    world.until(lambda: last.staged)
+
+
 def test_a_finished_ring_is_emptied_and_unmapped_in_a_few_turns_however_large_it_may_grow(
     make_world, monkeypatch
 ):

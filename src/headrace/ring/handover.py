@@ -26,7 +26,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from headrace.core.run import Run
-from headrace.ring.layout import MAGIC, OTHER_SETTINGS, REFUSED
+from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, REFUSED
 from headrace.transport.local import same_user
 
 TOKEN_BYTES = 32
@@ -184,11 +184,15 @@ def _map(ring_fd: int) -> tuple[int, mmap.mmap]:
 
 
 def _turn_down(fd: int) -> bool:
-    """If that is a ring, make its rank's next call fail."""
+    """If that is a ring, make its rank's next call fail.
+
+    Not if an earlier feeder of it was in touch with a leader: then the wrong settings are this feeder's.
+    """
     with contextlib.suppress(OSError):
         if (
             os.readlink(f"/proc/self/fd/{fd}").startswith("/memfd:")
             and os.pread(fd, 7, 0) == MAGIC.to_bytes(8, "little")[:7]
+            and not any(os.pread(fd, 8, 8 * OPENING))
         ):
             os.pwrite(fd, OTHER_SETTINGS.to_bytes(8, "little"), 8 * REFUSED)
             return True
