@@ -14,6 +14,8 @@ from headrace.core.samples import Span
 
 MOST_OUTSTANDING = 4  # batches that a training loop has taken and not stepped; one more may be on its way
 
+WhyAbandoned = Literal["non_finite", "skipped", "unused", "crashed"]  # the last, if an error ended the loop
+
 
 class Attach(Message):
     """A trainer's first message on a link, which opens its session."""
@@ -29,6 +31,7 @@ class Attach(Message):
     steps_ahead: bool = False  # it wants to hear of the mean as that arrives
     state_bytes: Natural = 0  # of its weights and its optimizer's state
     orphaned_base: int = -1  # the version that `orphaned_gradient` builds on
+    loaded: int = -1  # the last version that it took without computing it
 
 
 class WantBatch(Message):
@@ -116,7 +119,7 @@ class Abandon(Message):
     """Gives a batch back without a gradient. It also ends any draft."""
 
     batch: int
-    why: Literal["non_finite", "skipped", "unused"]
+    why: WhyAbandoned
 
 
 class WantEvalBatch(Message):
@@ -157,6 +160,12 @@ class Reached(Message):
     version: int
     state: int
     answers: bool
+
+
+class Outvoted(Message):
+    """It got this version otherwise than the record. Said on each link, until a gradient has counted."""
+
+    version: Natural
 
 
 class Save(Message):
