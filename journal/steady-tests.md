@@ -31,3 +31,9 @@ In one full run, `test_every_view_agrees_with_the_ledger` and the observer's fau
 `test_a_full_table_still_counts_every_sample[1-python]` failed once at `receipt.staged == bool(receipt.kept)`. A put that meets its deadline keeps nothing, but has a slot, and is staged once the ledger has its rows.
 Burning 450 ms in one put fails the test at that line. We infer that the garbage collector did so: a full collection takes 450 to 530 ms in a process that has imported every test.
 The test now allows a put to be cut by the deadline only if it took that long by the test's own clock, and requires it to be staged and in no tally. For all other puts its assertions are unchanged.
+
+## A put met its deadline while garbage was collected
+
+`test_a_full_table_still_counts_every_sample` failed once under load: a put that kept nothing was `staged`. That is what a put does if it meets its 400 ms deadline, and burning 450 ms in one gives the same failure.
+We infer a full collection, which takes 450 to 530 ms in a process that has imported every test. The test now allows such a put only if it really took that long, and a second reader found it as strict.
+What the tests' imports leave on the heap is also frozen now (`tests/conftest.py`), so that no collection walks it.

@@ -39,7 +39,7 @@ def test_a_trainer_that_comes_back_at_the_close_gets_an_error_only_if_its_gradie
         link.end.refuse()
         run.train(2)
         run.stop(drain=False)
-        run.next(Assignment, lambda news: news.phase is Phase.CLOSED, to="stager-0")
+        run.next(Assignment, lambda news: news.phase is Phase.CLOSED, to="stager-0", within_s=10.0)
         attaching.release()
         run.next(Dismiss, to="trainer-1", within_s=1.0)
         assert run.errors == [NO_VERDICT] * arrives
