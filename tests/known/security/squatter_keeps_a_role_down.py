@@ -28,7 +28,9 @@ def check():
         with stranger(squat, Run.open(place / "run").local_address("feeder")) as other:
             hear(other)
             try:
-                done = subprocess.run(headrace_command("feeder", place / "run"), capture_output=True, text=True, timeout=10)
+                done = subprocess.run(
+                    headrace_command("feeder", place / "run"), capture_output=True, text=True, timeout=10
+                )
             except subprocess.TimeoutExpired:
                 return False, "the feeder runs"
     return True, f"the feeder exited with {done.returncode}: {done.stderr.strip()}"
