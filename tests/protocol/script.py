@@ -15,7 +15,7 @@ from unittest.mock import patch
 
 import msgspec
 
-from headrace.core.config import MB, Config, RunSettings, StagingSettings, TrainingSettings
+from headrace.core.config import MB, Config, DropSettings, RunSettings, StagingSettings, TrainingSettings
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, Assignment, Begin, Message, Stop, WantBatch
 from headrace.core.records import CommitPointer, Phase
@@ -298,12 +298,14 @@ def story(
     update_log_mb: float = 0.0,
     waits: dict[str, float] | None = None,
     keepers: int = 3,
+    max_age_s: float = 0.0,
     **sizes: Any,
 ) -> Iterator[Run]:
     """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager."""
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
+        drops=DropSettings(max_age_s=max_age_s),
         training=TrainingSettings(
             checkpoint_every_s=checkpoint_every_s,
             grace_ms=grace_ms,

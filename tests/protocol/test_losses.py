@@ -87,6 +87,17 @@ def test_a_feeder_that_was_only_silent_has_lost_nothing():
     assert (samples["offered"], samples["dropped"]) == (10, {})
 
 
+@pytest.mark.parametrize("arrived", [[], [got(4)]], ids=["nothing sent", "a send not told of"])
+def test_a_feeder_that_returns_after_a_long_time_has_lost_nothing(arrived):
+    log_state = after([OFFER, *arrived, Lost(FEEDER)])
+    log_state.segments += FORGET_AFTER_SEGMENTS + 1
+    log_state.forget_the_long_gone()
+    log_state = LogState.unpack(log_state.pack())
+    assert log_state.figures()["samples"]["dropped"] == {"lost": 10 - 4 * len(arrived)}
+    log_state.enter(Joined(FEEDER, "feeder", "a"))
+    assert log_state.counts["dropped/lost"] == 0
+
+
 def test_links_are_forgotten_and_their_losses_are_not():
     assert not after([batch(FEEDER, sent(10), offered=10), got(10)]).balances
     log_state = after([batch(FEEDER, sent(10), offered=10), Lost(STAGER)])
@@ -109,7 +120,8 @@ def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
             before = log_state.figures()["samples"]
             assert (before["offered"], before["dropped"]) == (4, {"lost": 4}), order
             log_state.segments += FORGET_AFTER_SEGMENTS + 1
-            log_state.forget_the_long_gone()
+            with patch("headrace.protocol.log_state.MAX_FEEDERS_AWAY", 0):  # as once many more have been lost
+                log_state.forget_the_long_gone()
             assert FEEDER not in log_state.accounts and log_state.figures()["samples"] == before
 
 

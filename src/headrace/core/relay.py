@@ -132,9 +132,16 @@ class Children(Receiver):
         child.layout = assignment.layout
         link.send(replace(assignment, layout=layout, durable=durable))
 
-    def _next_address(self) -> str:
+    def some_address(self) -> str:
+        """Of a child that has lately been heard, and another one each second. Empty if there is none."""
+        lively = self._lively()
+        return lively[int(self._awake_s) % len(lively)].address if lively else ""
+
+    def _lively(self) -> list[_Child]:
         horizon = self._awake_s - patience_s(self._last.every_s if self._last else 0.0)
-        everyone = list(self._children.values())
-        lively = [child for child in everyone if child.heard_at >= horizon] or everyone
+        return [child for child in self._children.values() if child.heard_at >= horizon]
+
+    def _next_address(self) -> str:
+        lively = self._lively() or list(self._children.values())
         self._turn += 1
         return lively[self._turn % len(lively)].address

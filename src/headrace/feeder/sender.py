@@ -214,6 +214,7 @@ class Sender(Receiver):
             direct,
             outgoing.put.chance,
             outgoing.put.offered_in,
+            sent_at=self._host.now(),
         )
         lane.link.send(block, *outgoing.parts)
         return outgoing.chunk.whole
@@ -237,7 +238,7 @@ class Sender(Receiver):
     def _dial(self, member: Member) -> None:
         link = self._host.dial(member.intake, self, bulk=True)
         self._dials += 1
-        link.send(Hello(self._feeder, member.id, "samples", self._dials))
+        link.send(Hello(self._feeder, member.id, "samples", self._dials, self._host.now()))
         self._lanes[link] = _Lane(link, member.id, self._dials, self._clock())
 
     def _active(self) -> int:

@@ -4,6 +4,9 @@ Only a feeder that hears the keeper, by way of its ancestors, is *rooted* and ac
 its parent goes back to the keepers alone, and meanwhile keeps its subtree together with assignments of term
 0, so that a death near the root costs a few dials and not thousands. Silence is counted in heartbeats, so a
 feeder that was itself paused accuses nobody.
+
+The leader writes off a feeder that does not find it soon. So the keepers are asked in turn, all of them
+within a second, and one that is silent holds up the call to no other.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -26,7 +29,7 @@ from headrace.core.relay import Children, patience_s
 
 FANOUT = 32
 FIRST_EVERY_S = 0.25
-FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
+FIRST_BACKOFF_S = 0.05
 MAX_REDIRECTS = 12
 MESSAGE_BYTES, MAX_RELAYED_BYTES = 256 << 10, 16 << 20
 
@@ -48,6 +51,9 @@ class FeederUplink(Receiver):
         self._relayed: dict[int, FeederReport] = {}
         self._relayed_bytes = 0
         self._parent: Link | None = None
+        self._calls: dict[Link, tuple[int, float]] = {}  # unanswered: to which keeper, and at what `_lost_s`
+        self._lost_s = 0.0  # the time that it has spent without a place in the tree, since it was last rooted
+        self._backoff_s, self._is_call_due = FIRST_BACKOFF_S, False
         self._joined = self.rooted = self._stopped = False
         self.has_had_farewell = False  # and no assignment since
         self._layout: bytes | None = None  # the last that the parent sent
@@ -57,7 +63,7 @@ class FeederUplink(Receiver):
         self._keeper = self._failures = self._redirects = 0
         # A subtree whose top cannot reach the keepers breaks up in the end, though not all at once.
         self._loyalty = host.random.uniform(4, 8)
-        host.after(host.random.uniform(0, FIRST_BACKOFF_S), self._ask_keeper)
+        self._call_later()
         host.after(host.random.uniform(0, FIRST_EVERY_S), self._heartbeat)
 
     @property
@@ -67,10 +73,13 @@ class FeederUplink(Receiver):
     def stop(self) -> None:
         self._stopped = True
         self._children.drop_all()
+        self._end_calls()
         self._leave_parent()
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
-        if link is not self._parent:
+        if link in self._calls:
+            self._on_answer(link, message)
+        elif link is not self._parent:
             if (
                 isinstance(message, FeederJoin)
                 and self.rooted
@@ -93,13 +102,35 @@ class FeederUplink(Receiver):
     def on_down(self, link: Link) -> None:
         if link is self._parent:
             self._start_over()
+        elif link in self._calls:
+            self._give_up(link)
+
+    def _on_answer(self, link: Link, message: Message) -> None:
+        """Only a place in the tree ends the other calls, as a redirection may lead nowhere."""
+        if isinstance(message, FeederAssignment) and not self._is_outdated(message):
+            self._keeper, _ = self._calls.pop(link)
+            self._leave_parent()
+            self._parent, self._redirects = link, 0
+            self._hear(message)
+        elif isinstance(message, Redirect) and message.address and self._parent is None:
+            del self._calls[link]
+            link.close()
+            self._redirects = 1
+            self._ask(message.address)
+        else:
+            self.has_had_farewell |= isinstance(message, Farewell)
+            self._give_up(link)
+
+    def _is_outdated(self, assignment: FeederAssignment) -> bool:
+        return self._news is not None and 0 < assignment.term < self._news.term
 
     def _hear(self, assignment: FeederAssignment) -> None:
         if assignment.layout is not None:
             self._layout = assignment.layout
         before = self._news
-        if before and 0 < assignment.term < before.term:
+        if self._is_outdated(assignment):
             return  # from a deposed keeper, which is as good as silence
+        self._end_calls()
         self._joined, self._silent_s = True, 0.0
         assignment = replace(
             assignment, layout=self._layout, path=[*assignment.path, self._event_buffer.writer]
@@ -116,6 +147,7 @@ class FeederUplink(Receiver):
             self._event_buffer.resend(self._host.now())
         self.rooted, self._news, self._every_s = True, assignment, assignment.every_s
         self._no_news_s, self._failures, self.has_had_farewell = 0.0, 0, False
+        self._lost_s, self._backoff_s = 0.0, FIRST_BACKOFF_S
         self._on_news(assignment)
 
     def _heartbeat(self) -> None:
@@ -126,10 +158,13 @@ class FeederUplink(Receiver):
         self._send_reports()
         self._silent_s += every_s
         self._no_news_s += every_s
+        self._lost_s += every_s * (not self._joined)
         # A keeper that thousands are dialling is slow to answer, and asking again would not help it.
         limit_s = patience_s(every_s) * (
             1 if self._joined else min(4, 1 + self._failures // len(self._keepers))
         )
+        for link in [link for link, (_, since_s) in self._calls.items() if self._lost_s - since_s > limit_s]:
+            self._give_up(link)
         if self._parent and (self._silent_s > limit_s or self._no_news_s > self._loyalty * limit_s):
             self._start_over()
         elif not self._joined or self._silent_s > 2.5 * every_s:
@@ -142,14 +177,10 @@ class FeederUplink(Receiver):
             )
 
     def _start_over(self) -> None:
-        if not self._joined and not self._redirects:
-            self._keeper = (self._keeper + 1) % len(self._keepers)
         self._leave_parent()
         self._send_no_news()
         self._failures += 1
-        rounds = min(8, self._failures // len(self._keepers))
-        backoff_s = min(LAST_BACKOFF_S, FIRST_BACKOFF_S * 2**rounds)
-        self._host.after(self._host.random.uniform(0, backoff_s), self._ask_keeper)
+        self._call_later()
 
     def _leave_parent(self) -> None:
         if self._parent is not None:
@@ -157,15 +188,38 @@ class FeederUplink(Receiver):
         self._parent, self._layout = None, None
         self._joined = self.rooted = False
 
-    def _ask_keeper(self) -> None:
-        if not self._stopped:
-            self._redirects = 0
-            self._ask(self._keepers[self._keeper])
+    def _call_later(self) -> None:
+        if not self._is_call_due:
+            self._is_call_due = True
+            self._host.after(self._backoff_s * self._host.random.uniform(0.5, 1), self._call_keeper)
+
+    def _call_keeper(self) -> None:
+        self._is_call_due = False
+        if self._stopped or self._parent is not None:
+            return
+        if all(keeper != self._keeper for keeper, _ in self._calls.values()):
+            self._calls[self._dial(self._keepers[self._keeper])] = self._keeper, self._lost_s
+        self._keeper = (self._keeper + 1) % len(self._keepers)
+        self._backoff_s = min(1.3 * self._backoff_s, patience_s(self._every_s) / len(self._keepers))
+        self._call_later()
+
+    def _give_up(self, call: Link) -> None:
+        del self._calls[call]
+        call.close()
+        self._failures += 1
+
+    def _end_calls(self) -> None:
+        while self._calls:
+            self._calls.popitem()[0].close()
 
     def _ask(self, address: str) -> None:
         self._silent_s = self._no_news_s = 0.0
-        self._parent = self._host.dial(address, self)
-        self._parent.send(FeederJoin(self._event_buffer.writer, self.address))
+        self._parent = self._dial(address)
+
+    def _dial(self, address: str) -> Link:
+        link = self._host.dial(address, self)
+        link.send(FeederJoin(self._event_buffer.writer, self.address, self._lost_s))
+        return link
 
     def _relay(self, reports: list[FeederReport]) -> None:
         """Keep each feeder's latest state and as many event batches as fit. An event buffer sends lost event

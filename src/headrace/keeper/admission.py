@@ -25,6 +25,7 @@ from headrace.keeper.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.coordinator import Coordinator
+from headrace.protocol.shutdown import FIND_KEEPER_S
 
 log = logging.getLogger(__name__)
 
@@ -39,8 +40,16 @@ GATHERED_AFTER_S, LONGEST_GATHERING_S = 0.5, 3.0  # see `Admission._gathering`
 
 class Admission:
     def __init__(
-        self, host: Host, writer: LogWriter, rounds: Coordinator, config: Config, clock: Callable[[], float]
+        self,
+        host: Host,
+        writer: LogWriter,
+        rounds: Coordinator,
+        config: Config,
+        clock: Callable[[], float],
+        serving_clock: Callable[[], float],
     ):
+        """A feeder's silence is measured by `serving_clock`, which stands still in an outage of keepers."""
+        self._serving_clock = serving_clock
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
         self.children = Children(host, FANOUT, self._on_reports)
@@ -59,7 +68,8 @@ class Admission:
             for feeder, account in commit_log.log_state.accounts.items()
             if account.live and not account.is_stager
         ]
-        self._heard_at = dict.fromkeys(live, clock() + 1.0)  # they have yet to find this keeper
+        self._heard_at = dict.fromkeys(live, serving_clock() + 1.0)  # they have yet to find this keeper
+        self._any_heard_at = serving_clock()
         self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
         self._layout = (-1, b"")
         self._first_layout_at: float | None = None
@@ -88,6 +98,11 @@ class Admission:
         return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
 
     @property
+    def hears_no_feeder(self) -> bool:
+        """Though one that can reach us has had the time to."""
+        return self._serving_clock() - self._any_heard_at > max(FIND_KEEPER_S, 10 * self.every_s)
+
+    @property
     def open_ranks(self) -> int:
         return sum(report.open_ranks for report in self.reports.values())
 
@@ -107,7 +122,7 @@ class Admission:
 
     def tick(self) -> None:
         """Call every `every_s`."""
-        horizon = self._clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
+        horizon = self._serving_clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
@@ -183,7 +198,8 @@ class Admission:
         return min(self._supply / trainers / BLOCKS_PER_S or most, most)
 
     def _on_reports(self, reports: list[FeederReport]) -> None:
-        commit_log, now = self._commit_log, self._clock()
+        commit_log, now = self._commit_log, self._serving_clock()
+        self._any_heard_at = now
         if commit_log.log_state.closed:
             return
         for report in reports:

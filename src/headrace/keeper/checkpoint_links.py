@@ -50,13 +50,13 @@ class CheckpointLinks(Receiver):
         elif isinstance(message, Snapshot) and 0 < message.file.nbytes <= MAX_FILE_BYTES:
             self.step(Described(self._donors[link], message))
         else:
-            self.on_down(link)
+            self.step(DonorLost(self._donors[link]))
 
     def on_down(self, link: Link) -> None:
         if link in self._keepers:
             self._collected(self._keepers[link], False)
         else:
-            self.step(DonorLost(self._donors[link]))
+            self.step(DonorLost(self._donors[link], link_failed=True))
 
     def start_collecting(self, keeper: int, holder: int | None) -> None:
         assert self.machine.snapshot is not None

@@ -13,6 +13,8 @@ from headrace.core.messages import (
     FileChunk,
     Heartbeat,
     Message,
+    Reach,
+    Redirect,
     StagerJoin,
     Stop,
     WantChunk,
@@ -25,9 +27,11 @@ from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Notice
 from headrace.protocol.election import (
+    SEARCHING_S,
     Election,
     ElectionEvent,
     ExitKeeper,
+    FeederRefused,
     JoinRefused,
     KeeperTicked,
     Lead,
@@ -103,6 +107,11 @@ class Keeper(Receiver):
             case StagerJoin() | FeederJoin() | Ask() | Stop() | WantTrace():
                 if self.leader and not self.leader.ended:
                     self.leader.on_request(link, message)
+                elif isinstance(message, FeederJoin) and message.searched_s > SEARCHING_S:
+                    # It may be cut off from the leader, and yet reach a feeder that is not.
+                    self._step(FeederRefused())
+                    link.send(Redirect(self._peers.machine.leaders_reach(self._peers.clock()).feeder))
+                    link.finish()
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
@@ -115,9 +124,8 @@ class Keeper(Receiver):
         leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
-        self._step(
-            KeeperTicked(resigned, deaf, self._is_whole(), progress, self._store.own_is_sound, is_read)
-        )
+        is_sound, reach = self._store.own_is_sound, leader.reach if leader else Reach()
+        self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, is_sound, is_read, reach))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
 

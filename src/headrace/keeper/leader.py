@@ -18,6 +18,7 @@ from headrace.core.messages import (
     Answer,
     Ask,
     FeederJoin,
+    Reach,
     Redirect,
     StagerJoin,
     Status,
@@ -130,6 +131,23 @@ class LeaderHost:
         return self._host.sockets()
 
 
+class ServingClock:
+    """The part of a term in which others could find a leader here. No outage of keepers is held against them.
+
+    A leader that is awake may still be cut off, which shows in that its swaps do not get through.
+    """
+
+    def __init__(self, awake: AwakeClock, is_serving: Callable[[], bool]) -> None:
+        self._awake, self._is_serving = awake, is_serving
+        self._last, self._served_s = awake(), 0.0
+
+    def __call__(self) -> float:
+        before, self._last = self._last, self._awake()
+        if self._is_serving():
+            self._served_s += self._last - before
+        return self._served_s
+
+
 class Leader:
     def __init__(
         self,
@@ -163,7 +181,11 @@ class Leader:
 
         self._recorder = Recorder(host.now, lambda: commit_log.version)
         self._tracer = Tracer(host, rounds, self._recorder)
-        self._admission = Admission(host, writer, rounds, config, clock)
+        self._serving = False  # from when the commit pointer that began the term is published
+        self._serving_clock = ServingClock(
+            clock, lambda: self._serving and host.now() - commit_log.swapped_at < UNHEARD_SILENCE_S / 2
+        )
+        self._admission = Admission(host, writer, rounds, config, clock, self._serving_clock)
         self._metrics = MetricsCollector(
             host, writer, blobs, peers, membership, rounds, self._admission, clock
         )
@@ -180,7 +202,6 @@ class Leader:
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._checkpoint_links: CheckpointLinks | None = None
-        self._serving = False  # from when the commit pointer that began the term is published
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = 0.0
         self._checking_since = float("inf")  # see _has_checked_last_commit
@@ -194,6 +215,17 @@ class Leader:
     @property
     def deaf(self) -> bool:
         return self._membership.is_deaf(self._clock())
+
+    @property
+    def reach(self) -> Reach:
+        if self.commit_log.pointer.phase is Phase.CLOSED:
+            return Reach()
+        hears_too_few = 1 + len(self._peers.fresh()) < self._peers.copies
+        return Reach(
+            cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors,
+            hears_no_feeder=self._admission.hears_no_feeder,
+            feeder=self._admission.children.some_address(),
+        )
 
     def end(self) -> None:
         self._host.ended = True
@@ -243,6 +275,7 @@ class Leader:
             self._step_membership(DismissAll())
             self._step_shutdown(Reopen())
         elif not self._serving:
+            self._serving_clock()  # the time until now does not count
             self._serving, self._reopen = True, False
             self._step_rounds(Review(self._shutdown.frozen))
             self._tick()
@@ -291,7 +324,8 @@ class Leader:
             self._step_checkpoints(ConsiderRestore(outlook))
             self._check_for_leavers(outlook.statuses)
         saved = self._checkpoints.saved and self._has_checked_last_commit()
-        self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved))
+        served_s = self._serving_clock()
+        self._step_shutdown(ProgressChecked(admission.open_ranks, admission.drained, saved, served_s))
 
     def _has_checked_last_commit(self) -> bool:
         """One more look before the close, while trainers can still save a lost checkpoint again."""

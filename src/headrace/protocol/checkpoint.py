@@ -28,6 +28,7 @@ class DonorLost:
     """It has nothing to give, or its link went down."""
 
     donor: int
+    link_failed: bool = False
 
 
 @dataclass(slots=True)

@@ -29,6 +29,8 @@ from headrace.protocol.checkpoint import (
     Checkpoint,
     CheckpointEvent,
     CheckpointPhase,
+    Described,
+    DonorLost,
     DonorsSurveyed,
     Enter,
     GiveUp,
@@ -44,6 +46,7 @@ from headrace.protocol.membership import Membership, SetModel
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
 SHORT_OF_VOTES_S = 2.0  # before that is worth telling
 RETRY_S = 0.2
+MOST_FAILED_CALLS = 2  # in a row to one donor, before it counts as cut off from the leader
 NO_STATE_ANYWHERE_S = 1.0
 LEAST_SHARE_BYTES = 16 << 20  # a smaller one saves its trainer less than a further donor risks
 TIDY_S = 1.0  # after a commit, for every keeper to hear of it and remove the files before it
@@ -180,6 +183,8 @@ class CheckpointSchedule:
         self._overdue = -1  # the version of a save that was given up on, and will do if it still comes
         self._most_shares = MOST_SHARES  # halved by each failure, since one donor alone risks least
         self._suspects: list[int] = []  # the donors that the last failure was put down to
+        self._failed_calls: Counter[int] = Counter()  # by stager that answers by way of its relays
+        self.is_cut_from_donors = False  # from all of them, so another keeper might do better
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
@@ -244,8 +249,11 @@ class CheckpointSchedule:
             case Restored():
                 self.restore_phase, self._replica_seen_at = RestorePhase.NONE, now.awake
                 return []
-            case _:
-                return self._step_attempt(event, now)
+            case DonorLost(donor, link_failed=True):
+                self._failed_calls[donor] += 1
+            case DonorLost(donor) | Described(donor):
+                self._failed_calls.pop(donor, None)
+        return self._step_attempt(event, now)
 
     def _donors(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have a trainer with the current version's state or, before version 0, any."""
@@ -264,6 +272,10 @@ class CheckpointSchedule:
         short_s = self._rounds.unconfirmed_s(now.awake)
         self._is_unconfirmed = outlook.past_deadline and short_s > self._config.run.lost_after_s
         donors = self._donors(statuses)
+        for stager in self._failed_calls.keys() - {status.stager for status in statuses}:
+            del self._failed_calls[stager]
+        failed_calls = (self._failed_calls[donor.stager] for donor in donors)
+        self.is_cut_from_donors = min(failed_calls, default=0) >= MOST_FAILED_CALLS
         is_needed = final or any(status.active or status.model for status in statuses)
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         self.absences.survey(statuses, bool(donors), is_needed or is_ending, outlook.past_deadline, now.awake)
@@ -290,7 +302,7 @@ class CheckpointSchedule:
         if current is None or outlook.frozen or not self.model_may_change:
             return []
         wanted = Counter(s.model for s in outlook.statuses if s.model and s.model.could_succeed(current))
-        all_heard = len(outlook.statuses) == len(self._membership.seen)
+        all_heard = len(outlook.statuses) == len(self._membership.awaited)
         if not (wanted and all_heard) or self._commit_log.log_state.layout.model != current:
             return []
         if not self.saved:  # a trainer may yet return with a later state, and else a restore comes first
@@ -468,6 +480,8 @@ class CheckpointSchedule:
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         if self._rounds.unconfirmed_s(now.awake) > SHORT_OF_VOTES_S:
             self.waiting_for = self.absences.describe_vote()
+        elif self.is_cut_from_donors:
+            self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self.absences.holding_more_than(self._newest_saved)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]

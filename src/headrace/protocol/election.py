@@ -8,18 +8,22 @@
 It is always safe to try, because the swap that names a new leader fences the old one (I1). So the timers here
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
 
+A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
+cut off from all trainers or all feeders, which keep calling the standby, or it says that it cannot commit.
+
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
 """
 
 import logging
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from headrace.core.files import transfer_time_s
+from headrace.core.messages import Reach
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.effects import Notice
 from headrace.protocol.peers import Advertise, Learn, Peers
@@ -43,12 +47,18 @@ USUAL_DELAY_S, DELAY_MARGIN = 0.1, 8
 UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
 JOINING_S = 1.0
+SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
+STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
 FORGOTTEN = (
     "etcd has forgotten part of this run: put back the keepers' latest directories, "
     "or start a new run from the weights that `headrace export` saves."
+)
+NOT_RESUMING = (
+    "The run closed while this keeper was being restarted, so --resume does not open it: "
+    "to go on with it, start the keepers with --resume once they have all exited."
 )
 
 
@@ -63,6 +73,7 @@ class KeeperTicked:
     progress: int = 0  # grows for as long as it gets on with that
     member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
     is_read: bool = False  # a reader is fetching our files, or may be about to
+    reach: Reach = field(default_factory=Reach)  # if we lead
 
 
 @dataclass(slots=True)
@@ -70,7 +81,12 @@ class JoinRefused:
     """A stager with a trainer has asked us to let it join. So it hears no leader, and yet can reach us."""
 
 
-ElectionEvent = KeeperTicked | JoinRefused | StoreRead | SwapEnded
+@dataclass(slots=True)
+class FeederRefused:
+    """A feeder that has searched for over SEARCHING_S has asked us to let it join."""
+
+
+ElectionEvent = KeeperTicked | JoinRefused | FeederRefused | StoreRead | SwapEnded
 
 
 # Effects.
@@ -117,7 +133,10 @@ class Election:
         # What was known when the last read began.
         self._read_at, self._known, self._heard_at = float("-inf"), peers.pointer, peers.leader_heard_at
         self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
-        self._joining_since = self._join_asked_at = float("-inf")
+        self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
+        self._unstuck_at = now  # when the leader last could commit, or we could have done no better
+        self._was_closing = peers.noted.phase is Phase.CLOSING  # by our disk, as we started
+        self._was_in_the_run = peers.noted.serial > 0 and peers.noted.phase is not Phase.CLOSED
         # Our latest bid: its commit pointer, and etcd's keys if it gets in.
         self._bid, self._keys = CommitPointer(), dict[str, bytes]()
         self._seen_open = self._term_reopens = False
@@ -133,6 +152,8 @@ class Election:
                 if now - self._join_asked_at > 2 * JOINING_S:
                     self._joining_since = now
                 self._join_asked_at = now
+            case _, FeederRefused():
+                self._feeder_asked_at = now
             case ElectionPhase.READING, StoreRead(contents):
                 self.phase = ElectionPhase.STANDING_BY
                 return self._on_read(contents, now) if contents else []
@@ -145,6 +166,11 @@ class Election:
         peers, effects = self._peers, list[ElectionEffect]()
         is_open = peers.pointer.phase is not Phase.CLOSED
         self._seen_open |= peers.confirmed and is_open
+        if not peers.leaders_reach(now).cannot_commit or 1 + len(peers.fresh(now)) < peers.copies:
+            self._unstuck_at = now
+        if self._told_to_resume and not self._seen_open and self._was_restarted_in_the_close(now):
+            self._told_to_resume = False
+            effects.append(Notice(logging.WARNING, NOT_RESUMING))
         resuming = self._is_resuming(now)
         asked_late = resuming and not self._term_reopens  # only the start of a term opens the run
         replaced = peers.pointer.term > self._bid.term
@@ -152,7 +178,7 @@ class Election:
             self.phase = ElectionPhase.STANDING_BY
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
         whole = not is_open and tick.caught_up and tick.member_is_sound
-        effects.append(self._advertise(tick.deaf, whole, tick.progress))
+        effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
         if self.phase is ElectionPhase.STANDING_BY and self._is_time_to_read(now):
             self.phase, self._read_at = ElectionPhase.READING, now
             self._known, self._heard_at = peers.pointer, peers.leader_heard_at
@@ -178,22 +204,43 @@ class Election:
 
     def _is_resuming(self, now: float) -> bool:
         """One keeper that was told to resume is enough, but only until the run has been seen open."""
-        return not self._seen_open and (self._told_to_resume or self._peers.any_resuming(now))
+        is_told = self._told_to_resume and not self._was_restarted_in_the_close(now)
+        return not self._seen_open and (is_told or self._peers.any_resuming(now))
 
-    def _advertise(self, deaf: bool, whole: bool = False, progress: int = 0) -> Advertise:
-        leads = self.phase is ElectionPhase.LEADING
-        return Advertise(leads, leads and deaf, self._told_to_resume and not self._seen_open, whole, progress)
+    def _was_restarted_in_the_close(self, now: float) -> bool:
+        """Then `resume` is left over from our last start, and was not meant for a close that came after it.
+
+        A lone keeper shows a close to nobody before its own disk has it. Others may close the run without us.
+        """
+        peers = self._peers
+        if not self._was_in_the_run or peers.pointer.phase is not Phase.CLOSED:
+            return False
+        return self._was_closing if peers.keepers == 1 else peers.any_has_seen_open(now)
+
+    def _advertise(
+        self, deaf: bool, whole: bool = False, progress: int = 0, reach: Reach | None = None
+    ) -> Advertise:
+        leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume and not self._seen_open
+        return Advertise(leads, leads and deaf, resume, whole, progress, reach or Reach(), self._seen_open)
 
     def _is_time_to_read(self, now: float) -> bool:
         peers = self._peers
-        turn = (peers.index - peers.pointer.keeper - 1) % peers.keepers
         network_s = DELAY_MARGIN * max(0.0, peers.longest_delay_s - USUAL_DELAY_S)
         silence_s = min(max(SILENCE_S + network_s, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S)
-        wanted = now - peers.leader_heard_at > silence_s + turn * STAGGER_S or self._is_better_placed(now)
-        return wanted and now - self._read_at > READ_EVERY_S
+        wanted = now - peers.leader_heard_at > silence_s + self._turn * STAGGER_S
+        return (wanted or self._is_better_placed(now)) and now - self._read_at > READ_EVERY_S
+
+    @property
+    def _turn(self) -> int:
+        return (self._peers.index - self._peers.pointer.keeper - 1) % self._peers.keepers
 
     def _is_better_placed(self, now: float) -> bool:
-        """The leader reaches us and etcd, but is cut off from trainers whose stagers keep calling us."""
+        """The leader reaches us and etcd, but not the feeders, the trainers, or those that a commit needs."""
+        reach = self._peers.leaders_reach(now)
+        if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
+            return True
+        if reach.hears_no_feeder and now - self._feeder_asked_at < JOINING_S:
+            return True
         insistent = self._join_asked_at > self._joining_since + JOINING_S
         return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S
 
@@ -213,8 +260,8 @@ class Election:
         just_stopped = self._heard_at > now - UNHEARD_SILENCE_S and pointer.term == known.term
         just_stopped &= pointer.serial <= known.serial + 4 and peers.leader_heard_at == self._heard_at
         vacant = pointer.keeper in (-1, peers.index) or now - self._unchanged_since > UNHEARD_SILENCE_S
-        still_deaf = pointer.term <= peers.pointer.term and self._is_better_placed(now)
-        if not (just_stopped or vacant or still_deaf):
+        still_cut_off = pointer.term <= peers.pointer.term and self._is_better_placed(now)
+        if not (just_stopped or vacant or still_cut_off):
             return [Learn(pointer)]
         self.phase = ElectionPhase.SWAPPING
         self._bid = replace(pointer, serial=pointer.serial + 1, term=pointer.term + 1, keeper=peers.index)

@@ -106,6 +106,7 @@ class FinalAttendance(Struct, array_like=True):
 LAYOUT_KEY, IDS_KEY, FIGURES_KEY = "books/layout", "books/ids", "books/figures"
 ATTENDANCE_KEY = "books/attendance"
 FORGET_AFTER_SEGMENTS = 2000
+MAX_FEEDERS_AWAY = 1024  # the lost ones whose accounts are kept for longer, in case they return
 MAX_TRAINERS_REMEMBERED = 8192
 MAX_OUTAGES = 16
 
@@ -300,14 +301,15 @@ class LogState(Struct):
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
-        members = {member.id for member in self.layout.members()}
+        members, away = {member.id for member in self.layout.members()}, self._feeders_away()
         self.balances = {
             link: balance
             for link, balance in self.balances.items()
             if balance.changed_at >= horizon
+            or link[0] in away
             or (not balance.doubted and all(self.accounts[end].live for end in link[:2]))
         }
-        needed = members | {end for link in self.balances for end in link[:2]}
+        needed = members | away | {end for link in self.balances for end in link[:2]}
         for account in self.accounts.values():
             account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
         for process, account in list(self.accounts.items()):
@@ -315,6 +317,17 @@ class LogState(Struct):
                 self._add(dict.fromkeys(("offered", LOST), self._passed_on_strays(account)))
                 del self.accounts[process]
         self.attendance.forget_names(keep=set(self.last_applied))
+
+    def _feeders_away(self) -> set[int]:
+        """Lost feeders that may only be paused or cut off, and whose losses a return would take back."""
+        senders = {link[0] for link in self.balances}
+        away = sorted(
+            (account.ended_at, feeder)
+            for feeder, account in self.accounts.items()
+            if account.lost and not (account.is_stager or account.has_heir or account.signed_off)
+            if account.holding or account.passed_on or feeder in senders
+        )
+        return {feeder for _, feeder in away[::-1][:MAX_FEEDERS_AWAY]}
 
     def _enter_batch(self, batch: EventBatch) -> None:
         account = self.accounts[batch.writer]

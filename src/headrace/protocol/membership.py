@@ -10,6 +10,9 @@ states.
                  back only under a new id.
 
 Joining and dying are entries in the commit log, and change the layout. The other two are recorded nowhere.
+
+A stager that can call out and cannot be called joins, is never heard, dies and joins again, without end. Its
+node is remembered as *uncallable* until a stager there answers. It may go on trying, but nothing waits.
 """
 
 import heapq
@@ -136,6 +139,7 @@ class Membership:
         self._succeeded: set[int] = set()  # another of the same name joined before they could be found silent
         # By each restarted stager that has yet to answer, the last status from its node.
         self.predecessors: dict[int, Status] = {}
+        self._uncallable: set[str] = set()  # by name
         self._heartbeat_times: dict[int, float] = {}
         self._answers_s: deque[float] = deque(maxlen=256)
         self._due_at = self._heard_trainer_at = 0.0
@@ -145,6 +149,15 @@ class Membership:
     def members(self) -> Collection[int]:
         """By the commit log's entries, which may be ahead of the layout in `seen`."""
         return self._members
+
+    @property
+    def awaited(self) -> dict[int, Seen]:
+        """All of `seen` but the uncallable, which have been suspected all their lives and so hold nothing."""
+        return {
+            stager: seen
+            for stager, seen in self.seen.items()
+            if seen.status or seen.member.name not in self._uncallable
+        }
 
     def silent(self, now: float) -> set[int]:
         """The stagers that have left a heartbeat unanswered for too long."""
@@ -249,6 +262,7 @@ class Membership:
             self._answers_s.append(now - sent_at)
             seen.slowest_s = max(seen.slowest_s, now - sent_at)
         seen.status = status
+        self._uncallable.discard(seen.member.name)
         self.predecessors.pop(status.stager, None)
         return True
 
@@ -264,11 +278,22 @@ class Membership:
         if stager in self._members:
             return [Invite(stager)]
         if not join.term and stager not in commit_log.log_state.accounts:
-            return self._admit(join.member, needed, now)
+            # The close waits until every member has signed off or died.
+            is_in_vain = commit_log.log_state.phase is Phase.CLOSING and join.member.name in self._uncallable
+            return [] if is_in_vain else self._admit(join.member, needed, now)
         # It is told that it is dead only once that is published, and only by a leader no older than its last.
         if join.term <= commit_log.pointer.term and all(m.id != stager for m in published.layout.members()):
-            return [RefuseJoin(Expelled(stager))]
+            notices = [] if join.term else self._note_uncallable(join.member)
+            return [*notices, RefuseJoin(Expelled(stager))]
         return []
+
+    def _note_uncallable(self, member: Member) -> list[MembershipEffect]:
+        """It lives and reaches us, and yet has had no assignment in all the time that it was a member."""
+        if member.name in self._uncallable:
+            return []
+        self._uncallable.add(member.name)
+        text = f"Stager {member.name} cannot be called at {member.address}: check its --host and firewall"
+        return [Notice(logging.WARNING, text)]
 
     def _admit(self, member: Member, needed: Container[int], now: float) -> list[MembershipEffect]:
         """A restarted stager takes the place of a silent one of the same name at once."""

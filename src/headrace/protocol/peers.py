@@ -7,10 +7,10 @@ learns when the leader has fallen silent (election.py).
 """
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from statistics import median
 
-from headrace.core.messages import Heartbeat
+from headrace.core.messages import Heartbeat, Reach
 from headrace.core.records import CommitPointer
 
 HEARTBEAT_S = 0.05
@@ -51,6 +51,8 @@ class Advertise:
     resume: bool = False
     whole: bool = False
     progress: int = 0
+    reach: Reach = field(default_factory=Reach)
+    has_seen_open: bool = False
 
 
 @dataclass(slots=True)
@@ -131,6 +133,14 @@ class Peers:
         """Whether another keeper was told to open a closed run."""
         return any(self._heard[keeper][0].resume for keeper in self.fresh(now))
 
+    def any_has_seen_open(self, now: float) -> bool:
+        return any(self._heard[keeper][0].has_seen_open for keeper in self.fresh(now))
+
+    def leaders_reach(self, now: float) -> Reach:
+        """Nothing is known of a leader that is not being heard."""
+        heartbeat, _ = self._heard.get(self.pointer.keeper, (None, 0.0))
+        return heartbeat.reach if heartbeat and self.leader_heard_at > now - FRESH_S else Reach()
+
     def any_lacking(self, since: float) -> bool:
         """Whether another keeper has been heard from since then, and last said that its copy is not whole."""
         return any(at > since and not heartbeat.whole for heartbeat, at in self._heard.values())
@@ -143,7 +153,17 @@ class Peers:
     def heartbeat(self, sent_at: float) -> Heartbeat:
         own, noted = self._own, _last_segment(self.noted)
         return Heartbeat(
-            self.index, own.leads, self.pointer, noted, own.deaf, own.resume, sent_at, own.whole, own.progress
+            self.index,
+            own.leads,
+            self.pointer,
+            noted,
+            own.deaf,
+            own.resume,
+            sent_at,
+            own.whole,
+            own.progress,
+            own.reach,
+            own.has_seen_open,
         )
 
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:

@@ -46,6 +46,7 @@ class ProgressChecked:
     open_ranks: int  # by the feeders' reports
     feeders_drained: bool
     saved: bool  # the current version is a committed checkpoint's state
+    served_s: float  # for how much of its term the leader could be found
 
 
 @dataclass(slots=True)
@@ -103,7 +104,8 @@ class Shutdown:
         if self.phase is ShutdownPhase.DRAINING and self._log_state.training_on_from:
             self.phase = ShutdownPhase.TRAINING_ON
         self.last_samples = False  # see Assignment
-        self._began_at = self._asked_at = now
+        self._asked_at = now
+        self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
         self._drain = True  # no stop has asked to do without
@@ -176,15 +178,17 @@ class Shutdown:
         if request.patience_s is not None and (
             terms.patience_s is None or request.patience_s < terms.patience_s
         ):
-            terms.patience_s, self._asked_at = request.patience_s, now.awake
+            terms.patience_s, self._asked_at, self._findable_from = request.patience_s, now.awake, None
         self._drain &= request.drain
         if self.phase is ShutdownPhase.RUNNING:
-            self._asked_at = now.awake
+            self._asked_at, self._findable_from = now.awake, None
             return [terms, *self._enter(Phase.DRAINING, now)]
         return [terms, FileSegment()] if terms != before and log_state.phase is Phase.DRAINING else []
 
     def _on_progress(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
         log_state, published = self._log_state, self._commit_log.published
+        if self._findable_from is None:
+            self._findable_from = progress.served_s
         if published is None or published.pointer.phase is not log_state.phase:
             return []  # each phase is published before the next begins
         match self.phase:
@@ -200,7 +204,7 @@ class Shutdown:
 
     def _on_draining(self, progress: ProgressChecked, now: Instant) -> list[ShutdownEffect]:
         effects: list[ShutdownEffect] = []
-        drained = self._has_drained(progress.feeders_drained, now) or self._is_past_deadline(now)
+        drained = self._has_drained(progress, now) or self._is_past_deadline(now)
         if self._rounds.unconfirmed_s(now.awake) or any(not each.is_node for each in self._absences.awaited):
             self._awaited_at = now.awake
         if self._is_out_of_patience(now) or not self._drain:
@@ -221,14 +225,14 @@ class Shutdown:
             effects += self._enter(Phase.CLOSING, now)
         return effects
 
-    def _has_drained(self, feeders_drained: bool, now: Instant) -> bool:
+    def _has_drained(self, progress: ProgressChecked, now: Instant) -> bool:
         everybody_heard = self._log_state.count_ranks().opened >= self._config.simulation.ranks > 0
         # After a stop, a rank that was declared may never come; one that is coming has had its time.
-        everybody_heard |= now.awake - max(self._began_at, self._asked_at) > FIND_KEEPER_S
-        self.last_samples = everybody_heard and feeders_drained
-        statuses = [seen.status for seen in self._membership.seen.values()]
-        all_answer = self.last_samples and not self._membership.silent(now.awake)
-        empty = all_answer and all(status and not status.unseen for status in statuses)
+        everybody_heard |= progress.served_s - (self._findable_from or 0.0) > FIND_KEEPER_S
+        self.last_samples = everybody_heard and progress.feeders_drained
+        awaited = self._membership.awaited
+        all_answer = self.last_samples and self._membership.silent(now.awake).isdisjoint(awaited)
+        empty = all_answer and all(seen.status and not seen.status.unseen for seen in awaited.values())
         self._empty_heartbeats = self._empty_heartbeats + 1 if empty else 0
         return self._empty_heartbeats >= EMPTY_HEARTBEATS
 

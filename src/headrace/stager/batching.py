@@ -45,6 +45,8 @@ class BatchServer:
         if view.assignment is None or view.closing or view.event_buffer.full:
             return
         hungry = [session for session in sessions if session.is_hungry(view.facts, now)]
+        if hungry:  # a block may have arrived too old, or have aged in a pause, since the last tick
+            buffer.expire(view.host.now())
         for session in sorted(hungry, key=lambda session: session.wanted_at):
             waited_s = now - max(session.wanted_at, self._empty_at)
             # The first blocks to reach a stager are all from one region, so it waits for more.

@@ -355,6 +355,10 @@ class ReplayBuffer:
         for draw in self._settle(draws):
             self._drop(draw, reason)
 
+    def expire(self, now: float) -> None:
+        if max_age_s := self._config.drops.max_age_s:
+            self.drop_born_before(now - max_age_s, Reason.TOO_OLD)
+
     def drop_born_before(self, time: float, reason: Reason) -> None:
         for block in [block for block in self._unseen.blocks if block.born < time]:
             for draw in self._empty(block):

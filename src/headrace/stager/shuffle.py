@@ -21,12 +21,13 @@ from headrace.core.bounds import LEAST_CHANCE
 from headrace.core.columns import Bytes, Columns, checksum
 from headrace.core.config import MB
 from headrace.core.host import Link, Receiver
-from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Message, Stocking, Taken
+from headrace.core.messages import HUNGRY_FILL, PARTNERS, Block, Hello, Message, Stocking, Taken
 from headrace.core.records import Batches, Doubted, Held, Reason
 from headrace.core.samples import MAX_COUNT, Span
 from headrace.stager.eval_buffer import EvalBuffer
 from headrace.stager.gate import Gate
 from headrace.stager.replay_buffer import BLOCK_OVERHEAD_BYTES, Draw, ReplayBuffer
+from headrace.stager.transit import Transit
 from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
@@ -43,9 +44,10 @@ GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock
 class Inlet(Receiver):
     """A link on which blocks arrive. Each is answered once it is shuffled, which paces the sender."""
 
-    def __init__(self, shuffler: "Shuffler", view: View, link: Link, sender: int, number: int) -> None:
-        self._shuffler, self._view, self.link, self._sender = shuffler, view, link, sender
-        self._number = number
+    def __init__(self, shuffler: "Shuffler", view: View, link: Link, hello: Hello) -> None:
+        self._shuffler, self._view, self.link, self._sender = shuffler, view, link, hello.sender
+        self._number, self._transit = hello.number, Transit()
+        self._transit.delay_s(hello.sent_at, view.host.now())
         self._taken = self._answered = self._window = 0
         link.receiver = self
         self._answer()
@@ -71,7 +73,9 @@ class Inlet(Receiver):
         except ValueError as error:
             log.warning("Refused a block: %s", error)
             return self._close()
-        self._shuffler.receive(Arrival(message, columns, self._view.host.now() - message.age_s, self))
+        now = self._view.host.now()
+        age_s = message.age_s + self._transit.delay_s(message.sent_at, now)
+        self._shuffler.receive(Arrival(message, columns, now - age_s, self))
 
     def on_down(self, link: Link) -> None:
         self._shuffler.forget(link)
@@ -151,7 +155,7 @@ class Outlet(Receiver):
         nbytes = sum(map(len, payload))
         self.unanswered.append((block.span, block.hop, nbytes))
         self._unanswered_bytes += nbytes
-        self._link.send(block, *payload)
+        self._link.send(replace(block, sent_at=self._view.host.now()), *payload)
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if not isinstance(message, Taken):
@@ -214,12 +218,12 @@ class Shuffler:
         """What our trainers use in this time; 0 if that is not known."""
         return seconds * self._stocking.intakes.get(self._view.me, 0.0)
 
-    def accept(self, link: Link, sender: int, number: int) -> None:
+    def accept(self, link: Link, hello: Hello) -> None:
         if self._view.closing:
             link.close()
         else:
             self.gate.watch(link)
-            self._inlets[link] = Inlet(self, self._view, link, sender, number)
+            self._inlets[link] = Inlet(self, self._view, link, hello)
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
@@ -247,8 +251,7 @@ class Shuffler:
             if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
                 self._balances.pop(peer, None)
-        if max_age_s := view.config.drops.max_age_s:
-            self.buffer.drop_born_before(view.host.now() - max_age_s, Reason.TOO_OLD)
+        self.buffer.expire(view.host.now())
         self._shuffle()
         if overdue_s := self._stocking.overdue_s:
             self.buffer.hurry(view.host.now() - overdue_s)

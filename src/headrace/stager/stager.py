@@ -93,7 +93,7 @@ class Stager(Receiver):
             return link.close()
         match message.lane:
             case "samples":
-                self._shuffler.accept(link, message.sender, message.number)
+                self._shuffler.accept(link, message)
             case "gradients":
                 self._reducer.links.accept(link, message.sender)
             case "catch_up":

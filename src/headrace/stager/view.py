@@ -108,7 +108,7 @@ class View:
     def dial(self, peer: int, lane: Lane, receiver: Receiver, number: int = 0) -> Link:
         """Open a link to another stager: for samples, for gradients, or to catch up."""
         link = self.host.dial(self.members[peer].address, receiver, bulk=True)
-        link.send(Hello(self.me, peer, lane, number))
+        link.send(Hello(self.me, peer, lane, number, self.host.now()))
         return link
 
 

@@ -79,7 +79,17 @@ from headrace.core.messages.trainers import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.keepers import Answer, Ask, Collect, FileChunk, Heartbeat, Stop, Stored, WantFile
+from headrace.core.messages.keepers import (
+    Answer,
+    Ask,
+    Collect,
+    FileChunk,
+    Heartbeat,
+    Reach,
+    Stop,
+    Stored,
+    WantFile,
+)
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 
 __all__ = [
@@ -129,6 +139,7 @@ __all__ = [
     "Plan",
     "Present",
     "Probe",
+    "Reach",
     "Reached",
     "Redirect",
     "Save",

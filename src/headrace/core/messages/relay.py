@@ -12,6 +12,7 @@ class FeederJoin(Message):
 
     feeder: int
     address: Name  # where the feeder would take children of its own
+    searched_s: Amount = 0.0  # how long it has been looking for a place
 
 
 class Redirect(Message):

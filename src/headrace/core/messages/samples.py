@@ -44,6 +44,7 @@ class Hello(Message):
     to: int
     lane: Lane
     number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
+    sent_at: Amount | None = None  # as in Block
 
 
 class Block(Cargo):
@@ -57,6 +58,7 @@ class Block(Cargo):
     # From a stager: that event batch, and those that count the block's arrival at each stager so far. Empty
     # once one of them is known to be filed.
     counted_in: Batches = ()
+    sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
 
 
 class Taken(Message):

@@ -1,0 +1,46 @@
+"""`drops.max_age_s` counts all the time since the put, wherever a sample spent it."""
+
+from unittest.mock import patch
+
+import pytest
+
+from headrace.core.messages import Block
+from headrace.stager.replay_buffer import ReplayBuffer
+from headrace.stager.transit import Transit
+from tests.protocol.script import story
+from tests.simulator.network import decode
+
+
+@pytest.mark.parametrize("sender", ["feeder", "stager"])
+def test_samples_that_grew_too_old_on_a_link_are_not_served(sender):
+    with story(max_age_s=1.0) as run:
+        hold = run.hold(Block, sender=sender)
+        run.until("a block is held up", lambda: hold.caught)
+        run.wait(0.3)
+        before = len(run.seen(Block, sender=sender))
+        on_their_way = [decode(frame[0]) for end in run.site.network.stalled for frame in end.frames if frame]
+        late = [block.span for block in on_their_way if isinstance(block, Block)]
+        run.wait(1.0)
+        served, draw = [], ReplayBuffer.draw
+
+        def note(buffer, *args):
+            draws = draw(buffer, *args)
+            served.extend(each.block.span for each in draws)
+            return draws
+
+        with patch.object(ReplayBuffer, "draw", note):
+            hold.release()
+            run.wait(2.0)
+        arrived = [each.message.span for each in run.seen(Block, sender=sender)[before:]]
+        assert late and served and all(span in arrived for span in late)
+        assert [span for span in late if span in served] == []
+        run.close_and_audit()
+
+
+@pytest.mark.parametrize("offset_s", [-1e6, 0, 1e6])
+@pytest.mark.parametrize("rate", [0.9995, 1, 1.0005])
+def test_clocks_that_differ_or_drift_age_nothing(offset_s, rate):
+    transit = Transit()
+    for now in range(0, 86400, 60):
+        assert transit.delay_s(offset_s + rate * now, now + 0.01) == pytest.approx(0, abs=1e-6)
+    assert transit.delay_s(offset_s + rate * now, now + 3.01) == pytest.approx(3, abs=0.01)

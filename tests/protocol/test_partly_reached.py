@@ -1,0 +1,86 @@
+"""A leader, or stagers, that only some of the others can reach. The run goes on, and it ends (I18)."""
+
+import pytest
+
+from headrace.core.messages import Heartbeat, Hello
+from headrace.core.records import Phase
+from tests.protocol.script import KEEPERS, story
+
+
+def test_a_leader_that_no_feeder_reaches_is_replaced_before_it_writes_one_off():
+    with story() as run:
+        run.cut(first := run.leader, ["sim-0"])
+        run.until("another leads", lambda: run.leader != first, 4.5)
+        term = run.pointer.term
+        run.wait(10.0)
+        assert run.pointer.term == term
+        assert run.site.posts["rank-0"].program.staged_at > run.now - 2
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_one_feeder_that_is_cut_off_from_the_leader_joins_by_way_of_another():
+    with story(feeders=2, ranks=2) as run:
+        term, feeder = run.pointer.term, run.site.posts["feeder-1"].program
+        run.cut(run.leader, ["sim-1"])
+        run.until("it notices", lambda: not feeder.uplink.rooted)
+        run.until("it is back", lambda: feeder.uplink.rooted, 3.0)
+        run.wait(8.0)
+        assert run.pointer.term == term
+        assert "lost" not in run.close_and_audit().ledger.totals()["dropped"]
+
+
+def test_a_leader_that_cannot_call_the_only_trainers_node_is_replaced():
+    with story(homes=(0,), stagers=2, checkpoint_every_s=1.0) as run:
+        run.cut(run.leader, ["node-0"])
+        run.train(5)
+        version = run.version
+        run.until("there are commits again", lambda: run.committed > version, 25)
+        term = run.pointer.term
+        run.wait(5.0)
+        assert run.pointer.term == term
+        run.close_and_audit()
+
+
+def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
+    with story(checkpoint_every_s=1.0) as run:
+        run.hold(Heartbeat, to=run.leader)
+        term, version = run.pointer.term, run.version
+        run.until("another leads", lambda: run.pointer.term > term)
+        run.wait(8.0)
+        assert run.pointer.term == term + 1 and run.committed > version + 20
+
+
+def test_a_leader_stays_if_a_standby_cannot_be_called_or_the_feeder_is_dead():
+    with story(checkpoint_every_s=1.0) as run:
+        term = run.pointer.term
+        run.hold(Heartbeat, to=next(keeper for keeper in KEEPERS if keeper != run.leader))
+        run.kill("feeder-0")
+        run.wait(8.0)
+        run.start("feeder-0")
+        run.wait(3.0)
+        assert run.pointer.term == term
+
+
+@pytest.mark.parametrize("drain", [True, False])
+def test_stagers_that_cannot_be_called_do_not_keep_the_run_from_closing(drain):
+    with story(homes=(0,), stagers=5) as run:
+        for stager in (f"stager-{n}" for n in range(1, 5)):
+            run.hold(Hello, to=stager)
+            run.restart(stager)
+            run.wait(1.4)
+        run.wait(2.0)
+        run.stop(drain, patience_s=None)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+
+
+def test_a_node_that_can_be_called_again_takes_part_in_the_drain():
+    with story(homes=(0,), stagers=2) as run:
+        firewall = run.hold(Hello, to="stager-0")
+        run.restart("stager-0")
+        run.wait(8.0)
+        run.stop(patience_s=None)
+        run.wait(1.0)
+        version = run.version
+        firewall.release()
+        run.close_and_audit()
+        assert run.version > version
