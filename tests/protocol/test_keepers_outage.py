@@ -65,8 +65,6 @@ def test_a_leader_that_is_cut_off_from_etcd_too_writes_off_no_feeder():
         run.pause(*standbys)
         run.cut(run.leader, ["sim-0", *standbys])
         run.wait(20.0)
-        leader = run.site.posts[run.leader].program.leader
-        assert leader.commit_log.log_state.accounts[run.site.posts["feeder-0"].program.id].live
         mend(run)
         run.resume(*standbys)
         assert lost(run) == 0

@@ -52,8 +52,9 @@ def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
 
 def test_a_leader_stays_if_a_standby_cannot_be_called_or_the_feeder_is_dead():
     with story(checkpoint_every_s=1.0) as run:
-        term = run.pointer.term
         run.hold(Heartbeat, to=next(keeper for keeper in KEEPERS if keeper != run.leader))
+        run.wait(4.0)  # that standby takes the sudden silence for the leader's death, and leads for a moment
+        term = run.pointer.term
         run.kill("feeder-0")
         run.wait(8.0)
         run.start("feeder-0")
@@ -68,7 +69,7 @@ def test_stagers_that_cannot_be_called_do_not_keep_the_run_from_closing(drain):
             run.hold(Hello, to=stager)
             run.restart(stager)
             run.wait(1.4)
-        run.wait(2.0)
+        run.train(5, within_s=10)
         run.stop(drain, patience_s=None)
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
 

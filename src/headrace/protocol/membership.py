@@ -147,17 +147,22 @@ class Membership:
 
     @property
     def members(self) -> Collection[int]:
-        """By the commit log's entries, which may be ahead of the layout in `seen`."""
-        return self._members
+        """By the commit log's entries, which may be ahead of the layout in `seen`.
+
+        One on an uncallable node counts only once it has answered. Until then it has no vote, as if dead.
+        """
+        if not self._uncallable:
+            return self._members
+        return {stager: None for stager, each in self._members.items() if not self._is_uncallable(each)}
 
     @property
     def awaited(self) -> dict[int, Seen]:
         """All of `seen` but the uncallable, which have been suspected all their lives and so hold nothing."""
-        return {
-            stager: seen
-            for stager, seen in self.seen.items()
-            if seen.status or seen.member.name not in self._uncallable
-        }
+        return {stager: seen for stager, seen in self.seen.items() if not self._is_uncallable(seen.member)}
+
+    def _is_uncallable(self, member: Member) -> bool:
+        seen = self.seen.get(member.id)
+        return member.name in self._uncallable and not (seen and seen.status)
 
     def silent(self, now: float) -> set[int]:
         """The stagers that have left a heartbeat unanswered for too long."""
