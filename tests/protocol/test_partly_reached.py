@@ -1,5 +1,7 @@
 """A leader, or stagers, that only some of the others can reach. The run goes on, and it ends (I18)."""
 
+from dataclasses import replace
+
 import pytest
 
 from headrace.core.messages import Heartbeat, Hello
@@ -48,6 +50,17 @@ def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
         run.until("another leads", lambda: run.pointer.term > term)
         run.wait(8.0)
         assert run.pointer.term == term + 1 and run.committed > version + 20
+
+
+@pytest.mark.parametrize("shut", ["leader", "standby"])
+def test_a_keeper_that_keeps_its_links_and_takes_no_new_call_does_not_keep_a_stop_out(shut):
+    with story() as run:
+        term, listeners = run.pointer.term, run.site.network._listeners
+        keeper = next(keeper for keeper in KEEPERS if (keeper == run.leader) == (shut == "leader"))
+        listeners[f"{keeper}:7400"] = replace(listeners[f"{keeper}:7400"], room=0)
+        run.wait(15.0)
+        assert run.leader != keeper and run.pointer.term == term + (shut == "leader")
+        run.close_and_audit()
 
 
 def test_a_leader_stays_if_a_standby_cannot_be_called_or_the_feeder_is_dead():

@@ -12,6 +12,7 @@ from headrace.core.messages import (
     FeederJoin,
     FileChunk,
     Heartbeat,
+    Knock,
     Message,
     Reach,
     Redirect,
@@ -22,6 +23,7 @@ from headrace.core.messages import (
     WantTrace,
 )
 from headrace.core.records import CommitPointer, Phase
+from headrace.keeper.knocking import Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
@@ -83,6 +85,7 @@ class Keeper(Receiver):
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water, config.run.id)
+        self._knocker = Knocker(host.dial, self._peers, self._step)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
@@ -100,6 +103,9 @@ class Keeper(Receiver):
             case Heartbeat():
                 link.receiver = self._peers
                 self._peers.on_message(link, message, payload)
+            case Knock():
+                link.send(message)
+                link.finish()
             case WantFile() | FileChunk():
                 self._blobs.serve(link, message, payload)
             case WantChunk() | Collect():
@@ -115,6 +121,7 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
+                    self._knocker.knock()
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)
             case _:

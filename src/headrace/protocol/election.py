@@ -9,7 +9,8 @@ It is always safe to try, because the swap that names a new leader fences the ol
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
 
 A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
-cut off from all trainers or all feeders, which keep calling the standby, or it says that it cannot commit.
+cut off from all trainers or all feeders, which keep calling the standby; it says that it cannot commit; or
+it takes no calls.
 
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
@@ -48,6 +49,7 @@ UNHEARD_SILENCE_S = 2.0
 READ_EVERY_S = 0.1
 JOINING_S = 1.0
 SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
+MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
@@ -86,7 +88,16 @@ class FeederRefused:
     """A feeder that has searched for over SEARCHING_S has asked us to let it join."""
 
 
-ElectionEvent = KeeperTicked | JoinRefused | FeederRefused | StoreRead | SwapEnded
+@dataclass(slots=True)
+class Knocked:
+    """We have called the other keepers that we hear, each on a new link."""
+
+    term: int  # in which the calls began
+    answered: set[int] = field(default_factory=set)
+    unanswered: set[int] = field(default_factory=set)
+
+
+ElectionEvent = KeeperTicked | JoinRefused | FeederRefused | Knocked | StoreRead | SwapEnded
 
 
 # Effects.
@@ -134,6 +145,7 @@ class Election:
         self._read_at, self._known, self._heard_at = float("-inf"), peers.pointer, peers.leader_heard_at
         self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
         self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
+        self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
         self._was_closing = peers.noted.phase is Phase.CLOSING  # by our disk, as we started
         self._was_in_the_run = peers.noted.serial > 0 and peers.noted.phase is not Phase.CLOSED
@@ -154,6 +166,10 @@ class Election:
                 self._join_asked_at = now
             case _, FeederRefused():
                 self._feeder_asked_at = now
+            case _, Knocked(term, answered, unanswered):
+                before = self._knocks[1] if self._knocks[0] == term else 0
+                is_shut = self._peers.pointer.keeper in unanswered and 1 + len(answered) >= self._peers.copies
+                self._knocks = term, (before + 1) * is_shut
             case ElectionPhase.READING, StoreRead(contents):
                 self.phase = ElectionPhase.STANDING_BY
                 return self._on_read(contents, now) if contents else []
@@ -235,8 +251,10 @@ class Election:
         return (self._peers.index - self._peers.pointer.keeper - 1) % self._peers.keepers
 
     def _is_better_placed(self, now: float) -> bool:
-        """The leader reaches us and etcd, but not the feeders, the trainers, or those that a commit needs."""
-        reach = self._peers.leaders_reach(now)
+        """The leader reaches us and etcd, but not all that the run needs, or they cannot reach it."""
+        pointer, reach = self._peers.pointer, self._peers.leaders_reach(now)
+        if self._knocks >= (pointer.term, MOST_KNOCKS) and pointer.phase is not Phase.CLOSED:
+            return True
         if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
             return True
         if reach.hears_no_feeder and now - self._feeder_asked_at < JOINING_S:

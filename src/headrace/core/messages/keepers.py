@@ -32,6 +32,10 @@ class Heartbeat(Message):
     has_seen_open: bool = False  # the run, since this keeper was started
 
 
+class Knock(Message):
+    """From a standby, to see whether this keeper takes calls. It is sent back."""
+
+
 class FileChunk(Cargo):
     """Part of a file: an answer to WantFile or WantChunk, or a copy to store, answered by Stored."""
 

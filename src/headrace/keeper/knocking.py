@@ -1,0 +1,47 @@
+"""A standby's check that the leader still takes calls, made when callers come to the standby instead.
+
+A firewall may let old links live and refuse new ones. Heartbeats then say that all is well, while no stager
+can join and no `stop` gets through. The standby calls every other keeper, since the fault may be its own.
+"""
+
+from collections.abc import Callable
+
+from headrace.core.columns import Bytes
+from headrace.core.host import Link, Receiver
+from headrace.core.messages import Knock, Message
+from headrace.keeper.peers import PeerLinks
+from headrace.protocol.election import Knocked
+
+EVERY_S = 3.0
+
+
+class Knocker(Receiver):
+    def __init__(
+        self, dial: Callable[[str, Receiver], Link], peers: PeerLinks, on_done: Callable[[Knocked], None]
+    ) -> None:
+        self._dial, self._peers, self._on_done = dial, peers, on_done
+        self._calls: dict[Link, int] = {}  # to which keeper
+        self._result, self._due_at = Knocked(0), EVERY_S
+
+    def knock(self) -> None:
+        """Does nothing if it has lately."""
+        peers = self._peers
+        if self._calls or peers.clock() < self._due_at:
+            return
+        self._result, self._due_at = Knocked(peers.pointer.term), peers.clock() + EVERY_S
+        for keeper, address in peers.fresh().items():
+            link = self._dial(address, self)
+            link.send(Knock())
+            self._calls[link] = keeper
+
+    def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        self._result.answered.add(self._calls[link])
+        link.close()
+        self.on_down(link)
+
+    def on_down(self, link: Link) -> None:
+        keeper = self._calls.pop(link)
+        if keeper not in self._result.answered:
+            self._result.unanswered.add(keeper)
+        if not self._calls:
+            self._on_done(self._result)
