@@ -1,6 +1,6 @@
 """No fault of the keepers is held against a feeder that was healthy all along."""
 
-import pytest
+from unittest.mock import patch
 
 from headrace.core.records import Phase
 from tests.protocol.script import story
@@ -26,30 +26,42 @@ def most_keepers(run):
     return [f"keeper-{(run.pointer.keeper + n) % 5}" for n in range(3)]
 
 
-@pytest.mark.parametrize("outage_s", [30, 34, 38, 42])
-def test_a_drain_gets_a_feeders_samples_after_most_keepers_were_frozen(outage_s):
+def wake_one_as_the_feeder_calls_the_next(run, frozen):
+    """The worst moment: the keeper that wakes has been passed, and two silent ones come after it."""
+    run.wait(30.0)
+    process, called = run.site.posts["feeder-0"].process, []
+    dial = process.dial
+
+    def note(address, *args, **options):
+        called.append(address)
+        return dial(address, *args, **options)
+
+    with patch.object(process, "dial", note):
+        run.until("it calls", lambda: called and called[-1].startswith(frozen[1]), 30)
+    run.resume(frozen[0])
+
+
+def test_a_drain_gets_a_feeders_samples_after_most_keepers_were_frozen():
     with story(keepers=5) as run:
         hold_back_samples(run)
         run.stop(patience_s=None)
         run.until("it drains", lambda: run.pointer.phase is Phase.DRAINING)
         frozen = most_keepers(run)
         run.pause(*frozen)
-        run.wait(outage_s)
-        run.resume(frozen[0])
+        wake_one_as_the_feeder_calls_the_next(run, frozen)
+        run.until("it has found the leader", lambda: run.site.posts["feeder-0"].program.uplink.rooted, 4.0)
         mend(run)
         assert lost(run) == 0
 
 
-@pytest.mark.parametrize("outage_s", [30, 34, 38, 42])
-def test_a_stop_just_after_the_keepers_are_back_waits_for_a_feeder_that_none_has_heard_of(outage_s):
+def test_a_stop_just_after_the_keepers_are_back_waits_for_a_feeder_that_none_has_heard_of():
     with story(keepers=5) as run:
         run.kill("feeder-0", "rank-0")
         run.wait(7.0)
         frozen = most_keepers(run)
         run.pause(*frozen)
         run.start("feeder-0", "rank-0")
-        run.wait(outage_s)
-        run.resume(frozen[0])
+        wake_one_as_the_feeder_calls_the_next(run, frozen)
         run.site.stopping = True
         run.until("it is closing", lambda: run.pointer.phase in (Phase.CLOSING, Phase.CLOSED), 30)
         assert run.site.posts["feeder-0"].program.uplink.rooted
