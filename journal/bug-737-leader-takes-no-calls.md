@@ -7,7 +7,7 @@
 **Cause.** Heartbeats travel on links that their sender dials. So the standbys still heard the leader, while it heard none of them and could publish nothing.
 
 **Fix.** A leader that hears fewer than a majority says that it cannot commit, and a standby that hears a majority takes over.
-A firewall that spares old links leaves heartbeats alone. So a standby to which callers come also knocks on the other keepers, and takes over if twice in a row only the leader fails to answer.
+A firewall that spares old links leaves heartbeats alone. So a standby to which callers come, while none comes to the leader, knocks on the other keepers, and takes over if twice in a row only the leader fails to answer.
 
 **Cost.** One more message, `Knock`, and at most one call to each keeper in 3 s from a standby that is being called. A leader that is too crowded to take a call for 10 s is replaced too.
 

@@ -2,6 +2,7 @@
 
 from unittest.mock import patch
 
+from headrace.core.messages import Assignment
 from headrace.core.records import Phase
 from tests.protocol.script import story
 
@@ -22,8 +23,13 @@ def mend(run):
         run.site.network.mend(cut)
 
 
-def most_keepers(run):
-    return [f"keeper-{(run.pointer.keeper + n) % 5}" for n in range(3)]
+def freeze_most_keepers(run):
+    """With their etcd members. The leader is the first."""
+    frozen = [f"keeper-{(run.pointer.keeper + n) % 5}" for n in range(3)]
+    run.pause(*frozen)
+    for keeper in frozen:
+        del run.site.consensus.members[keeper]
+    return frozen
 
 
 def wake_one_as_the_feeder_calls_the_next(run, frozen):
@@ -39,6 +45,7 @@ def wake_one_as_the_feeder_calls_the_next(run, frozen):
     with patch.object(process, "dial", note):
         run.until("it calls", lambda: called and called[-1].startswith(frozen[1]), 30)
     run.resume(frozen[0])
+    run.site.consensus.members[frozen[0]] = run.site.posts[frozen[0]].process
 
 
 def test_a_drain_gets_a_feeders_samples_after_most_keepers_were_frozen():
@@ -46,8 +53,7 @@ def test_a_drain_gets_a_feeders_samples_after_most_keepers_were_frozen():
         hold_back_samples(run)
         run.stop(patience_s=None)
         run.until("it drains", lambda: run.pointer.phase is Phase.DRAINING)
-        frozen = most_keepers(run)
-        run.pause(*frozen)
+        frozen = freeze_most_keepers(run)
         wake_one_as_the_feeder_calls_the_next(run, frozen)
         run.until("it has found the leader", lambda: run.site.posts["feeder-0"].program.uplink.rooted, 4.0)
         mend(run)
@@ -58,12 +64,16 @@ def test_a_stop_just_after_the_keepers_are_back_waits_for_a_feeder_that_none_has
     with story(keepers=5) as run:
         run.kill("feeder-0", "rank-0")
         run.wait(7.0)
-        frozen = most_keepers(run)
-        run.pause(*frozen)
+        frozen = freeze_most_keepers(run)
         run.start("feeder-0", "rank-0")
         wake_one_as_the_feeder_calls_the_next(run, frozen)
         run.site.stopping = True
-        run.until("it is closing", lambda: run.pointer.phase in (Phase.CLOSING, Phase.CLOSED), 30)
+
+        def has_last_samples():
+            assignment = run.deliveries[-1].message
+            return isinstance(assignment, Assignment) and assignment.last_samples
+
+        run.until("the drain is ending", has_last_samples, 30)
         assert run.site.posts["feeder-0"].program.uplink.rooted
         assert lost(run) == 0
 

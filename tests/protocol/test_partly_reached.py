@@ -58,7 +58,7 @@ def test_a_keeper_that_keeps_its_links_and_takes_no_new_call_does_not_keep_a_sto
         term, listeners = run.pointer.term, run.site.network._listeners
         keeper = next(keeper for keeper in KEEPERS if (keeper == run.leader) == (shut == "leader"))
         listeners[f"{keeper}:7400"] = replace(listeners[f"{keeper}:7400"], room=0)
-        run.wait(15.0)
+        run.wait(16.0)
         assert run.leader != keeper and run.pointer.term == term + (shut == "leader")
         run.close_and_audit()
 

@@ -146,6 +146,31 @@ def test_a_buffer_that_is_set_between_batches_outlasts_a_miss_and_a_skip(site):
     assert [step(1.0), step(1.0)] == ["refused", "applied"] and model.temperature == 0.5
 
 
+@pytest.mark.parametrize("prefetch", [0, 1])
+def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site, prefetch):
+    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
+    trainer = site.trainer(model, scaler=scaler)
+    loader = headrace.Loader(4, lambda batch: batch["x"], prefetch=prefetch, trainer=trainer)
+    batches = iter(loader)
+    for applied, fate in enumerate(["missed", "skipped", "refused", "left"]):
+        x = next(batches)
+        model.temperature += 1
+        loss = model(x).mean()
+        if fate == "skipped":
+            trainer.skip()
+        elif fate == "left":
+            batches.close()
+            batches = iter(loader)
+        else:
+            scaler.scale(loss * (1e38 if fate == "missed" else np.nan)).backward()
+            assert trainer.step(1.0 if fate == "missed" else np.nan).status == fate
+        for status in ("missed", "applied"):  # the first is computed without the change
+            scaler.scale(model(next(batches)).mean()).backward()
+            assert trainer.step(1.0).status == status
+        version = trainer._replica._state()["model"]
+        assert (version["temperature"], version["seen"]) == (2 + applied, 4 + 4 * applied), fate
+
+
 def test_extra_state_that_a_forward_pass_changes_is_refused(site):
     class Counting(nn.Linear):
         passes = 0
@@ -200,6 +225,33 @@ def test_accelerate_refuses_a_number_for_its_scheduler_and_a_second_optimizer(si
         scheduler.step(loss + 1)
     with pytest.raises(HeadraceError, match="Another optimizer"):
         accelerator.prepare(optim.SGD(model.parameters(), 0.001))
+
+
+def test_accelerate_refuses_a_plateau_that_is_meant_for_epochs_before_it_cuts_the_rate(site):
+    model, accelerator = nn.Linear(2, 1), headrace.Accelerator(trainer_options=site.options)
+    optimizer = optim.SGD(model.parameters(), 1e-9)
+    model, optimizer, loader, scheduler = accelerator.prepare(
+        model, optimizer, headrace.Loader(4), schedules.ReduceLROnPlateau(optimizer, patience=0, eps=0)
+    )
+    batches = iter(loader)
+
+    def step():
+        accelerator.backward(loss := model(next(batches)["x"]).square().mean())
+        optimizer.step()
+        return loss
+
+    try:
+        step()
+        with pytest.raises(HeadraceError, match="cannot wait for an epoch"):
+            step()
+        assert (accelerator.trainer.version, optimizer.param_groups[0]["lr"]) == (1, 1e-9)
+        accelerator.trainer.skip()
+        scheduler.step()
+        for _ in range(2):
+            scheduler.step(step())
+        assert optimizer.param_groups[0]["lr"] == 1e-9 * 0.1 * 0.1
+    finally:
+        accelerator.trainer.close()
 
 
 def test_accelerate_does_the_main_trainers_set_up_before_the_loop():

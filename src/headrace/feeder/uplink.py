@@ -6,7 +6,7 @@ its parent goes back to the keepers alone, and meanwhile keeps its subtree toget
 feeder that was itself paused accuses nobody.
 
 The leader writes off a feeder that does not find it soon. So the keepers are asked in turn, all of them
-within a second, and one that is silent holds up the call to no other.
+in about a second: the call to one that is silent stays open while the next is asked.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -53,7 +53,7 @@ class FeederUplink(Receiver):
         self._parent: Link | None = None
         self._calls: dict[Link, tuple[int, float]] = {}  # unanswered: to which keeper, and at what `_lost_s`
         self._lost_s = 0.0  # the time that it has spent without a place in the tree, since it was last rooted
-        self._backoff_s, self._is_call_due = FIRST_BACKOFF_S, False
+        self._is_call_due = False
         self._joined = self.rooted = self._stopped = False
         self.has_had_farewell = False  # and no assignment since
         self._layout: bytes | None = None  # the last that the parent sent
@@ -147,7 +147,7 @@ class FeederUplink(Receiver):
             self._event_buffer.resend(self._host.now())
         self.rooted, self._news, self._every_s = True, assignment, assignment.every_s
         self._no_news_s, self._failures, self.has_had_farewell = 0.0, 0, False
-        self._lost_s, self._backoff_s = 0.0, FIRST_BACKOFF_S
+        self._lost_s = 0.0
         self._on_news(assignment)
 
     def _heartbeat(self) -> None:
@@ -169,6 +169,8 @@ class FeederUplink(Receiver):
             self._start_over()
         elif not self._joined or self._silent_s > 2.5 * every_s:
             self._send_no_news()
+        if self._calls and all(self._lost_s - since_s > every_s for _, since_s in self._calls.values()):
+            self._call_later()
 
     def _send_no_news(self) -> None:
         if self._news is not None:
@@ -189,24 +191,29 @@ class FeederUplink(Receiver):
         self._joined = self.rooted = False
 
     def _call_later(self) -> None:
-        if not self._is_call_due:
-            self._is_call_due = True
-            self._host.after(self._backoff_s * self._host.random.uniform(0.5, 1), self._call_keeper)
+        if self._is_call_due or self._parent is not None:
+            return
+        self._is_call_due, keepers = True, len(self._keepers)
+        rounds = min(8, self._failures // keepers)
+        backoff_s = min(patience_s(self._every_s) / keepers, FIRST_BACKOFF_S * 2**rounds)
+        self._host.after(self._host.random.uniform(0, backoff_s), self._call_keeper)
 
     def _call_keeper(self) -> None:
         self._is_call_due = False
         if self._stopped or self._parent is not None:
             return
-        if all(keeper != self._keeper for keeper, _ in self._calls.values()):
-            self._calls[self._dial(self._keepers[self._keeper])] = self._keeper, self._lost_s
-        self._keeper = (self._keeper + 1) % len(self._keepers)
-        self._backoff_s = min(1.3 * self._backoff_s, patience_s(self._every_s) / len(self._keepers))
-        self._call_later()
+        called = {keeper for keeper, _ in self._calls.values()}
+        for _ in self._keepers:
+            keeper, self._keeper = self._keeper, (self._keeper + 1) % len(self._keepers)
+            if keeper not in called:
+                self._calls[self._dial(self._keepers[keeper])] = keeper, self._lost_s
+                return
 
     def _give_up(self, call: Link) -> None:
         del self._calls[call]
         call.close()
         self._failures += 1
+        self._call_later()
 
     def _end_calls(self) -> None:
         while self._calls:

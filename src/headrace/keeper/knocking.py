@@ -24,9 +24,11 @@ class Knocker(Receiver):
         self._result, self._due_at = Knocked(0), EVERY_S
 
     def knock(self) -> None:
-        """Does nothing if it has lately."""
+        """Does nothing if it has lately, or if the leader is being called too."""
         peers = self._peers
         if self._calls or peers.clock() < self._due_at:
+            return
+        if not peers.machine.leaders_reach(peers.clock()).is_uncalled:
             return
         self._result, self._due_at = Knocked(peers.pointer.term), peers.clock() + EVERY_S
         for keeper, address in peers.fresh().items():

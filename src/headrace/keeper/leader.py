@@ -100,6 +100,7 @@ from headrace.storage.repair import CheckpointRepair
 log = logging.getLogger(__name__)
 
 TICK_S = 0.02
+UNCALLED_S = 2.0
 
 Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace
 LeaderEffect = MembershipEffect | CoordinatorEffect | ScheduleEffect | ShutdownEffect
@@ -203,7 +204,7 @@ class Leader:
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
-        self._feeders_due_at = self._confirmed_at = 0.0
+        self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
         self._checking_since = float("inf")  # see _has_checked_last_commit
         self._leaving_since: dict[int, float] = {}  # by trainer
         self._checked: dict[int, bool] = {}  # see Assignment
@@ -224,6 +225,7 @@ class Leader:
         return Reach(
             cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors,
             hears_no_feeder=self._admission.hears_no_feeder,
+            is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
         )
 
@@ -240,6 +242,7 @@ class Leader:
     # What comes in.
 
     def on_request(self, link: Link, message: Request) -> None:
+        self._called_at = self._clock()
         if not self._serving:
             return turn_away(link, message, waiting=self._peers.trouble)
         if isinstance(message, FeederJoin):
@@ -482,6 +485,7 @@ class Leader:
         status |= {"etcd_leader": self._store.leader, "error": error or None}
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
+        status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on
         # The leader knows only of the feeders that have reported to it, but the metrics history knows of all.

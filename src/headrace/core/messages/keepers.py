@@ -15,6 +15,7 @@ class Reach(Struct, array_like=True, frozen=True):
 
     cannot_commit: bool = False  # it hears too few keepers, or can call no stager that has the state
     hears_no_feeder: bool = False
+    is_uncalled: bool = False  # no request has come to it lately
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
 
 
