@@ -13,8 +13,8 @@ from headrace.core.messages import (
     FileChunk,
     Heartbeat,
     Knock,
+    LeaderReach,
     Message,
-    Reach,
     Redirect,
     StagerJoin,
     Stop,
@@ -131,7 +131,7 @@ class Keeper(Receiver):
         leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
-        is_sound, reach = self._store.own_is_sound, leader.reach if leader else Reach()
+        is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
         self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, is_sound, is_read, reach))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)

@@ -18,7 +18,7 @@ from headrace.core.messages import (
     Answer,
     Ask,
     FeederJoin,
-    Reach,
+    LeaderReach,
     Redirect,
     StagerJoin,
     Status,
@@ -218,11 +218,11 @@ class Leader:
         return self._membership.is_deaf(self._clock())
 
     @property
-    def reach(self) -> Reach:
+    def reach(self) -> LeaderReach:
         if self.commit_log.pointer.phase is Phase.CLOSED:
-            return Reach()
+            return LeaderReach()
         hears_too_few = 1 + len(self._peers.fresh()) < self._peers.copies
-        return Reach(
+        return LeaderReach(
             cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors,
             hears_no_feeder=self._admission.hears_no_feeder,
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,

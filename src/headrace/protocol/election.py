@@ -24,7 +24,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from headrace.core.files import transfer_time_s
-from headrace.core.messages import Reach
+from headrace.core.messages import LeaderReach
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.effects import Notice
 from headrace.protocol.peers import Advertise, Learn, Peers
@@ -75,7 +75,7 @@ class KeeperTicked:
     progress: int = 0  # grows for as long as it gets on with that
     member_is_sound: bool = True  # our etcd member has been seen to have the run's keys
     is_read: bool = False  # a reader is fetching our files, or may be about to
-    reach: Reach = field(default_factory=Reach)  # if we lead
+    reach: LeaderReach = field(default_factory=LeaderReach)  # if we lead
 
 
 @dataclass(slots=True)
@@ -234,10 +234,12 @@ class Election:
         return self._was_closing if peers.keepers == 1 else peers.any_has_seen_open(now)
 
     def _advertise(
-        self, deaf: bool, whole: bool = False, progress: int = 0, reach: Reach | None = None
+        self, deaf: bool, whole: bool = False, progress: int = 0, reach: LeaderReach | None = None
     ) -> Advertise:
         leads, resume = self.phase is ElectionPhase.LEADING, self._told_to_resume and not self._seen_open
-        return Advertise(leads, leads and deaf, resume, whole, progress, reach or Reach(), self._seen_open)
+        return Advertise(
+            leads, leads and deaf, resume, whole, progress, reach or LeaderReach(), self._seen_open
+        )
 
     def _is_time_to_read(self, now: float) -> bool:
         peers = self._peers

@@ -10,7 +10,7 @@ from collections import deque
 from dataclasses import dataclass, field
 from statistics import median
 
-from headrace.core.messages import Heartbeat, Reach
+from headrace.core.messages import Heartbeat, LeaderReach
 from headrace.core.records import CommitPointer
 
 HEARTBEAT_S = 0.05
@@ -51,7 +51,7 @@ class Advertise:
     resume: bool = False
     whole: bool = False
     progress: int = 0
-    reach: Reach = field(default_factory=Reach)
+    reach: LeaderReach = field(default_factory=LeaderReach)
     has_seen_open: bool = False
 
 
@@ -136,10 +136,10 @@ class Peers:
     def any_has_seen_open(self, now: float) -> bool:
         return any(self._heard[keeper][0].has_seen_open for keeper in self.fresh(now))
 
-    def leaders_reach(self, now: float) -> Reach:
+    def leaders_reach(self, now: float) -> LeaderReach:
         """Nothing is known of a leader that is not being heard."""
         heartbeat, _ = self._heard.get(self.pointer.keeper, (None, 0.0))
-        return heartbeat.reach if heartbeat and self.leader_heard_at > now - FRESH_S else Reach()
+        return heartbeat.reach if heartbeat and self.leader_heard_at > now - FRESH_S else LeaderReach()
 
     def any_lacking(self, since: float) -> bool:
         """Whether another keeper has been heard from since then, and last said that its copy is not whole."""

@@ -10,7 +10,7 @@ from headrace.core.messages.base import Cargo, Message
 from headrace.core.records import CommitPointer, FileRef, TrainOn
 
 
-class Reach(Struct, array_like=True, frozen=True):
+class LeaderReach(Struct, array_like=True, frozen=True):
     """What a leader tells the standbys of whom it reaches, in case they are better placed."""
 
     cannot_commit: bool = False  # it hears too few keepers, or can call no stager that has the state
@@ -29,7 +29,7 @@ class Heartbeat(Message):
     sent_at: float = 0.0  # by its own clock: tells a heartbeat that the network held up from one sent late
     whole: bool = False  # it knows that the run has closed, and has a good copy of everything
     progress: Natural = 0  # grows for as long as it gets on with that
-    reach: Reach = Reach()  # if it leads
+    reach: LeaderReach = LeaderReach()  # if it leads
     has_seen_open: bool = False  # the run, since this keeper was started
 
 
