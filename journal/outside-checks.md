@@ -1219,3 +1219,35 @@ the trap in Python (701), and a C rank that changes directory (K16). The check r
 ### Again, after the second testers' mends
 
 Seeds 92001 to 92006 with their drawn faults, and the calm 92020, ran on 068df4c beside other load. None had a violation, and each put 224 to 247 of the promises to the test.
+
+## At 05172f6
+
+Somebody who wrote none of the code ran `tests/outside/run.py` on four cores, mostly beside other tests, once for each seed. *Own clocks* gives each node a time namespace, and so another uptime.
+
+| Seed | Options | Faults | Violations |
+|---|---|---|---|
+| 7201 | default | everything_and_disk, own_doing, all_of_a_kind, in_compaction, damaged_etcd_disk, pause, disk_gone_for_good, in closing: closing (disks: old; etcd: torn; gone for good) | none |
+| 7202 | --faults disks | damaged_note, disk_gone_for_good, damaged_etcd_disk, late_keeper, in closing: draining (disks: head.json: digit; gone for good; etcd: log) | none |
+| 7203 | --faults clients | all_leave, busy_and_newcomers x3, wrong_step x2, rewinds_in_outage x2, busy_beside_others, busy at the end, in closing: closing | none |
+| 7204 | default, own clocks | wrong_step, kill, pause_many x3, disk_damage, through a close and a resume, kill_two, in closing: draining | none |
+| 7205 | --faults disks | unwritable, checkpoint_put_back, export_from_stale_disk, damaged_etcd_disk x2 (disks: etcd: log; etcd: torn) | none |
+| 7206 | --faults clients, own clocks | wrong_step x2, paused_and_newcomers, busy_and_newcomers, closed_in_backward, busy_beside_others, all_leave x3, in closing: last version | none |
+| 7207 | default | all_of_a_kind x2, busy_and_newcomers x2, storm, in_commit, in_transfer x2, kill, terminate, kill_etcd, pause, disk, no_trainers, late_keeper, damaged_etcd_disk, busy at the end, in closing: draining (disks: empty; etcd: log) | none |
+| 7208 | --faults disks, own clocks | damaged_note, disk_and_late_keeper, in closing: closing, unwritable (disks: head.json: empty; old) | none |
+| 7209 | --faults clients | busy_beside_others x2, all_leave x3, wrong_step (disks: old) | none |
+| 7210 | default, own clocks | none | none |
+| 7211 | --faults disks | unwritable, majority_away, late_keeper, damaged_note, in closing: closing (disks: empty; head.json: empty) | none |
+| 7212 | --faults clients, own clocks | closed_in_backward x2, busy_and_newcomers x2, busy_beside_others, twin_rank, all_leave, in closing: last version | none |
+| 7213 | default | in_compaction, feeder_away, storm, terminate x2, lossy, kill_etcd, pause, in_transfer, all_of_a_kind x2, cut_stagers, pause_for_long, close_and_resume | none |
+| 7214 | --faults disks, own clocks | disk_gone_for_good x2, read_while_paused, in closing: closing (disks: gone for good; gone for good) | none |
+| 7251 | 20 feeders and 20 ranks (the relay tree), 2 stagers, light | disk, kill, partition, cut_stagers, leave_and_join, kill_two, pause, everything, busy at the end x2, in closing: closing (disks: empty) | none |
+| 7261 | 50 s, no compaction, narrowed deck | kill_two, close_and_resume x2, through a close and a resume x3, in closing: last version (disks: old; empty) | none |
+| 7262 | 50 s, no compaction, narrowed deck | in_restore x4, own_doing x2, rewinds_in_outage x3, partition x2, in closing: last version | none |
+| 7271 | default | own_doing, cut_stagers, busy_and_newcomers, kill x2, cut_node, everything_and_disk, late_keeper, no_trainers, in_restore, in_compaction, pause_many (disks: old) | none |
+| 7272 | default | slow_saves, all_of_a_kind, partition x2, damaged_note, all_leave, damaged_etcd_disk, cut_node, kill_two, storm, pause_many x2, kill, pause, in_transfer x2, kill_etcd, in closing: closing (disks: head.json: cut; etcd: torn) | none |
+| 7273 | default | partition, in_compaction, kill_for_long, own_doing, busy_beside_others, busy_and_newcomers, late_keeper, in closing: last version | none |
+
+These runs put 97 of the list's 196 promises to the test. They reach none of those on the launchers, Slurm, the plugin, the bridge or the frameworks.
+
+That tester and two others then read the code and wrote cases of their own, on real processes. They found 34 bugs that were not known: 218 to 224, 331 to 341, 418 to 424, 522 to 525, 752 to 754, and 830. Each has its entry.
+The check had missed those in the core because it never moves a rank to another node or edits `run.toml`, ends its ranks before it strikes in a closing, reads from a node that reaches the keepers, and lasts only minutes.
