@@ -6,14 +6,17 @@ has state of its own, and skips steps, which no replica may do alone.
 
 ## What has been run
 
-**Nothing here has run on a GPU yet**: none could be had. So the share of time that a GPU waits is not measured, and
-`benchmarks/results` has no entry for it. The options below were weighed by counting bytes, not by timing.
+It was written with no GPU at hand, so the options below were weighed by counting bytes, not by timing. It has since run on one.
 
-| | |
-|---|---|
-| Run on a CPU, the same code | The digest, the vector, copies by tracts, joining, the scaler, and the order of fetching ahead; a float16 run through kills and a pause; held-out scores in float16 |
-| Written, and skipped without a GPU | Pinning, the side stream, the whole runs and held-out scores on CUDA, the refusal of a CPU trainer: `pytest tests/gpu` |
-| Tried only with CUDA's calls faked | `python -m benchmarks gpu` |
+At ef7119d, on one H200 with PyTorch 2.11, the 91 tests of `tests/gpu` passed, and so did 15 cases that an independent tester wrote.
+One run of `python -m benchmarks gpu` there, fetching ahead, gave:
+
+| Parameters | The passes | The whole step |
+|---|---|---|
+| 75,000 | 35 ms | 48 ms |
+| 101 M | 237 ms | 281 ms |
+
+Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
 
 ## The digest
 

@@ -1249,5 +1249,5 @@ Somebody who wrote none of the code ran `tests/outside/run.py` on four cores, mo
 
 These runs put 97 of the list's 196 promises to the test. They reach none of those on the launchers, Slurm, the plugin, the bridge or the frameworks.
 
-That tester and two others then read the code and wrote cases of their own, on real processes. They found 34 bugs that were not known: 218 to 224, 331 to 341, 418 to 424, 522 to 525, 752 to 754, and 830. Each has its entry.
+That tester and two others then read the code and wrote cases of their own, on real processes. They found 33 bugs that were not known: 218 to 224, 331 to 341, 418 to 424, 522 to 525, 752 to 754, and 830. Each has its entry.
 The check had missed those in the core because it never moves a rank to another node or edits `run.toml`, ends its ranks before it strikes in a closing, reads from a node that reaches the keepers, and lasts only minutes.
