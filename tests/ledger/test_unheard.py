@@ -5,6 +5,7 @@ import os
 import pytest
 
 from headrace.core.records import (
+    Ended,
     Followed,
     Joined,
     Lost,
@@ -135,3 +136,9 @@ def test_an_idle_feeder_leaves_readers_its_predecessor_and_its_successor_itself(
     assert swap_trace(tmp_path, "a", 6) == 5 and traced_feeders(tmp_path) == {6}
     note_idle(tmp_path, "a", swap_trace(tmp_path, "a", 7))
     assert traced_feeders(tmp_path) == {6}
+
+
+def test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range():
+    ledger = succeed(two_nodes().add(Lost(FEEDER)), Followed(FEEDER), Ended(0, 7, "finished")).read(ranks=2)
+    assert ledger.unfinished_ranks() == {1} and ledger.endings() == {(0, 7): "finished"}
+    assert (0, 7) in {gap[:2] for gap in ledger.open_ranges()}

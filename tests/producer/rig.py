@@ -37,7 +37,7 @@ class Keeper(Receiver):
         self.host, self.children = host, Children(host, 16, self._on_reports)
         self.assignment = FeederAssignment(1, [], every_s, Phase.RUNNING, 1.0, None, [], 8, [], {})
         self.rows, self.counts, self.reports, self.last_batch = [], Counter(), {}, {}
-        self.confirming = True
+        self.confirming, self.sightings = True, []
         self.address = host.listen("127.0.0.1:0", self, limit=64)
         self._heartbeat()
 
@@ -56,6 +56,7 @@ class Keeper(Receiver):
                 if batch.number == self.last_batch.setdefault(batch.writer, report.durable) + 1:
                     self.last_batch[batch.writer] += 1
                     self.rows += unpack_rows(batch.rows)
+                    self.sightings += batch.sightings
                     self.counts.update(batch.counts)
 
     def _broadcast(self):

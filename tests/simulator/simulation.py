@@ -13,7 +13,7 @@ from headrace.feeder.feeder import Feeder
 from headrace.feeder.source import RingSource
 from headrace.producer.budget import Stopwatch
 from headrace.producer.rank import Rank, Receipt
-from headrace.ring.layout import Geometry
+from headrace.ring.layout import CLOSED_NS, OPENED_NS, Geometry
 from headrace.ring.reader import RingReader
 from tests.simulator.scenario import Scenario
 from tests.simulator.truth import Put, Truth
@@ -59,6 +59,7 @@ class RankLoop:
         self._rank = Rank(
             scenario.config, rank, self._ring, geometry, Stopwatch(self._read_clock), process.random
         )
+        self._rank.writer.note_time(OPENED_NS, process.now())
         self._numbers = np.random.default_rng(process.random.getrandbits(32))
         self._feeder: tuple[Process, Feeder] | None = None
         self._sources: dict[Feeder, RingSource] = {}
@@ -86,6 +87,7 @@ class RankLoop:
             self.staged_at = max(self.staged_at, put.at) if put.staged else self.staged_at
         self._unstaged = [put for put in self._unstaged if not put.staged][-32:]
         if self.finishing:
+            self._rank.writer.note_time(CLOSED_NS, self._process.now())
             self._rank.close("finished")
             self._ring_bell()
             self._process.finished = True

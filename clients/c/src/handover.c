@@ -134,20 +134,36 @@ bool hr_ring_doorbell(Handover *handover) {
     return handover->file >= 0 && offer(handover);
 }
 
-void hr_leave_note(const Settings *settings, int64_t incarnation) {
-    char path[PATH_MAX], line[48];
+static void append_line(const Settings *settings, const char *suffix, const char *line) {
+    char path[PATH_MAX];
     int length = snprintf(path, sizeof path - 64, "%s/logs", settings->directory);
     if (length < 0 || length >= (int)sizeof path - 64) return;
     mkdir(path, 0700);
-    strcpy(write_half_in_hex(stpcpy(path + length, "/headrace-"), &settings->address_key), ".starts");
+    strcpy(write_half_in_hex(stpcpy(path + length, "/headrace-"), &settings->address_key), suffix);
     int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
     struct stat facts;
     if (file >= 0 && !fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
-        length = snprintf(line, sizeof line, "\n%ld %ld\n", settings->rank, incarnation);
-        ssize_t written = write(file, line, (size_t)length);
+        ssize_t written = write(file, line, strlen(line));
         (void)written; /* no failure here may stop a simulation */
     }
     close_descriptor(&file);
+}
+
+void hr_leave_note(const Settings *settings, int64_t incarnation) {
+    char line[48];
+    snprintf(line, sizeof line, "\n%ld %ld\n", settings->rank, incarnation);
+    append_line(settings, ".starts", line);
+}
+
+void hr_leave_ending(const Settings *settings, const Header *header) {
+    char boot[37] = {0}, line[256];
+    int file = open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC);
+    if (file < 0 || read(file, boot, sizeof boot - 1) != sizeof boot - 1) boot[0] = 0;
+    close_descriptor(&file);
+    snprintf(line, sizeof line, "\n%ld %ld %ld %ld %ld %ld %ld %s .\n", settings->rank,
+             load(&header->incarnation), load(&header->closed), load(&header->stopped),
+             load(&header->opening), load(&header->opened_ns), load(&header->closed_ns), boot);
+    append_line(settings, ".ends", line);
 }
 
 void hr_hang_up(Handover *handover) {

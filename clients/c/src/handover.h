@@ -1,5 +1,6 @@
 /* How a ring gets to its feeder: "Handing it over" in docs/ring.md. Nothing here blocks or draws a signal. */
 #pragma once
+#include "ring.h"
 #include "settings.h"
 
 typedef struct {
@@ -21,3 +22,6 @@ void hr_hang_up(Handover *handover);
 
 /* Says in the run directory that this rank has started, as ring/notes.py does. */
 void hr_leave_note(const Settings *settings, int64_t incarnation);
+
+/* Says there how it has ended, as ring/endings.py does. */
+void hr_leave_ending(const Settings *settings, const Header *header);

@@ -114,6 +114,7 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     TRY(hr_create_ring(&out->handover, &rank->settings, data_at,
                        data_at + hr_ring_bytes(&rank->settings, data_at)));
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
+    store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
     hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
     hr_reset_chains(&rank->chains, &rank->writer);
     rank->budget.deadline_s = rank->settings.deadline_s;
@@ -278,7 +279,11 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     headrace_status status = check_open(out); /* a refused ring is closed all the same */
     if (!out) return status;
     double give_up_at = hr_start(&out->rank.stopwatch) + hr_left_s(out) - 2 * RETRY_S;
-    store(&out->rank.writer.ring->header.closed, how);
+    Header *header = &out->rank.writer.ring->header;
+    store(&header->closed_ns, (int64_t)(now_s() * 1e9));
+    store(&header->closed, how);
+    /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
+    if (!hr_ring_doorbell(&out->handover) && !status) hr_leave_ending(&out->rank.settings, header);
     while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at) {
         hr_may_sleep(false); /* so short a nap is never taken for a freeze */
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);

@@ -19,4 +19,5 @@ Tally = Annotated[int, Meta(ge=-(1 << 53), le=1 << 53)]  # leaves room to add ma
 Amount = Annotated[float, Meta(ge=0, le=MAX_AMOUNT)]
 Chance = Annotated[float, Meta(ge=LEAST_CHANCE, le=1)]
 Seconds = Annotated[float, Meta(ge=0, le=1e9)]
+Reading = Annotated[float, Meta(ge=-1e12, le=1e12)]  # of a monotonic clock, in seconds
 Name = Annotated[str, Meta(max_length=1024)]

@@ -20,6 +20,7 @@ from headrace.core.records import (
     Reason,
     Relayed,
     Row,
+    Sighting,
     SignedOff,
     TrainerEvent,
     pack_rows,
@@ -46,6 +47,7 @@ class EventBuffer:
         self._puts: dict[tuple[int, int], Put] = {}
         self._unexcused = NOT_BLOCKED  # the longest of their blocks
         self._unasked: set[int] = set()
+        self._sightings: dict[tuple[int, int], Sighting] = {}  # by start
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
         self._passed_on: Counter[Batches] = Counter()
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
@@ -105,6 +107,11 @@ class EventBuffer:
         """It ended before it was told of a stop. Call it beside the RankClosed row."""
         self._unasked.add(rank)
 
+    def note_sighting(self, seen: Sighting) -> None:
+        if earlier := self._sightings.pop((seen.rank, seen.began_ns), None):
+            seen.continues = earlier.continues
+        self._sightings[seen.rank, seen.began_ns] = seen
+
     def sign_off(self) -> None:
         if not self.signed_off:
             self.signed_off = True
@@ -114,7 +121,7 @@ class EventBuffer:
         """Closes the open batch. Returns the new batches, or all if none was confirmed for a while."""
         if not self._waiting:
             self._progress_at = now
-        if self._rows or (self._handoffs and not self.signed_off):
+        if self._rows or ((self._handoffs or self._sightings) and not self.signed_off):
             self._close_batch()
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
@@ -181,12 +188,14 @@ class EventBuffer:
             unexcused=self._unexcused if self._puts else None,
             passed_on=tuple(PassedOn(*each) for each in self._passed_on.items()),
             failed_unasked=tuple(sorted(failed & self._unasked)),
+            sightings=tuple(self._sightings.values()),
         )
         self._waiting.append(batch)
         self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
+        self._sightings.clear()
         self._handoffs.clear()
         self._passed_on.clear()
         self._corrections.clear()

@@ -291,6 +291,12 @@ class SinceOpened(Struct, array_like=True):
     stopping: bool = False  # the stream has ended, so a rank that is killed once it knows has not failed
     failed: bytes = BitMap().serialize()
     first_update: int = 0  # the version that made `updated` true
+    unordered: bytes = BitMap().serialize()
+
+    @property
+    def unordered_ranks(self) -> list[int]:
+        """Those with two starts that went differently, of which nobody can tell the later."""
+        return list(BitMap.deserialize(self.unordered))
 
     @property
     def failed_ranks(self) -> list[int]:
@@ -300,6 +306,9 @@ class SinceOpened(Struct, array_like=True):
     def enter(self, entry: Entry) -> None:
         if isinstance(entry, EventBatch):
             self.offered |= entry.counts.get("offered", 0) > 0
+            if entry.latest:
+                settled = BitMap.deserialize(self.unordered) - BitMap(rank for rank, _ in entry.latest)
+                self.unordered = (settled | BitMap(entry.unordered_ranks)).serialize()
             if entry.opened_ranks or entry.finished_ranks or entry.failed_ranks:
                 failed = BitMap.deserialize(self.failed) - BitMap(entry.opened_ranks + entry.finished_ranks)
                 self.failed = (

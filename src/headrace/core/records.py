@@ -14,7 +14,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec import Struct
 
-from headrace.core.bounds import Amount, Int31, Name, Natural, Seconds, Tally
+from headrace.core.bounds import Amount, Int31, Name, Natural, Reading, Seconds, Tally
 from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.measures import Maxima, Measures
 from headrace.core.samples import MAX_COUNT, PutId, Span
@@ -131,6 +131,14 @@ class Started(Record):
     incarnation: int
 
 
+class Ended(Record):
+    """This incarnation closed while it had no feeder, so its last records may be missing."""
+
+    rank: int
+    incarnation: int
+    how: Literal["finished", "aborted"]
+
+
 class Outlived(Record):
     """Only older runs have this row, and nothing rests on it."""
 
@@ -198,8 +206,8 @@ class SignedOff(Record):
 
 
 Row = (
-    Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded
-    | Followed | Started | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
+    Offered | Held | Doubted | Dropped | RankOpened | RankClosed | Unrecorded | Superseded | Followed
+    | Started | Ended | Outlived | HeldOut | Evaluated | Stalled | Relayed | TrainerEvent | SignedOff
 )  # fmt: skip
 
 
@@ -239,6 +247,22 @@ class Correction(Struct, array_like=True):
     once_filed: Batches = ()
 
 
+LeaderTime = tuple[Natural, Reading]  # a term, and seconds since it began
+RankNews = Literal["running", "finished", "failed", "failed_when_told"]  # the last: told of a stop
+
+
+class Sighting(Struct, array_like=True, gc=False):
+    """A feeder's news of one start of a rank: see protocol/rank_order.py."""
+
+    rank: Int31
+    incarnation: int
+    began_ns: int  # names the start, which may go through several incarnations
+    news: RankNews
+    at: Reading | None = None  # by its node's clock, when it was last known to be alive
+    after: LeaderTime | None = None  # which was no earlier than this
+    continues: bool = False  # its opening was in an earlier event batch, perhaps another feeder's
+
+
 class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     writer: int
     number: int  # from 1
@@ -262,6 +286,11 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     unexcused: Blocked | None = None
     passed_on: tuple[PassedOn, ...] = ()
     failed_unasked: tuple[Int31, ...] = ()  # those of `failed_ranks` that had not been told of a stop
+    # The leader puts the rest in the place of these, and corrects the four lists of ranks by them.
+    sightings: tuple[Sighting, ...] = ()
+    latest: tuple[tuple[Int31, int], ...] = ()  # ranks, each with its latest incarnation, or 0 for as before
+    unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
+    settled_at: LeaderTime | None = None
 
     @property
     def longest_unexcused(self) -> Blocked:

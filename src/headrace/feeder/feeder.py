@@ -14,14 +14,16 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, new_id
 from headrace.core.layout import Layout
+from headrace.core.leader_clock import LeaderClock
 from headrace.core.messages import FeederAssignment, FeederReport
 from headrace.core.messages.relay import cycle_s
-from headrace.core.records import Followed, Phase, Reason, Started
+from headrace.core.records import Ended, Followed, Phase, Reason, Sighting, Started
 from headrace.core.samples import Holdout
 from headrace.feeder.backlog import Backlog
 from headrace.feeder.sender import Sender
-from headrace.feeder.source import RingSource
+from headrace.feeder.source import RingSource, news_of_ending
 from headrace.feeder.uplink import FeederUplink
+from headrace.ring.endings import LastWords
 from headrace.ring.reader import RingReader
 
 LINGER_S = 0.2  # for the last assignment to reach the children
@@ -39,6 +41,10 @@ class Feeder:
         self._holdout = Holdout(config)
         self.id = new_id(host.random)
         self._event_buffer = EventBuffer(self.id)
+        self._clock = LeaderClock(host.now)
+        self._endings: list[tuple[LastWords, bool]] = []  # that wait for news of the run
+        self._endings_in = 0  # their event batch, until that is durable
+        self._on_endings_filed: Callable[[], None] = lambda: None
         self._backlog = Backlog()
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
@@ -62,9 +68,31 @@ class Feeder:
         for start in starts:
             self._event_buffer.write(start)
 
+    def report_endings(self, endings: list[tuple[LastWords, bool]], on_filed: Callable[[], None]) -> None:
+        """Those of ranks that closed before this feeder came, as `endings_of_node` gives them."""
+        self._endings, self._on_endings_filed = endings, on_filed
+
+    def _write_endings(self, news: FeederAssignment) -> None:
+        for words, is_dated in self._endings:
+            how = news_of_ending(words.how, was_told=bool(words.stopped))
+            at = min(self._host.now(), words.closed_ns / 1e9) if is_dated else None
+            after = None if at is None else self._clock.at_least(at)
+            # An ending from before the run was resumed must not end the new stream.
+            is_recent = not words.opening and after is not None and after[1] > news.resumed_s
+            if is_recent or max(1, words.opening) == 1 + news.resumes:
+                self._event_buffer.write(Ended(words.rank, words.incarnation, words.how))
+                self._event_buffer.note_sighting(
+                    Sighting(
+                        words.rank, words.incarnation, words.opened_ns, how, at, after, words.opening > 0
+                    )
+                )
+        self._endings, self._endings_in = [], self._event_buffer.open_batch
+
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:
         """Take over a ring. `on_done` is called when neither the rank nor the feeder needs it any more."""
-        source = RingSource(reader, self._event_buffer, self._backlog, self._config, self._holdout)
+        source = RingSource(
+            reader, self._event_buffer, self._backlog, self._config, self._holdout, self._clock
+        )
         self._sources[source] = on_done
         running = sum(other.reader.capacity_bytes for other in self._sources if not other.hung_up)
         self._most_ring_bytes = max(self._most_ring_bytes, running)
@@ -119,12 +147,21 @@ class Feeder:
             self.is_outdated = True
             self.uplink.stop()
             return self._on_closed()
+        is_new_leader = self._news is None or self._news.term != news.term
         self._news, self._steered = news, False
+        self._clock.hear(news.term, news.sent_s)
         self._backlog.affordable_bytes = news.block_bytes
         self._event_buffer.confirm(news.durable.get(self.id, 0), self._host.now())
         for source in self._sources:
             self._steer(source)
             source.confirm()
+            if is_new_leader:
+                source.meet_leader()
+        if self._endings and not self._event_buffer.signed_off:
+            self._write_endings(news)
+        elif 0 < self._endings_in <= self._event_buffer.durable:
+            self._endings_in = 0
+            self._on_endings_filed()
         if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._event_buffer.signed_off:
             self._sign_off()
         if news.phase == Phase.CLOSED:
@@ -197,6 +234,8 @@ class Feeder:
                 )
             ),
             resumes=self._resumes,
+            sent_at=now,
+            sent_after=self._clock.at_least(now),
         )
 
 

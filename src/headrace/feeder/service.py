@@ -21,6 +21,7 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
+from headrace.ring.endings import endings_of_node, forget_endings
 from headrace.ring.handover import OtherSettings, find_rings, receive_ring, socket_address
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
@@ -89,6 +90,7 @@ class FeederService:
         self.feeder.take_last_rings = self._take_last_rings
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
+        self.feeder.report_endings(endings_of_node(run, node), partial(forget_endings, run, node))
         self._is_shut = self._has_missed = False
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:

@@ -13,15 +13,18 @@ from typing import Literal
 from headrace.core.columns import Bytes
 from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
+from headrace.core.leader_clock import LeaderClock
 from headrace.core.records import (
     Doubted,
     Dropped,
     Held,
     Offered,
     RankClosed,
+    RankNews,
     RankOpened,
     Reason,
     Relayed,
+    Sighting,
     Stalled,
     Started,
     Superseded,
@@ -60,6 +63,7 @@ class RingSource:
         backlog: Backlog,
         config: Config,
         holdout: Holdout | None = None,
+        clock: LeaderClock | None = None,
     ) -> None:
         """A feeder's rings share one `holdout`, so that one rank's pairs are kept from another's kinds."""
         self.reader, self._event_buffer, self._backlog = reader, event_buffer, backlog
@@ -81,6 +85,8 @@ class RingSource:
         self._predecessor = reader.take_over(event_buffer.writer)
         self._incarnation = reader.incarnation
         self._opened = False
+        self._clock = clock or LeaderClock()
+        self._alive_at, self._sighted_in = 0.0, 0  # when it was last seen running, and the last event batch
         self._tallied, self._tally_batch = reader.counted_tally(), 0  # the last tally written, and where
         self._awaits_news = reader.may_have_missed_a_close  # and until it knows, nothing is read
         if self._predecessor not in (0, event_buffer.writer):
@@ -136,6 +142,7 @@ class RingSource:
                 self._close(self._incarnation, ending or "died")
                 if not self._was_told:
                     self._event_buffer.note_unasked(reader.rank)
+                self._sight(news_of_ending(ending, self._was_told))
             else:
                 log.error("The ring of rank %d was damaged, so its records stay open.", reader.rank)
         elif self._stopped:
@@ -169,6 +176,11 @@ class RingSource:
                 self._event_buffer.write(Stalled(self.reader.rank, max(0, step), blocked_ms, raw))
                 self._event_buffer.note_put(self.reader.rank, max(0, step), 0, 0, blocked_ms, unexcused_ms)
 
+    def meet_leader(self) -> None:
+        """A new leader cannot date an opening from before its term, so it hears that the rank still runs."""
+        if self._sighted_in > self._event_buffer.durable and not self.ended:
+            self._sight("running")
+
     def confirm(self) -> None:
         """More of the event buffer has become durable."""
         while self._once_durable and self._once_durable[0][0] <= self._event_buffer.durable:
@@ -186,6 +198,18 @@ class RingSource:
         self._incarnation, self._opened = incarnation, True
         self._windows.reach(incarnation, 0)
         self._event_buffer.write(RankOpened(self.reader.rank, incarnation))
+        self._sight("running")
+
+    def _sight(self, news: RankNews) -> None:
+        """A ring may be read long after its rank has gone, so now is not always when it was alive."""
+        reader, now = self.reader, self._clock.now()
+        if not (reader.ending or self.hung_up or self.has_gone()):
+            self._alive_at = now
+        at = min(now, max(self._alive_at, reader.last_active_at))
+        continues, after = bool(self._predecessor or self._sighted_in), self._clock.at_least(at)
+        seen = Sighting(reader.rank, self._incarnation, reader.opened_ns, news, at, after, continues)
+        self._event_buffer.note_sighting(seen)
+        self._sighted_in = self._event_buffer.open_batch
 
     def _close(self, incarnation: int, how: Ending | Literal["rewound", "died"]) -> None:
         self._event_buffer.write(RankClosed(self.reader.rank, incarnation, how))
@@ -362,6 +386,10 @@ class RingSource:
         self._once_durable.append(
             (self._event_buffer.open_batch, partial(self.reader.mark_settled, place, staged))
         )
+
+
+def news_of_ending(how: Ending | None, was_told: bool) -> RankNews:
+    return "finished" if how == "finished" else "failed_when_told" if was_told else "failed"
 
 
 def _add_holder(held: list[Held | Doubted], span: Span, holder: int) -> None:

@@ -25,6 +25,7 @@ from headrace.keeper.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.coordinator import Coordinator
+from headrace.protocol.rank_order import ClockReadings
 
 log = logging.getLogger(__name__)
 
@@ -43,6 +44,9 @@ class Admission:
     ):
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
+        began_at = host.now()
+        self._term_s: Callable[[], float] = lambda: host.now() - began_at  # unlike `clock`, it counts pauses
+        self._resumes, self._resumed_s = commit_log.log_state.resumes, 0.0
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(
@@ -133,6 +137,8 @@ class Admission:
         demand_weights = [
             sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
         ]
+        if self._resumes != self._commit_log.log_state.resumes:
+            self._resumes, self._resumed_s = self._commit_log.log_state.resumes, self._term_s()
         event_batches = published.event_batches
         trainers = max(len(statuses), sum(status.active for status in statuses.values()))
         self.children.broadcast(
@@ -148,6 +154,8 @@ class Admission:
                 feeders=len(self._heard_at),
                 block_bytes=self._block_bytes(max(1, trainers)),
                 resumes=self._commit_log.log_state.resumes,
+                sent_s=self._term_s(),
+                resumed_s=self._resumed_s,
                 suspected=sorted(rounds.suspected),
                 durable={
                     f: event_batches[f]
@@ -193,7 +201,8 @@ class Admission:
             account = commit_log.log_state.accounts.get(report.feeder)
             if account is None or account.lost:
                 self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
-            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
+            clocks = ClockReadings(report.sent_at, report.sent_after, self._term_s())
+            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches, clocks))
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now

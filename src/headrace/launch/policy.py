@@ -176,7 +176,7 @@ class Launch:
         settings = self.run.config.simulation
         for rank, life in sorted(lives_since(summary, lambda rank: exits.after_segment).items()):
             member = settings.member_of(rank) if settings.ranks_per_member else None
-            if life.closed == "aborted" or (life.closed == "died" and member in exits.members):
+            if life.ending == "aborted" or (life.closed == "died" and member in exits.members):
                 who = f"rank {rank}" if member is None else f"rank {rank}, of member {member},"
-                return f"{who} {'aborted' if life.closed == 'aborted' else 'did not close'} its Producer"
+                return f"{who} {'aborted' if life.ending == 'aborted' else 'did not close'} its Producer"
         return ""

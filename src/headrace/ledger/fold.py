@@ -48,6 +48,11 @@ class Incarnation(Struct, array_like=True, gc=False):
     last_step: int | None = None
     closed: str | None = None  # how
     unrecorded: dict[int, CountedPuts] = field(default_factory=dict)  # by serial
+    noted: str | None = None  # how it ended, by its own note. Unlike `closed`, this vouches for no records.
+
+    @property
+    def ending(self) -> str | None:
+        return self.closed or self.noted
 
 
 class BatchNumbers(Struct, array_like=True, gc=False):
@@ -102,6 +107,13 @@ class Summary(Struct):
     # facts.py keeps these two, and they are as of its last part.
     unoffered: list[PutId] = field(default_factory=list)  # puts with no Offered row
     arrivals: int = 0  # above every Claims.arrival
+    latest_incarnations: dict[int, int] = field(default_factory=dict)  # by rank: see EventBatch.latest
+
+    def latest_lives(self) -> dict[int, Incarnation]:
+        """By rank. Older runs have only the ledger's order to go by."""
+        lives, named = self.incarnations, self.latest_incarnations.items()
+        by_arrival = {rank: life for (rank, _), life in lives.items()}
+        return by_arrival | {key[0]: lives[key] for key in named if key in lives}
 
     @property
     def latest(self) -> int:
@@ -293,6 +305,7 @@ class Fold:
 
     def _add_batch(self, batch: records.EventBatch, rows: Decoded) -> None:
         known, writer = self._summary, batch.writer
+        known.latest_incarnations.update((rank, life) for rank, life in batch.latest if life)
         if isinstance(rows, list):
             for row in rows:
                 self._add_rare_row(writer, row)
@@ -313,6 +326,10 @@ class Fold:
                 self._incarnation(rank, incarnation, writer)
             case records.RankClosed(rank, incarnation, how):
                 self._incarnation(rank, incarnation, writer).closed = how
+            case records.Ended(rank, incarnation, how):
+                # The writer is none of its feeders, so what they did not record keeps its open range.
+                unheard = Incarnation(began_by=known.segment)
+                known.incarnations.setdefault((rank, incarnation), unheard).noted = how
             case records.Stalled():
                 self.events.stalls.append(row)
             case records.Started(rank, incarnation):

@@ -245,15 +245,13 @@ class Ledger:
 
     def unfinished_ranks(self) -> set[int]:
         """Those whose latest incarnation has not ended, or that were declared and never heard of."""
-        latest = {
-            rank: life for (rank, _), life in self.summary.incarnations.items()
-        }  # in the ledger's order
+        latest = self.summary.latest_lives()
         never_heard_of = set(range(self._config.simulation.ranks)) - latest.keys()
-        return never_heard_of | {rank for rank, life in latest.items() if not life.closed}
+        return never_heard_of | {rank for rank, life in latest.items() if not life.ending}
 
     def endings(self) -> dict[tuple[int, int], str]:
         """How each `(rank, incarnation)` ended, if it has: `finished`, `aborted`, `died` or `rewound`."""
-        return {key: life.closed for key, life in self.summary.incarnations.items() if life.closed}
+        return {key: life.ending for key, life in self.summary.incarnations.items() if life.ending}
 
     def member_of(self, rank: int) -> int:
         """The member of an ensemble to which a rank belongs."""

@@ -29,9 +29,7 @@ class EnsembleMember(NamedTuple):
 
 
 def rank_states(summary: Summary) -> RankStates:
-    endings = {
-        rank: life.closed for (rank, _), life in summary.incarnations.items() if 0 <= rank <= MAX_COUNT
-    }
+    endings = {rank: life.ending for rank, life in summary.latest_lives().items() if 0 <= rank <= MAX_COUNT}
     ended = BitMap(rank for rank, how in endings.items() if how and how != "rewound")
     return RankStates(BitMap(endings) - ended, ended, BitMap(r for r in ended if endings[r] != "finished"))
 
@@ -63,7 +61,7 @@ def ensemble_members(
 
 def lives_since(summary: Summary, after_segment: Callable[[int], float]) -> dict[int, Incarnation]:
     """Each rank's latest incarnation, if that began after the segment that is given for the rank."""
-    latest = {rank: life for (rank, _), life in summary.incarnations.items()}
+    latest = summary.latest_lives()
     return {rank: life for rank, life in latest.items() if life.began_by > after_segment(rank)}
 
 

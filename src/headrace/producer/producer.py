@@ -8,7 +8,7 @@ import time
 import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import wraps
+from functools import partial, wraps
 from random import SystemRandom
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -25,9 +25,12 @@ from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
+from headrace.ring.endings import leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (
+    CLOSED_NS,
     MAX_RELAYED,
+    OPENED_NS,
     OTHER_SETTINGS,
     PAGE_BYTES,
     STREAM_ENDED,
@@ -129,6 +132,8 @@ class Producer:
                     lock.release()
 
         self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, SystemRandom(), remind)
+        self._rank.writer.note_time(OPENED_NS, time.monotonic())
+        self._leave_ending = partial(leave_ending, opened, node)
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
@@ -294,8 +299,13 @@ class Producer:
             if self._refusal:
                 return
             began = self._stopwatch.start()
+            writer = self._rank.writer
+            writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+            # The note comes before the last offer, so that a feeder that starts now gets one or the other.
+            if not self._doorbell.ring(self._stopwatch.may_sleep) and not writer.refused:
+                self._leave_ending(writer.last_words)
             while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
                 self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)

@@ -68,6 +68,7 @@ from headrace.protocol.commit_log_events import (
 from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.log_state import LogState
 from headrace.protocol.peers import Learn, PointerCopied
+from headrace.protocol.rank_order import ClockReadings, RankOrder
 from headrace.protocol.swap import (
     POINTER_KEY,
     CompareAndSwap,
@@ -118,6 +119,7 @@ class CommitLog:
         self._revision, keys = contents
         self.pointer = msgpack.decode(keys[POINTER_KEY], type=CommitPointer)
         self.log_state = LogState.unpack(keys)
+        self._rank_order = RankOrder(self.log_state)
         self.published: PublishedState | None = None
         self.phase, self.swapped_at, self.timing = SwapPhase.IDLE, now, SwapTiming()
         self.filed_bytes = 0  # of this term's segments
@@ -186,8 +188,8 @@ class CommitLog:
         """`wall` is the time of day, which is only written down."""
         log_state = self.log_state
         match event:
-            case BatchesArrived(writer, durable, batches):
-                self._take_batches(writer, durable, batches)
+            case BatchesArrived(writer, durable, batches, clocks):
+                self._take_batches(writer, durable, batches, clocks)
             case Append(entry):
                 self._append(entry)
             case SetLayout(layout):
@@ -247,17 +249,21 @@ class CommitLog:
             if len(self.states) > MAX_STATES:
                 self.states.popitem(last=False)
 
-    def _take_batches(self, writer: int, durable: int, batches: list[EventBatch]) -> None:
+    def _take_batches(
+        self, writer: int, durable: int, batches: list[EventBatch], clocks: ClockReadings | None
+    ) -> None:
         """Takes each event batch once and in order. The writer repeats what is not confirmed."""
         account = self.log_state.accounts[writer]
         if self.log_state.closed:
             return
+        if clocks:
+            self._rank_order.hear(writer, clocks)
         account.last_batch = max(account.last_batch, durable)
         for batch in batches:
             is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
             if is_next and self._unfiled_bytes < MAX_UNFILED_BYTES:
                 self._unfiled_bytes += len(batch.rows)
-                self._append(batch)
+                self._append(self._rank_order.settle(batch, clocks) if clocks and batch.sightings else batch)
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None

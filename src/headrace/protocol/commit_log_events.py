@@ -6,6 +6,7 @@ from headrace.core.layout import Layout
 from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
 from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.peers import Learn, PointerCopied
+from headrace.protocol.rank_order import ClockReadings
 from headrace.protocol.swap import CompareAndSwap, SwapEnded
 
 # Writes. Each takes effect in the log state at once, and becomes durable with the next segment.
@@ -21,6 +22,7 @@ class BatchesArrived:
     writer: int
     durable: int  # the last event batch that the writer has been told is durable
     batches: list[EventBatch]
+    clocks: ClockReadings | None = None  # of a feeder's report
 
 
 @dataclass(slots=True)

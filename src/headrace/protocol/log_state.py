@@ -29,6 +29,7 @@ from headrace.core.records import (
     EventBatch,
     Handoff,
     Joined,
+    LeaderTime,
     Lost,
     PassedOn,
     Phase,
@@ -177,6 +178,7 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
+    last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
 
     @property
     def closed(self) -> bool:
@@ -340,6 +342,7 @@ class LogState(Struct):
         for correction in batch.corrections:
             self._enter_correction(correction)
         self.attendance.enter(batch)
+        self.last_sighting_at = batch.settled_at or self.last_sighting_at
         self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
         for score in batch.scores:
             self._enter_score(score)

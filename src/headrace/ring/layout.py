@@ -15,7 +15,7 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG5", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG6", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
 
@@ -27,6 +27,7 @@ KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, 
 # The rank's again: a tally for each incarnation that waits for a slot, and which of them are in use.
 UNOPENED_FIRST, UNOPENED_END = 24, 25
 UNOPENED = range(32, PAGE_BYTES // 8, 4)
+OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock, which puts a rank's starts in order
 
 # A slot's words: the entry,
 SERIAL, CHECK, TYPE, BODY = range(4)

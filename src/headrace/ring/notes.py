@@ -22,17 +22,21 @@ _LINE = re.compile(rb"(\d{1,10}) (\d{1,19})\n")
 
 
 def leave_note(run: Run, node: str | None, rank: int, incarnation: int) -> None:
+    append_line(notes_path(run, node), b"%d %d" % (rank, incarnation))
+
+
+def append_line(path: Path, line: bytes) -> None:
     """No failure here may stop a simulation."""
-    path, flags = _path(run, node), os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
+    flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NONBLOCK
     with suppress(OSError):
         path.parent.mkdir(0o700, exist_ok=True)
         with open(os.open(path, flags, 0o600), "ab", buffering=0) as file:
             if os.fstat(file.fileno()).st_size < MOST_BYTES:
-                file.write(b"\n%d %d\n" % (rank, incarnation))  # a full disk may have cut the last line short
+                file.write(b"\n%s\n" % line)  # a full disk may have cut the last line short
 
 
 def notes_of_node(run: Run, node: str | None) -> list[Started]:
-    return list(_read(_path(run, node)))
+    return list(_read(notes_path(run, node)))
 
 
 def all_notes(directory: Path, written_before: float = math.inf) -> list[Started]:
@@ -40,7 +44,7 @@ def all_notes(directory: Path, written_before: float = math.inf) -> list[Started
     return [note for path in directory.glob("logs/*.starts") for note in _read(path, written_before)]
 
 
-def _path(run: Run, node: str | None) -> Path:
+def notes_path(run: Run, node: str | None) -> Path:
     return run.directory / "logs" / f"{run.local_address('feeder', node).removeprefix('@')}.starts"
 
 

@@ -188,6 +188,15 @@ class RingReader:
     def ending(self) -> Ending | None:
         return ring.ENDINGS.get(self._header[ring.CLOSED])
 
+    @property
+    def opened_ns(self) -> int:
+        return self._header[ring.OPENED_NS]
+
+    @property
+    def last_active_at(self) -> float:
+        """When the rank closed or, if it has not, opened."""
+        return max(0, self.opened_ns, self._header[ring.CLOSED_NS]) / 1e9
+
     def longest_block(self, raw: bool) -> tuple[float, int]:
         """The longest that a step has blocked the rank, in milliseconds, and which step that was.
 

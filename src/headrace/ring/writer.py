@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 from headrace.core.columns import checksum
 from headrace.core.extents import Extents
 from headrace.ring import layout as ring
+from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
@@ -187,6 +188,16 @@ class RingWriter:
             header[ring.BLOCKED_STEP], header[ring.BLOCKED_US] = step, blocked_us
         if (unexcused_us := int((seconds - excused_s) * 1e6)) >= header[ring.UNEXCUSED_US]:
             header[ring.UNEXCUSED_STEP], header[ring.UNEXCUSED_US] = step, unexcused_us
+
+    def note_time(self, word: int, at: float) -> None:
+        """OPENED_NS before the first offer, and CLOSED_NS before `close`."""
+        self._header[word] = int(at * 1e9)
+
+    @property
+    def last_words(self) -> LastWords:
+        words = ring.CLOSED, ring.STOPPED, ring.OPENING, ring.OPENED_NS, ring.CLOSED_NS
+        header = self._header
+        return LastWords(header[ring.RANK], header[ring.INCARNATION], *(header[word] for word in words))
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)

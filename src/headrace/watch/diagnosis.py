@@ -174,7 +174,13 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
 
 def _unclosed_ranks(run: Situation) -> str:
     ranks = [f"rank {rank}" for rank in run.since_opened.failed_ranks]
-    return f"{few(ranks)} ended without closing a Producer" if ranks else ""
+    doubt = _unordered_ranks(run)
+    return f"{few(ranks)} ended without closing a Producer{doubt and f' ({doubt})'}" if ranks else ""
+
+
+def _unordered_ranks(run: Situation) -> str:
+    ranks = [f"rank {rank}" for rank in run.since_opened.unordered_ranks]
+    return f"{few(ranks)} had two starts whose order is not known, so the worse one counts" if ranks else ""
 
 
 def _stoppages(run: Situation) -> Iterator[Finding]:
@@ -288,6 +294,9 @@ def _incidents(run: Situation) -> Iterator[Finding]:
             what = f"{plural(len(run.since_opened.failed_ranks), 'rank')} not closed"
             yield Finding("ranks", what, evidence, "see in their logs that they ran to the end")
         return
+    if evidence := _unordered_ranks(run):
+        what = f"{plural(len(run.since_opened.unordered_ranks), 'rank')} in doubt"
+        yield Finding("ranks", what, evidence, "run it again, or end the run with `headrace stop`")
     if current.missing_ranks and status.get("ranks"):
         evidence = "they died or were cut off, so their regions are not being trained on"
         yield Finding("ranks", f"{plural(current.missing_ranks, 'rank')} missing", evidence, "see their logs")
