@@ -37,7 +37,7 @@ SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 class Buffer:
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, narrow: bool) -> None:
         """`narrow` says that the vector is float32."""
-        self.name, self._module, self._key, self._home = name, module, key, tensor
+        self.name, self.module, self._key, self._home = name, module, key, tensor
         self.settled = tensor.detach().cpu().clone(memory_format=torch.contiguous_format)
         self._count = as_real(self.settled).numel()
         self._whole = not as_real(self.settled).is_floating_point()
@@ -49,13 +49,18 @@ class Buffer:
         self._has_warned = False
         self.is_moving = False  # whether the last update changed it
         self._kept: tuple[bytes, Tensor] | None = None  # a settled value, and what the script made of it
+        # Once a forward pass has been seen: the bits without its changes, and those that it left.
+        self._seen: tuple[Tensor, Tensor | None] | None = None
+        self._reserved: tuple[bytes, Tensor] | None = None  # as `_kept`, but for a batch, and not shown
+        self._stamp, self._is_written = self._present_stamp(), False  # by the script, for this batch
+        self._is_unsendable = False
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
 
     @property
     def current(self) -> Tensor:
         """The module's buffer now: a forward pass may have put another tensor in the first one's place."""
-        tensor = self._module._buffers[self._key]
+        tensor = self.module._buffers[self._key]
         if tensor is None or tensor.shape != self.settled.shape:
             raise HeadraceError(
                 f"The buffer {self.name} changed its shape: give it its final shape before making the "
@@ -68,7 +73,7 @@ class Buffer:
     def write(self, out: NDArray[Any], samples: int) -> bool:
         """Returns whether what was written can be summed."""
         now, before = self._wide(self.current), self._wide(self.settled)
-        out[:] = 0
+        out[:], self._is_unsendable = 0, False
         if now.tobytes() == before.tobytes():
             return True
         change, weight = now - before, self._weight()
@@ -80,6 +85,7 @@ class Buffer:
             out[self._senders_at :] = replaced * (weight * samples)
         out[: self._senders_at] = self._into_lanes(change * weight) * float(samples)
         fits = bool(np.abs(out).max() < np.finfo(out.dtype).max / MOST_SUMMED)
+        self._is_unsendable = not fits
         if not fits and not self._has_warned:
             self._has_warned = True
             log.warning("The buffer %s is not finite or too large, so the gradient is refused.", self.name)
@@ -105,17 +111,88 @@ class Buffer:
         flat.view(bits)[torch.from_numpy(moved)] = torch.from_numpy(after).to(flat).view(bits)
 
     def revert(self) -> None:
+        self._seen = None
         self._home.data.copy_(self.settled)
-        self._module._buffers[self._key] = self._home
+        self.module._buffers[self._key] = self._home
+        self._stamp = self._present_stamp()
 
     def settle(self) -> None:
         self.settled.copy_(self.current.detach())
+        self._stamp = self._present_stamp()
+
+    @property
+    def has_seen_pass(self) -> bool:
+        return self._seen is not None
+
+    def note_pass_begins(self) -> None:
+        """This and the next stay on the buffer's device, so neither waits for a GPU."""
+        self.note_writes()
+        if (bits := self._bits()) is not None:
+            self._seen = self._without_passes(bits), None
+
+    def note_pass_ends(self) -> None:
+        if (seen := self._seen) and (bits := self._bits()) is not None:
+            self._seen, self._stamp = (seen[0], bits.clone()), self._present_stamp()
+
+    def by_hand(self) -> Tensor:
+        """A copy of the value, less what the forward passes that were seen did to it."""
+        current, bits = self.current, self._bits()
+        if bits is None:
+            return current.detach().to("cpu", copy=True)
+        real = self._without_passes(bits).cpu().view(as_real(self.settled).dtype)
+        return torch.view_as_complex(real.contiguous()) if self.settled.is_complex() else real
+
+    def _without_passes(self, bits: Tensor) -> Tensor:
+        if (seen := self._seen) is None:
+            return bits.clone()
+        before, after = seen
+        return before if after is None else torch.where(bits == after, before, bits)
+
+    def _bits(self) -> Tensor | None:
+        """As integers, which every device can compare. None while something else stands in its place."""
+        tensor, home = self.module._buffers[self._key], self._home
+        if tensor is None or (tensor.shape, tensor.device) != (self.settled.shape, home.device):
+            return None
+        real = as_real(tensor.detach().to(self.settled.dtype))
+        return real.view(SAME_SIZE[real.element_size()])
 
     def keep(self) -> None:
-        """The present value is no batch's doing. One that is not finite would have every batch refused."""
-        now, before = self._wide(self.current), self._wide(self.settled)
-        if np.isfinite(now[now != before]).all():
-            self._kept = before.tobytes(), self.current.detach().to("cpu", copy=True)
+        """The present value is no batch's doing."""
+        self._kept, self._reserved = self._as_change(self.by_hand()) or self._kept, None
+
+    def reserve(self) -> None:
+        """The script's change for this batch is put by, in case the batch does not count: see `end_batch`."""
+        value = self.by_hand()
+        left = self._kept[1] if self._kept else self.settled
+        if self._wide(value).tobytes() != self._wide(left).tobytes():
+            self._reserved, self._is_written = self._as_change(value), True
+
+    def note_writes(self) -> None:
+        """Outside a pass. PyTorch also counts one that changes nothing, as when 0 is added."""
+        self._is_written |= self._stamp != self._present_stamp()
+
+    def end_batch(self, is_stepped: bool) -> bool:
+        """Returns whether a change for an earlier batch, which did not count, is now kept after all.
+
+        A script that writes to the buffer again makes that change for each batch, and would count one twice.
+        If it steps a batch and has not, the change was meant to last.
+        """
+        is_written, self._is_written = self._is_written, False
+        if is_written or not is_stepped or not (reserved := self._reserved):
+            return False
+        self._reserved = None
+        if is_current := reserved[0] == self._wide(self.settled).tobytes():
+            self._kept = reserved
+        return is_current
+
+    def _as_change(self, value: Tensor) -> tuple[bytes, Tensor] | None:
+        """One that is not finite would have every batch refused."""
+        now, before = self._wide(value), self._wide(self.settled)
+        return (before.tobytes(), value) if np.isfinite(now[now != before]).all() else None
+
+    def _present_stamp(self) -> tuple[int, int]:
+        tensor = self.module._buffers[self._key]
+        return id(tensor), 0 if tensor is None or tensor.is_inference() else tensor._version
 
     def show_kept(self) -> None:
         """Until a version changes the buffer: other trainers have then made the same change, or a later."""
@@ -124,8 +201,10 @@ class Buffer:
         if self._kept:
             self.current.data.copy_(self._kept[1])
 
-    def drop_kept(self) -> None:
-        if self._kept:
+    def drop_kept(self, is_carried: bool) -> None:
+        if is_carried:
+            self._reserved = None
+        if self._kept and (is_carried or self._is_unsendable):
             self._kept = None
             self.revert()
 
@@ -239,8 +318,17 @@ class Extreme(Buffer):
 def set_by_hand(buffers: list[Buffer]) -> list[Buffer]:
     """Those that have changed, unless it is plain that a layer's own forward pass did that."""
     changed = [buffer for buffer in buffers if not buffer._is_as_left()]
-    have_run = {buffer._module for buffer in changed if _shows_a_forward_pass(buffer._module, buffer._key)}
-    return [buffer for buffer in changed if buffer._module not in have_run]
+    have_run = {buffer.module for buffer in changed if _shows_a_forward_pass(buffer.module, buffer._key)}
+    return [buffer for buffer in changed if buffer.module not in have_run]
+
+
+def reserve_changes(buffers: list[Buffer]) -> None:
+    """Before a batch's changes go back. Where no pass was seen, as in compiled code, any may be by hand."""
+    unseen = [buffer for buffer in buffers if not buffer.has_seen_pass]
+    for buffer in (*set_by_hand(unseen), *(buffer for buffer in buffers if buffer.has_seen_pass)):
+        buffer.reserve()
+    for buffer in buffers:
+        buffer.note_writes()
 
 
 def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:

@@ -4,10 +4,12 @@ The vector is the gradients (`gradients.py`), then each buffer's change (`buffer
 the optimizer themselves, so the constructor first proves that it is a function of the saved state and
 the gradient alone: a few known steps must give the same bits twice, once through a save and a load.
 A replica that steps ahead (`ahead.py`) must get those bits a third time, tensor by tensor.
+That says nothing of later steps, so only PyTorch's own optimizers are then stepped that way.
 """
 
 import copy
 import ctypes
+import logging
 import threading
 import warnings
 import weakref
@@ -31,18 +33,21 @@ from headrace.core.measures import Maxima
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
-from headrace.trainer import hook_check, optimizing
+from headrace.trainer import hook_check, optimizing, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
-from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, set_by_hand
+from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, reserve_changes, set_by_hand
 from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.hyperparameters import Hyperparameters
 from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.passes import PassWatch
 from headrace.trainer.progress import applying
 from headrace.trainer.saving import ShareCopy
 from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
+
+log = logging.getLogger(__name__)
 
 TRIAL_STEPS, SEED_ELEMENTS = 3, 256
 MOST_READS = 16
@@ -104,6 +109,7 @@ class TorchReplica:
             self._buffers.append((buffer, slice(elements, elements + buffer.elements)))
             elements += buffer.elements
         self._extremes = [buffer for buffer, _ in self._buffers if isinstance(buffer, Extreme)]
+        self.passes = PassWatch(model, [buffer for buffer, _ in self._buffers])
         self._average = None if ema_decay is None else WeightAverage(model, trained, ema_decay)
         # Extra state cannot be averaged, so only an update may change it: see `check_extra_state`.
         self._extras = {
@@ -115,7 +121,7 @@ class TorchReplica:
         self._names, self._has_submitted = set(model.state_dict()), False
         self._identities, self._checks_hooks = _identities(model), checks_hooks
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
-        self._cleared_at = _autograd_position()
+        self._cleared_at, self._is_taken_over = _autograd_position(), False
         place = {parameter: number for number, parameter in enumerate(self._parameters)}
         self._structure = snapshot.digest(
             [
@@ -125,7 +131,7 @@ class TorchReplica:
                 [type(optimizer).__name__, ema_decay is not None],
             ]
         )
-        self.steps_ahead, self.state_bytes = step_ahead, 0
+        self.state_bytes = 0
         self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         self._hyperparameters = Hyperparameters(
@@ -133,6 +139,13 @@ class TorchReplica:
         )
         fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
         fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
+        if self._ahead and not optimizing.steps_each_alone(optimizer):
+            log.warning(
+                "%s is not PyTorch's own, so it is stepped whole, not ahead", type(optimizer).__name__
+            )
+            self._ahead.close()
+            self._ahead = None
+        self.steps_ahead = self._ahead is not None
         self.spec = ModelSpec(
             elements,
             "float64" if double else "float32",
@@ -202,6 +215,8 @@ class TorchReplica:
         elif not (holds_batches and self.is_mid_gradient()):
             self.check_extra_state()
             self.keep_set_buffers()
+        if holds_batches:
+            self.end_batch(is_stepped=False)
 
     def keep_set_buffers(self) -> None:
         """Between batches: what the script has set waits for a gradient that counts, however many miss.
@@ -211,10 +226,19 @@ class TorchReplica:
         for buffer in set_by_hand([buffer for buffer, _ in self._buffers]):
             buffer.keep()
 
-    def drop_set_buffers(self) -> None:
-        """A gradient has carried them, or has been refused with them."""
+    def reserve_set_buffers(self) -> None:
+        """While the loop holds a batch, before anything that may put the buffers back to the version's."""
+        reserve_changes([buffer for buffer, _ in self._buffers])
+
+    def end_batch(self, is_stepped: bool) -> bool:
+        """Returns whether the gradient lacked a change that the script meant to last, so must not count."""
+        self.reserve_set_buffers()
+        return sum(buffer.end_batch(is_stepped) for buffer, _ in self._buffers) > 0
+
+    def drop_set_buffers(self, are_carried: bool) -> None:
+        """A gradient has carried them. If it was refused instead, only one that was the cause is dropped."""
         for buffer, _ in self._buffers:
-            buffer.drop_kept()
+            buffer.drop_kept(are_carried)
 
     def check_nothing_fitted(self) -> None:
         """Raises if the script has changed buffers for a batch that is put back, so that this would be lost.
@@ -266,6 +290,7 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
+        self.passes.switch(False)
         if self._ahead:
             self._ahead.close()
 
@@ -277,6 +302,23 @@ class TorchReplica:
                 if not tensor.is_inference():
                     stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
             yield
+
+    @contextmanager
+    def taken_from(self, thread: threading.Thread) -> Iterator[None]:
+        """Updates and loads in here come out right, although that thread may use the model: takeover.py."""
+        with takeover.holding_back(thread, self._model):
+            try:
+                self._is_taken_over = True
+                yield
+            finally:
+                self._is_taken_over = False
+
+    def _move(self, move: Callable[[], None]) -> None:
+        if not self._is_taken_over:
+            return move()
+        before = snapshot.dumps(self._state(reads=MOST_READS))
+        with self.sparing_graphs():
+            takeover.until_repeated(move, partial(self._load, before), self.digest)
 
     def discard(self) -> None:
         self._go_back_to_version()
@@ -304,10 +346,11 @@ class TorchReplica:
     ) -> None:
         """What was stepped ahead is used only if `token` is the last that `mean_ready` got, and not 0."""
         apply = partial(self._apply, vector, loss, token, decision)
-        if self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer)):
+        checks = self._checks_hooks and not self._ahead and any(optimizing.step_hook_tables(self._optimizer))
+        if checks and not self._is_taken_over:
             self._apply_checking_hooks(apply)
         else:
-            apply()
+            self._move(apply)
         self._checks_hooks = False
 
     def _apply_checking_hooks(self, apply: Callable[[], None]) -> None:
@@ -335,8 +378,10 @@ class TorchReplica:
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
         with applying(decision):
-            self._hyperparameters.adopt(self._optimizer, self._scheduler)
+            has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
+            if has_grown:
+                self._ahead.void()
             self._ahead.finish(vector, token)
         for buffer, place in self._buffers:
             buffer.advance(vector[place])
@@ -379,14 +424,32 @@ class TorchReplica:
         return ShareCopy(snapshot.image(self._state(reads=MOST_READS)), share, room)
 
     def load(self, data: Bytes | bytes) -> None:
-        self._load(data)
+        self._move(partial(self._load, data))
+        if not (self._hyperparameters.are_in_force or self._is_taken_over):
+            self._try_adopting(data)
         _return_freed_memory()
+
+    def _try_adopting(self, data: Bytes | bytes) -> None:
+        """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
+        try:
+            with self._leaving_no_trace():
+                self._hyperparameters.adopt(self._optimizer, self._scheduler)
+                self._step_optimizer(self._known_values())
+        except Exception as error:
+            raise HeadraceError(
+                f"This script's optimizer or scheduler cannot go on from the run's state ({error!r}): resume "
+                "with the earlier settings, or start a new run from the weights that `headrace export` gives."
+            ) from error
+        finally:
+            self._load(data)
 
     def _load(self, data: Bytes | bytes) -> None:
         self._check_trained()
         own = self._state()
         # Weights are copied into place, so a GPU need not hold them twice.
         own["model"] = {name: v for name, v in own["model"].items() if not isinstance(v, nn.Parameter)}
+        # The state may be of another scheduler, whose functions this script lacks.
+        own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = snapshot.loads(data, like=own)
         is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts"}
         if not is_alike or state["structure"] != self._structure:
@@ -515,12 +578,9 @@ class TorchReplica:
         finally:
             self._clear_gradients()  # or a backward pass could add to the stager's own copy of the mean
 
-    def _fingerprint(self) -> int:
-        """Run the trial, and leave everything as it was found."""
-        optimizing.wake_vector_math()
-        grads = [parameter.grad for parameter in self._parameters]
-        original = self.save()
-        name = type(self._optimizer).__name__
+    @contextmanager
+    def _leaving_no_trace(self) -> Iterator[None]:
+        """For trial steps: in hooks, random numbers or warnings. The caller puts the state back."""
         gpus = sorted({p.device.index for p in self._parameters if p.is_cuda})
         with (
             optimizing.hooks_suspended(self._optimizer),
@@ -528,6 +588,15 @@ class TorchReplica:
             warnings.catch_warnings(),
         ):
             warnings.simplefilter("ignore")
+            yield
+
+    def _fingerprint(self) -> int:
+        """Run the trial, and leave everything as it was found."""
+        optimizing.wake_vector_math()
+        grads = [parameter.grad for parameter in self._parameters]
+        original = self.save()
+        name = type(self._optimizer).__name__
+        with self._leaving_no_trace():
             try:
                 direct = self._trial(reload=False)
                 self.load(original)
