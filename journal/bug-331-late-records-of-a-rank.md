@@ -25,3 +25,5 @@ the true one corrects this as it ends, unless its node is lost too. And a start 
 The leader remembers about 500 bytes for each of at most 131,072 ranks. A put does no more work.
 
 **Test.** `tests/protocol/test_starts_out_of_order.py`, with a pause, a cut, an outage, one node and a change of leader; and `tests/protocol/test_rank_order.py`, with clocks of any reading and slow links.
+
+**Tried by a second tester.** Nothing broke. `tests/watch/test_ranks.py` now holds `status` to its words about a rank in doubt.

@@ -18,3 +18,12 @@ A feeder could write the note as it reads the ending, which would leave only the
 A simulation that ran to its end before any feeder was up now ends the run too, once a feeder comes; its samples are lost as before (816), and in an open range.
 
 **Test.** `tests/producer/test_ending_with_no_feeder.py` (both libraries), and `test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range` in `tests/ledger/test_unheard.py`.
+
+**Tried by a second tester.** Two things broke.
+
+- If one of two ranks ran to its end before its feeder was up, the run now closed as `Finished`, with "100% used" and no word of that rank, where before it had waited.
+  The feeder now counts such a start, and the verdict warns of *a rank never read* (`tests/watch/test_ranks.py`, `test_a_start_that_no_feeder_ever_read_is_counted`). The metrics have one more field.
+- A Slurm job did not take the note for a finish, so at the close it would end a simulation that was still writing its own output
+  (`test_a_job_waits_for_a_simulation_whose_rank_finished_with_no_feeder` in `tests/ledger/test_complete_members.py`).
+
+Old notes, from before a first launch or a resume, neither ended a launcher's run early nor spoiled its verdict.

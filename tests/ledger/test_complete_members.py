@@ -3,9 +3,10 @@
 import pytest
 
 from headrace.core.config import Config, SimulationSettings
-from headrace.core.records import Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Started
+from headrace.core.records import Ended, Joined, Lost, Phase, RankClosed, RankOpened, SignedOff, Started
 from headrace.core.run import Run
 from headrace.launch.members import FINISHED_FILE, MemberQueue
+from headrace.launch.reaper import have_ranks_finished
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger.members import complete_members
 from tests.ledger.book import FEEDER, SEED, Book, span
@@ -38,3 +39,13 @@ def test_a_feeder_that_was_lost_before_a_members_launch_does_not_count_against_i
     config = Config(simulation=SimulationSettings(ranks=4, ranks_per_member=2))
     complete = complete_members(config, ledger.summary, ledger.judged(), {1: launched_after})
     assert complete == ({1} if is_lost_earlier else set())
+
+
+@pytest.mark.parametrize("how", ["finished", "aborted"])
+def test_a_job_waits_for_a_simulation_whose_rank_finished_with_no_feeder(tmp_path, how):
+    """Or it would be ended at the close, while it writes its own output."""
+    with free_keepers(1) as keepers:
+        create_run(tmp_path, {"run": {"keepers": keepers, "seed": SEED, "id": 0}, "simulation": {"ranks": 1}})
+        run, book = Run.open(tmp_path), Book().write(FEEDER, RankOpened(0, 7), Ended(0, 7, how), SignedOff())
+        book.turn(Phase.CLOSED).store(run.keeper_directory(0))
+        assert have_ranks_finished(run, None, -1) == (how == "finished")

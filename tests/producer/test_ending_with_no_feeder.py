@@ -29,6 +29,7 @@ def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_fil
     assert world.keeper.of(Ended) == [Ended(0, out.incarnation, how)] and not world.keeper.of(RankClosed)
     opened, *_, ended = world.keeper.sightings
     assert (ended.news, ended.began_ns, ended.continues) == (news, opened.began_ns, True)
+    assert not world.keeper.counts["unread_starts"]
     assert 0 < opened.began_ns / 1e9 <= opened.at < ended.at and notes(world)
     world.keeper.confirming = True
     world.until(lambda: not notes(world))
@@ -43,6 +44,14 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
         out.put(0, x=np.ones(3))
         world.until(lambda: world.keeper.of(Offered) and not notes(world))
     assert not world.keeper.of(Ended)
+
+
+def test_a_start_that_no_feeder_ever_read_is_counted(world):
+    with world.producer() as out:
+        out.put(0, x=np.ones(3))
+    world.feeder()
+    world.until(lambda: world.keeper.of(Ended))
+    assert world.keeper.counts["unread_starts"] == 1
 
 
 def test_a_rank_with_a_feeder_leaves_no_note(world):

@@ -292,6 +292,7 @@ class SinceOpened(Struct, array_like=True):
     failed: bytes = BitMap().serialize()
     first_update: int = 0  # the version that made `updated` true
     unordered: bytes = BitMap().serialize()
+    unread_start: bool = False  # some rank opened and closed before a feeder could send any of its samples
 
     @property
     def unordered_ranks(self) -> list[int]:
@@ -306,6 +307,7 @@ class SinceOpened(Struct, array_like=True):
     def enter(self, entry: Entry) -> None:
         if isinstance(entry, EventBatch):
             self.offered |= entry.counts.get("offered", 0) > 0
+            self.unread_start |= entry.counts.get("unread_starts", 0) > 0
             if entry.latest:
                 settled = BitMap.deserialize(self.unordered) - BitMap(rank for rank, _ in entry.latest)
                 self.unordered = (settled | BitMap(entry.unordered_ranks)).serialize()

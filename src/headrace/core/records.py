@@ -269,7 +269,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     rows: bytes  # see pack_rows
     # What a keeper needs without opening the rows. The counts add up to the live figures: "offered",
     # "offered_bytes", "staged", "held_out", "dropped/REASON", "dropped_bytes/REASON", and "holding", the
-    # change in how many unused samples the writer has.
+    # change in how many unused samples the writer has. "unread_starts" are those that no feeder read.
     counts: dict[Name, Tally]
     opened_ranks: list[Int31]
     finished_ranks: list[Int31]

@@ -73,6 +73,7 @@ class Feeder:
         self._endings, self._on_endings_filed = endings, on_filed
 
     def _write_endings(self, news: FeederAssignment) -> None:
+        attached = {(source.reader.rank, source.reader.opened_ns) for source in self._sources}
         for words, is_dated in self._endings:
             how = news_of_ending(words.how, was_told=bool(words.stopped))
             at = min(self._host.now(), words.closed_ns / 1e9) if is_dated else None
@@ -86,6 +87,9 @@ class Feeder:
                         words.rank, words.incarnation, words.opened_ns, how, at, after, words.opening > 0
                     )
                 )
+                # No count of samples shows this loss, and the run is now free to end as if all were well.
+                if not words.opening and (words.rank, words.opened_ns) not in attached:
+                    self._event_buffer.counts["unread_starts"] += 1
         self._endings, self._endings_in = [], self._event_buffer.open_batch
 
     def attach(self, reader: RingReader, on_done: Callable[[], None] = lambda: None) -> RingSource:

@@ -78,7 +78,7 @@ def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> boo
     except HeadraceError:
         return True  # it is given the benefit of the doubt
     lives = lives_since(summary, lambda rank: after_segment if is_its(rank) else math.inf)
-    return {life.closed for life in lives.values()} == {"finished"}
+    return {life.ending for life in lives.values()} == {"finished"}
 
 
 def _left_after(supervisor: Supervisor, seconds: float) -> list[Child]:

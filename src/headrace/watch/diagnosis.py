@@ -289,6 +289,10 @@ def _incidents(run: Situation) -> Iterator[Finding]:
         evidence = "the stream's writer discarded them before a bridge could read them (each bridge counts)"
         advice = "raise its QueueLimit, or give the bridge more processes"
         yield Finding("skipped_steps", f"{plural(skipped, 'step')} skipped", evidence, advice)
+    if run.since_opened.unread_start:
+        evidence = "it closed before a feeder had read it, so whatever it put is lost, and in no count"
+        advice = "find it among the ledger's open ranges, and start feeders before ranks"
+        yield Finding("ranks", "a rank never read", evidence, advice)
     if run.finished:
         if run.exits and run.exits.simulation is not None and (evidence := _unclosed_ranks(run)):
             what = f"{plural(len(run.since_opened.failed_ranks), 'rank')} not closed"
