@@ -37,3 +37,6 @@ The test now allows a put to be cut by the deadline only if it took that long by
 `test_a_full_table_still_counts_every_sample` failed once under load: a put that kept nothing was `staged`. That is what a put does if it meets its 400 ms deadline, and burning 450 ms in one gives the same failure.
 We infer a full collection, which takes 450 to 530 ms in a process that has imported every test. The test now allows such a put only if it really took that long, and a second reader found it as strict.
 What the tests' imports leave on the heap is also frozen now (`tests/conftest.py`), so that no collection walks it.
+
+**A rank that is frozen in a put** (`tests/producer/test_stopwatch.py`). A timer stopped the rank 2 ms after it was set. On a busy machine that could be before the put had begun, so no put was long.
+The rank now stops itself when the copy reaches a page that it cannot read. What is asserted is the same.

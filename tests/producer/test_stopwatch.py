@@ -181,15 +181,22 @@ def finished(world):
     return [said for said in map(str, ledger.audit()) if "blocked" in said], ledger.max_block_ms()
 
 
-# The kernel stops it, since a handler in Python would not run inside C. Only time on a core counts.
+# It stops when the copy reaches a page that cannot be read, so always inside the put, and inside C too.
 FROZEN_RANK = """
-import ctypes, signal, sys, time, numpy as np
+import ctypes, mmap, os, signal, sys, numpy as np
 x, out = np.ones((48, 1 << 18), "f4"), Producer(sys.argv[1], node="node")
 out.reserve(3 * x.nbytes)
 out.put(0, x=x[:1])
-libc, timer = ctypes.CDLL("librt.so.1"), ctypes.c_void_p()
-libc.timer_create(time.CLOCK_MONOTONIC, (ctypes.c_int * 16)(0, 0, signal.SIGSTOP, 0), ctypes.byref(timer))
-libc.timer_settime(timer, 0, (ctypes.c_long * 4)(0, 0, 0, 2_000_000), None)
+libc, page = ctypes.CDLL(None), ctypes.c_void_p(x[8].ctypes.data & -mmap.PAGESIZE)
+
+@ctypes.CFUNCTYPE(None, ctypes.c_int)
+def freeze(_):
+    libc.signal(signal.SIGSEGV, None)
+    libc.mprotect(page, mmap.PAGESIZE, mmap.PROT_READ | mmap.PROT_WRITE)
+    os.kill(os.getpid(), signal.SIGSTOP)
+
+libc.signal(signal.SIGSEGV, freeze)
+libc.mprotect(page, mmap.PAGESIZE, 0)
 receipt = out.put(1, x=x)
 out.close()
 assert not receipt.dropped, receipt
