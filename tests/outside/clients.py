@@ -78,11 +78,13 @@ def slow_saves(c):
     """Saving takes longer than `lost_after_s`, as for a large model. Commits must still come."""
     if c.mix["interrupts"] or not in_step(c):
         return
-    c.order(c.trainers, "slow saves", seconds=6)
+    # Not ended by an order, which is read after a step: one that is slowed in its loads too may take none.
+    (lasts := c.root / "orders" / "saves are slow").touch()
+    c.order(c.trainers, "slow saves", seconds=6, lasts=str(lasts))
     time.sleep(3)
     if not until(lambda seen=c.committed: c.committed > seen, 45):
         c.wrong("C4", "no commit for 45 s, while a save takes 6 s")
-    c.order(c.trainers, "slow saves", seconds=0)
+    lasts.unlink()
 
 
 def all_leave(c):

@@ -156,6 +156,12 @@ def glitch(*_):
     told.pop("hook").remove()
 
 
+def slow_down(*_):
+    """A save calls state_dict twice, and so does a load. Our own calls are not slowed."""
+    if exposed and told["save_s"] and os.path.exists(told["lasts"]):
+        time.sleep(told["save_s"] / 2)
+
+
 def obey():
     """Between two steps. True if it is time to leave, as it is once the version `until` is held."""
     if (path := Path(job["orders"])).exists():
@@ -167,7 +173,7 @@ def obey():
         elif order["what"] == "slow":
             told.update(steps=order["steps"], seconds=order["seconds"])
         elif order["what"] == "slow saves":
-            told["save_s"] = order["seconds"]
+            told.update(save_s=order["seconds"], lasts=order["lasts"])
         elif order["what"] == "close":
             told.update(steps=1, seconds=0.6)
             threading.Timer(order["seconds"], close_from_thread).start()
@@ -245,8 +251,7 @@ try:
             lambda: headrace.Trainer(other, Noisy(other.parameters(), 0.1)),
         )
     trainer = join()
-    # A save calls state_dict twice. Our own calls are not slowed.
-    model.register_state_dict_post_hook(lambda *_: time.sleep(told["save_s"] / 2 * exposed))
+    model.register_state_dict_post_hook(slow_down)
     signal.signal(signal.SIGHUP, close_in_handler)
     if mix["interrupts"]:
         signal.signal(signal.SIGALRM, ctrl_c)
