@@ -13,3 +13,7 @@ If there were more, it writes `Started`, which gives the rank an open range. Bot
 
 **Test.** `test_it_ends_while_incarnations_still_wait_for_a_record` in `tests/protocol/test_full_ring_table.py`, `test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt` in
 `tests/producer/test_unheard_starts.py`, and seed 900095.
+
+**What that left.** Beyond those 120, the last incarnation that the feeder knew was still given the rank's ending, though it had been rewound. The check from outside found that (L6, seed 7).
+The header now also has the newest one's tally, in four words that were unused, so the ending goes to the right one. A rank that leaves them at zero is read as before.
+Test: `test_the_ending_is_that_of_the_last_incarnation_however_many_had_no_record` in `tests/producer/test_unheard_starts.py`.

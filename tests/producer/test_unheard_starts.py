@@ -75,6 +75,16 @@ def test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt(worl
     assert world.keeper.of(Started) == [Started(0, 0)]
 
 
+def test_the_ending_is_that_of_the_last_incarnation_however_many_had_no_record(world):
+    world.feeder()
+    with world.producer() as out:
+        for step in [*range(8192), *range(300, 0, -1)]:
+            last = out.put(step, x=X).incarnation
+    world.until(lambda: any(row.how == "finished" for row in world.keeper.of(RankClosed)))
+    assert [row.incarnation for row in world.keeper.of(RankClosed) if row.how != "rewound"] == [last]
+    assert [row.samples for row in world.keeper.of(Unrecorded) if row.incarnation == last] == [3]
+
+
 def test_a_feeder_that_missed_a_close_starts_afresh_and_sends_only_later_puts(world):
     world.publish([])
     feeder = world.spawn()

@@ -29,6 +29,7 @@ typedef struct {
     _Alignas(128) _Atomic double keep_rate; /* from here on, the feeder writes */
     Word stopped, feeder, releases, refused, counted_serial, counted_samples, opening;
     Word unopened_first, unopened_end; /* from here on, the rank writes again */
+    Word newest_unopened[4];
     _Alignas(256) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 

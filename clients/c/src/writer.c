@@ -62,12 +62,17 @@ static void publish_tally(Writer *writer) {
     store(&writer->ring->header.tally_samples, 0);
 }
 
-/* Copies the latest to the header, where it outlives the rank. One that does not fit is only counted. */
+/* Copies the latest to the header, where it outlives the rank. The last place is used over and over. */
 static void show_unopened(Writer *writer, int64_t place) {
     Header *header = &writer->ring->header;
     int64_t words[4];
     memcpy(words, &writer->last_unopened->tally, sizeof words);
-    for (int i = 0; i < 4 && place < SHOWN_UNOPENED; i++) store(&header->unopened[place][i], words[i]);
+    if (place < SHOWN_UNOPENED) {
+        for (int i = 0; i < 4; i++) store(&header->unopened[place][i], words[i]);
+    } else {
+        store(&header->newest_unopened[0], 0); /* or a death in here would give one's count to another */
+        for (int i = 3; i >= 0; i--) store(&header->newest_unopened[i], words[i]);
+    }
     store(&header->unopened_end, place + 1);
 }
 

@@ -26,6 +26,7 @@ TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP, UNEXCUSED_US, UN
 KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, OPENING = range(16, 24)
 # The rank's again: a tally for each incarnation that waits for a slot, and which of them are in use.
 UNOPENED_FIRST, UNOPENED_END = 24, 25
+NEWEST_UNOPENED = 26  # of those for which there is no room below
 UNOPENED = range(32, PAGE_BYTES // 8, 4)
 
 # A slot's words: the entry,

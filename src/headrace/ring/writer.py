@@ -217,10 +217,14 @@ class RingWriter:
         header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
 
     def _show_unopened(self) -> None:
-        """Copy the latest to the header, where it outlives the rank. If it does not fit, say just that."""
+        """Copy the latest to the header, where it outlives the rank. The last place is used over and over."""
         place = self._header[ring.UNOPENED_FIRST] + len(self._unopened) - 1
         if place < len(ring.UNOPENED):
             for word, value in enumerate(self._unopened[-1], ring.UNOPENED[place]):
+                self._header[word] = value
+        else:
+            self._header[ring.NEWEST_UNOPENED] = 0  # or a death in here would give one's count to another
+            for word, value in reversed([*enumerate(self._unopened[-1], ring.NEWEST_UNOPENED)]):
                 self._header[word] = value
         self._header[ring.UNOPENED_END] = place + 1
 
