@@ -30,3 +30,7 @@ Where no call is seen, as in compiled code, the same goes for a change by hand t
 **Its cost.** One more missed gradient for each such change. Each outermost call copies the buffers below it twice, on their own device, and `step` reads them once more:
 4 to 8 ms a step for 53 batch norms on a busy CPU. A model with no persistent buffers pays nothing.
 Tests: `tests/trainer/test_passes.py`, and `test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect` in `tests/system/test_script_takes_effect.py`.
+
+**Tried by a second tester, again.** The hooks went into whatever was made of the model during a batch. `torch.jit.script` raised, for the model and for a copy that was kept as the best so far,
+and a pickled model could be loaded only where Headrace is installed. Copies, pickles and TorchScript now pass over them. PyTorch's global hooks were tried first, and broke a strict `torch.export`.
+Test: `test_what_is_made_from_a_watched_model_has_no_trace_of_the_watch` in `tests/trainer/test_passes.py`.

@@ -2,6 +2,7 @@
 
 import copy
 import io
+import pickle
 
 import pytest
 import torch
@@ -84,6 +85,24 @@ def test_a_change_that_the_script_makes_for_every_batch_goes_back_with_each():
     for amount in (3, 0, 2, 2):
         assert not lose_a_batch(replica, lambda amount=amount: (model.level.add_(amount), model(X)))
         assert model.level == 0
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_what_is_made_from_a_watched_model_has_no_trace_of_the_watch():
+    replica = replica_of(model := Counting().net)
+    calls = []
+
+    def loop():
+        best = copy.deepcopy(model)
+        assert not any(layer._forward_hooks or layer._forward_pre_hooks for layer in best.modules())
+        assert b"headrace" not in pickle.dumps(model)  # or it could be loaded only where that is installed
+        assert torch.equal(torch.jit.script(model)(X), best(X))
+        torch.export.export(model, (X,), strict=True)
+        with model.register_forward_hook(lambda *_: calls.append(1)):
+            copy.deepcopy(model)(X)
+
+    lose_a_batch(replica, loop)
+    assert calls == [1]  # the script's own hooks are copied as ever
 
 
 def test_a_watched_model_can_be_copied_saved_and_transformed():

@@ -4,10 +4,12 @@ A pass's changes go back with a batch that does not count, or one that is tried 
 statistic twice. The script's own changes are put by, and may be kept (see `Buffer.end_batch`).
 
 The hooks are on only while the loop holds a batch, and only on layers with buffers in or below them. They are
-plain functions, so that a model can be copied or pickled meanwhile, and do nothing in such a copy.
+in no copy, pickle or TorchScript of the model that is made meanwhile. PyTorch's global hooks would not be
+either, but with those a strict `torch.export` fails.
 """
 
 import weakref
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import Any
 
@@ -46,9 +48,11 @@ class PassWatch:
                 _watches[key] = self
                 tables[0][HOOK_KEY], tables[1][HOOK_KEY], tables[2][HOOK_KEY] = _before, _after, True
                 tables[0].move_to_end(HOOK_KEY, last=False)  # type: ignore[attr-defined]
+                for table in tables:
+                    _hide_hook(table)
             else:
                 for table in tables:
-                    table.pop(HOOK_KEY, None)
+                    _remove_hook(table)
 
     def enter(self, layer: nn.Module) -> None:
         if self._outermost is None and self._tell(layer, Buffer.note_pass_begins):
@@ -71,6 +75,24 @@ class PassWatch:
             for buffer in self._layers[id(layer)][1]:
                 note(buffer)
         return True
+
+
+def _hide_hook(table: dict[int, Any]) -> None:
+    """A call of the layer reads `items`. Copies and pickles use `__reduce_ex__`, and TorchScript `values`.
+
+    The table itself must stay, since the handles of the script's own hooks refer to it.
+    """
+
+    def others() -> OrderedDict[int, Any]:
+        return OrderedDict((key, hook) for key, hook in [*table.items()] if key != HOOK_KEY)
+
+    vars(table).update(__reduce_ex__=lambda _: others().__reduce__(), values=lambda: others().values())
+
+
+def _remove_hook(table: dict[int, Any]) -> None:
+    table.pop(HOOK_KEY, None)
+    for name in ("__reduce_ex__", "values"):
+        vars(table).pop(name, None)
 
 
 def _before(layer: nn.Module, *_: Any) -> None:
