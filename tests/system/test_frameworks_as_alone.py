@@ -2,10 +2,12 @@
 
 import threading
 from pathlib import Path
+from types import SimpleNamespace
 
 import lightning as L
 import pytest
 import torch
+from accelerate.utils import ProjectConfiguration
 from lightning.pytorch.callbacks import ModelCheckpoint
 from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
@@ -14,6 +16,7 @@ from torch.utils.data import DataLoader
 import headrace
 from headrace import HeadraceError
 from headrace.core.run import Run
+from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
 
@@ -148,6 +151,14 @@ def test_every_trainer_knows_the_best_checkpoint_whoever_wrote_it(run, tmp_path,
     assert [path.name for path in (tmp_path / "saved").iterdir()] == ["step=4.ckpt"]
 
 
+def test_the_last_checkpoint_has_a_score_of_its_own(run, tmp_path):
+    best = ModelCheckpoint(tmp_path / "saved", "{step}", monitor="error", save_top_k=-1)
+    fitter = run.fitter(limit_train_batches=5, enable_checkpointing=True, callbacks=[best])
+    fitter.fit(Validated(), headrace.Loader(4), VALIDATION)
+    scores = {Path(path).stem: score for path, score in best.best_k_models.items()}
+    assert scores == {"step=5": 1, "step=10": 6, "step=12": 8}
+
+
 def test_the_lists_of_checkpoints_wait_for_the_main_trainer_and_ignore_a_former_one(run, tmp_path):
     from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
 
@@ -223,6 +234,39 @@ def test_accelerate_goes_on_from_its_own_state(run, tmp_path, earlier_steps):
     plain = optim.Adam(model.parameters())
     plain.load_state_dict(torch.load(state / "optimizer.bin"))
     assert plain.param_groups[0]["lr"] == 0.5 ** (earlier_steps + 9)
+
+
+def test_two_trainers_that_save_to_one_place_take_turns(run, tmp_path, caplog):
+    (first, model, *_), (second, *_) = prepared(run), prepared(run)
+    state, order = tmp_path / "state", []
+    other = threading.Thread(target=second.save_state, args=[state])
+
+    def begin_other(*_):
+        other.start()
+        until(lambda: order or "another trainer" in caplog.text, "for the second save to begin or to wait")
+        order.append("first")
+
+    first.register_save_state_pre_hook(begin_other)
+    second.register_save_state_pre_hook(lambda *_: order.append("second"))
+    with caplog.at_level("INFO", "headrace"):
+        first.save_state(state)
+        other.join()
+    assert order == ["first", "second"]
+    first.load_state(state)
+    assert torch.equal(model.weight, second._models[0].weight)
+
+
+def test_only_the_main_trainer_makes_numbered_checkpoints(run, tmp_path):
+    def accelerator(is_main):
+        naming = ProjectConfiguration(str(tmp_path), automatic_checkpoint_naming=True)
+        made = headrace.Accelerator(project_config=naming)
+        made.trainer = SimpleNamespace(is_main=is_main)
+        return made
+
+    main, other = accelerator(True), accelerator(False)
+    assert main.save_state() == other.save_state()
+    accelerator(True).save_state()  # one that joined later, and took over
+    assert {path.name for path in (tmp_path / "checkpoints").iterdir()} == {"checkpoint_0", "checkpoint_1"}
 
 
 def test_accelerate_refuses_a_step_whose_loss_it_was_not_given(run):

@@ -8,7 +8,8 @@ import math
 import os
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -16,6 +17,7 @@ from torch.optim.lr_scheduler import ReduceLROnPlateau
 
 from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
+from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loader import Loader
 from headrace.trainer.optimizing import NEEDS_CLOSURE, parameters_of
 from headrace.trainer.trainer import Trainer
@@ -94,6 +96,25 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
     def print(self, *arguments: Any, **options: Any) -> None:
         if self.is_main_process:
             super().print(*arguments, **options)
+
+    def save_state(self, output_dir: Any = None, *arguments: Any, **options: Any) -> Any:
+        """Accelerate takes each trainer for the only process, so all of them would write at once."""
+        naming = self.project_configuration
+        if not naming.automatic_checkpoint_naming:
+            os.makedirs(output_dir, exist_ok=True)
+            with taking_turns(output_dir, writes=True):
+                return super().save_state(output_dir, *arguments, **options)
+        folder = Path(self.project_dir, "checkpoints")
+        if not self.is_main_process:
+            naming.iteration += 1
+            return folder / f"checkpoint_{naming.iteration - 1}"
+        numbers = [path.name.removeprefix("checkpoint_") for path in folder.glob("checkpoint_*")]
+        naming.iteration = max([naming.iteration, *(int(each) + 1 for each in numbers if each.isdecimal())])
+        return super().save_state(output_dir, *arguments, **options)
+
+    def load_state(self, input_dir: Any = None, *arguments: Any, **options: Any) -> Any:
+        with taking_turns(os.path.expanduser(input_dir), writes=False) if input_dir else nullcontext():
+            return super().load_state(input_dir, *arguments, **options)
 
     def _check_not_begun(self, what: str) -> None:
         if self.trainer is not None:

@@ -363,6 +363,7 @@ class _Hooks(pl.Callback):
 
     def __init__(self, strategy: LightningStrategy) -> None:
         self._strategy = strategy
+        self._validated_at = -1
 
     def on_train_start(self, *_: Any) -> None:
         self._strategy._count_versions()
@@ -372,7 +373,18 @@ class _Hooks(pl.Callback):
             self._strategy._skip_unstepped()
         self._strategy._refresh_lists()
 
-    def on_validation_end(self, *_: Any) -> None:
+    def on_train_epoch_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        """Lightning does not validate an epoch that the stream's end cuts short, yet saves by the score."""
+        loop = lightning.fit_loop.epoch_loop
+        is_unscored = self._strategy._is_over and self._validated_at != lightning.global_step
+        if is_unscored and loop._should_check_val_epoch():
+            lightning.validating = True
+            loop.val_loop.run()
+            lightning.training = True
+
+    def on_validation_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        if not lightning.sanity_checking:
+            self._validated_at = lightning.global_step
         self._strategy._refresh_lists()
 
 
