@@ -64,6 +64,9 @@ class Rig:
         self.optimizer = optimizer([{"params": [first], "lr": 0.02}, {"params": rest}], lr=0.01)
         self.scheduler = scheduler(self.optimizer)
         self.replica = TorchReplica(self.model, self.optimizer, self.scheduler, step_ahead=ahead, **options)
+        kind = type(self.optimizer)  # a replica that fell back unseen would only be compared with its like
+        if kind.__module__.startswith("torch.") or kind in (KeepsAliases, Fussy):
+            assert self.replica.steps_ahead == ahead
         self.weight = self.optimizer.param_groups[0]["params"][0]
         self.replica.digest()
 
