@@ -14,3 +14,6 @@ Any other that passes the trial gets the ordinary step, so its bits are right wh
 looks borrowed, and is copied at each version.
 
 **Test.** `test_an_array_that_lent_a_parameter_its_memory_follows_the_versions` and `test_an_optimizer_that_couples_its_parameters_only_after_the_trial_...` in `tests/trainer/test_ahead.py`.
+
+**Tried by a second tester.** Adafactor, whose module is `torch.optim` itself, was not taken for PyTorch's own, and no longer stepped ahead. Its test then compared two ordinary replicas, and passed.
+It steps ahead again, and the rig in `tests/trainer/test_ahead.py` now checks that for each of PyTorch's classes.

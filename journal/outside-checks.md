@@ -1219,3 +1219,8 @@ the trap in Python (701), and a C rank that changes directory (K16). The check r
 ### Again, after the second testers' mends
 
 Seeds 92001 to 92006 with their drawn faults, and the calm 92020, ran on 068df4c beside other load. None had a violation, and each put 224 to 247 of the promises to the test.
+
+## A fault that did not end
+
+`--seed 3 --faults clients` failed G9, also at 05172f6. The fault `slow_saves` slowed loads too, and was ended by an order that a trainer reads only after a step. One that had fallen behind took none,
+so it was judged with its fault still at work. The fault now ends for all at once. What it showed meanwhile is a bug all the same: a trainer whose load outlasts the log of updates loads again and again.

@@ -136,7 +136,7 @@ def steps_each_alone(optimizer: Optimizer) -> bool:
     No trial can show that of another class, which may do otherwise from any later step on.
     """
     kind = type(optimizer)
-    return kind.__module__.startswith("torch.optim.") and _is_stock(kind.step)
+    return f"{kind.__module__}.".startswith("torch.optim.") and _is_stock(kind.step)
 
 
 def has_step_hooks(optimizer: Optimizer) -> bool:
