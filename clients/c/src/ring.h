@@ -30,6 +30,7 @@ typedef struct {
     Word stopped, feeder, releases, refused, counted_serial, counted_samples, opening;
     Word unopened_first, unopened_end; /* from here on, the rank writes again */
     Word opened_ns, closed_ns;
+    Word newest_unopened[4];
     _Alignas(256) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 
