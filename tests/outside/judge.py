@@ -7,6 +7,7 @@ import signal
 from collections import Counter, defaultdict
 
 AFTER = 2
+FATAL_DEATHS = 3
 CRASH_REASONS = ("lost", "link_lost")
 EARLY = "; it died after a resume, before it met a feeder"  # a known fault, and so listed last
 
@@ -721,6 +722,24 @@ class Judge:
         left = Counter(fate[0] for fate in fates.values() if fate[0] in ("in_flight", "unaccounted"))
         self.check("F4", not left, f"{name}: the run is down, and has {dict(left)}")
 
+    def died_with(self):
+        """For each sample, how many trainers were killed or failed while they held it, fresh."""
+        struck = {e["life"] for _, e in self.events("exit") if e["code"]}
+        deaths = Counter()
+        for life in self.starts:
+            if life.rstrip("+") not in struck or f"{life}+" in self.lives:
+                continue
+            held = set()
+            for e in self.lives[life]:
+                if e["e"] == "took":
+                    held |= set(map(tuple, e["samples"]))
+                elif e["e"] == "outcome" or (e["e"] == "gradient" and e["odd"] == "skip"):
+                    held -= {tuple(s[:5]) for s in self.gradients[e["c"]]["samples"]}
+                elif e["e"] in ("interrupted", "closed"):
+                    held = set()
+            deaths.update(held)
+        return deaths
+
     def ledger(self):
         read = {name: self.fates(name, claim) for name, claim in self.claims.items()}
         fates, claim = read["final"], self.final
@@ -746,7 +765,7 @@ class Judge:
         stopped = max(
             [end + 15 for began, end in self.ends if any(began <= t <= end for t in rough)], default=0
         )
-        odd, undone = defaultdict(set), set()
+        odd, undone, died_with = defaultdict(set), set(), self.died_with()
         for c, g in self.gradients.items():
             for s in g["samples"]:
                 odd[tuple(s[:5])].add(g["odd"])
@@ -851,6 +870,7 @@ class Judge:
                     "buffer_full": True,
                     "too_old": "max_age_s" in self.mix["settings"].get("drops", {}),
                     "keep_rate": not put,
+                    "fatal": died_with[key] >= FATAL_DEATHS,
                 }
                 self.check(
                     "D5",

@@ -117,6 +117,11 @@ PLANTS = [
         lambda r: put(fate(r, "used"), slice(2), ["dropped", "corrupt"]),
     ),
     (
+        "D5",
+        "a sample that no trainer died with is called fatal",
+        lambda r: put(fate(r, "used"), slice(2), ["dropped", "fatal"]),
+    ),
+    (
         "D6",
         "a sample with a target has no_target",
         lambda r: put(fate(r, "used"), slice(2), ["dropped", "target_dropped"]),

@@ -70,6 +70,20 @@ def listed(batch):
     return found
 
 
+def took(batch):
+    """Says that this trainer has these fresh samples, though it may never get to their gradient."""
+    keys = [
+        [r, inc, step, kind, index]
+        for kind, s in batch.kinds.items()
+        for r, inc, step, index, fresh in zip(
+            *(c.tolist() for c in (s.rank, s.incarnation, s.step, s.index, s.fresh)), strict=True
+        )
+        if fresh
+    ]
+    record("took", samples=keys)
+    return batch
+
+
 def ctrl_c(*_):
     """Raises only while Headrace's own code runs, so that our records stay whole."""
     global exposed
@@ -253,9 +267,9 @@ try:
         ctrl_c()
     while signal.SIGTERM not in orders:
         batches = (
-            headrace.Loader(job["batch"], lambda batch: batch, trainer=trainer, prefetch=2)
+            headrace.Loader(job["batch"], took, trainer=trainer, prefetch=2)
             if style == "loader"
-            else trainer.batches(job["batch"])
+            else map(took, trainer.batches(job["batch"]))
         )
         batches = fetched_ahead(batches) if style == "fetch" else iter(batches)
         try:

@@ -9,6 +9,8 @@ from headrace.core.samples import Span
 from tests.protocol.script import Run, story
 from tests.simulator.training import TrainingLoop
 
+TRAINERS = "trainer-0", "trainer-1", "trainer-2"
+
 
 @contextmanager
 def poisoned(run: Run, fresh: bool = True):
@@ -55,3 +57,48 @@ def test_samples_that_two_trainers_died_with_by_chance_are_all_used():
         with poisoned(run) as (_, deaths):
             run.until("the second death", lambda: len(deaths) == 2)
         assert set(run.close_and_audit().ledger.totals()["dropped"]) <= {"run_ended"}
+
+
+@contextmanager
+def with_three_hungry_trainers():
+    """Also yields a function that has the rank put one step more, which is less than a batch."""
+    with story(homes=(0, 0, 0), put_samples=6, step_s=0.05, waits={"replay_share": 0.0}) as run:
+        run.pause("rank-0")
+        run.wait(5)
+
+        def put_once():
+            puts = len(run.site.truth.puts)
+            run.resume("rank-0")
+            run.until("it puts", lambda: len(run.site.truth.puts) > puts)
+            run.pause("rank-0")
+
+        yield run, put_once
+
+
+def test_trainers_that_are_killed_before_they_take_a_batch_say_nothing_of_it():
+    """A node is suspended and then preempted, and what one trainer was served is served to the next."""
+    with with_three_hungry_trainers() as (run, put_once):
+        run.pause(*TRAINERS)
+        put_once()
+        for _ in TRAINERS:
+            run.wait(1.5)
+            sessions = run.site.posts["stager-0"].program.trainers.sessions.values()
+            (holder,) = (session.name for session in sessions if session.batches)
+            run.kill(holder)
+        run.start(*TRAINERS)
+        run.resume("rank-0")
+        assert dropped_as_fatal(run) == 0
+
+
+def test_a_batch_that_three_trainers_hung_with_is_not_dropped_whole():
+    """In a drain it is taken back from each while that still lives, so it was never served apart."""
+    with with_three_hungry_trainers() as (run, put_once):
+        for trainer in TRAINERS:
+            run.loop(trainer).busy = "during", 100.0
+        put_once()
+        run.wait(1.5)
+        run.kill("rank-0")
+        run.stop()
+        run.until("all hang", lambda: all(run.loop(trainer).is_busy for trainer in TRAINERS), within_s=25)
+        run.restart(*TRAINERS)
+        assert dropped_as_fatal(run) == 0

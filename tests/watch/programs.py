@@ -58,6 +58,8 @@ def train(options):
         hold(batch)
         trainer.step(loss, metrics={"mean input": batch["x"].mean().item()})
         time.sleep(options.after_step_s)
+        while options.finish.with_name(f"rest-{name}").exists():
+            time.sleep(0.01)
 
 
 DEFAULTS = {

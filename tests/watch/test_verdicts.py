@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 import headrace
 from headrace.core.config import Config
-from headrace.core.metrics import CurrentState, Interval, MetricsHistory
+from headrace.core.metrics import CurrentState, Interval, MetricsHistory, Node, StagerMetrics, TrainerMetrics
 from headrace.core.run import Run
 from headrace.watch.overview import compose
 from tests.watch.rig import finish, launch, see
@@ -108,6 +108,32 @@ def test_a_run_that_cannot_learn_or_has_nobody_to_train_is_critical(tmp_path):
         os.kill(run.pid("trainer-0"), signal.SIGKILL)
         seen = see(run, lambda seen: seen["verdict"]["code"] == "no_trainers")
         assert (seen["verdict"]["level"], seen["trainer_states"]["gone"]) == ("critical", 1)
+
+
+def test_a_lone_trainer_that_stops_between_two_steps_is_named(tmp_path):
+    """It owes its stager nothing then."""
+    with launch(tmp_path, compute_s=0.02) as run:
+        see(run, lambda seen: seen["version"] > 3)
+        (tmp_path / "rest-trainer-0").touch()
+        seen = see(run, lambda seen: seen["verdict"]["code"] == "stalled")
+        (tmp_path / "rest-trainer-0").unlink()
+    assert "trainer-0 late" in seen["verdict"]["sentence"]
+
+
+@pytest.mark.parametrize("state", [None, "catching_up", "waiting", "training"])
+@pytest.mark.parametrize("counted", [{}, {"offered": 5000}])
+def test_samples_that_have_just_come_are_neither_waited_for_nor_trained_on(tmp_path, state, counted):
+    """The rank has put them and gone, and the trainer's figures are still from before."""
+    trainers = [TrainerMetrics(1, "trainer-0", state, 0, 0.0, 0.0, 1.0)] if state else []
+    nodes = {1: Node("node-0", 0, StagerMetrics(trainers, {}, 0.0, 0.0, 0.0, 1), False)}
+    current = CurrentState(
+        lately=Interval(10.0, counted, {}), overall=Interval(10.0, counted, {}), nodes=nodes
+    )
+    samples = {"offered": 5000, "used": 0, "in_flight": 5000}
+    status = {"live": True, "phase": "running", "samples": samples, "trainers": 1, "ranks": 0, "loss": None}
+    run = Run(tmp_path, Config(), b"")
+    seen = compose(run, status | {"exact": False}, MetricsHistory(current=current), 1.0)
+    assert seen["verdict"]["code"] == "measuring"
 
 
 CALM = Interval(10.0, {"offered": 100, "used": 100}, {"computing": 9.0, "exchanging": 1.0})

@@ -112,6 +112,7 @@ class TrainerSession:
         self.size = self.max_bytes = 0  # its limits, as it last asked; 0 bytes for no limit
         self.wants, self.wanted_at = False, 0.0
         self.batches: dict[int, ServedBatch] = {}
+        self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
@@ -279,7 +280,7 @@ class TrainerSession:
 
     def _on_want(self, want: WantBatch, now: float) -> Effects:
         self.size, self.max_bytes, self.wants, self.wanted_at = want.size, want.max_bytes, True, now
-        speed = self.speed
+        speed, self._untaken = self.speed, None
         if not self.is_computing or speed.compute_s <= LONG_COMPUTE_S:
             return [ev.ServeBatches()]
         # It will not look before it has submitted, and the stager is busiest at a round's two ends.
@@ -288,7 +289,7 @@ class TrainerSession:
         return [ev.ServeBatches(delay_s)]
 
     def _on_served(self, served: ev.BatchServed, run: RunFacts) -> Effects:
-        self.batches[served.number], self.wants = served.batch, False
+        self.batches[served.number], self.wants, self._untaken = served.batch, False, served.number
         self.scale, self.filled_share = served.scale, served.filled_share
         ref = BatchRef(served.number, served.batch.parts, served.schemas)
         is_now_awaited = self.submitted_on < run.version and not self.is_computing
@@ -515,9 +516,8 @@ class TrainerSession:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        touched = [] if self.dismissed or self.leaving >= 0 else list(self.batches.values())
-        if self.is_computing and not self.wants:  # it asks for another as it takes one, so the last is unread
-            touched = touched[:-1] or touched
+        taken = [batch for number, batch in self.batches.items() if number != self._untaken]
+        touched = [] if self.dismissed or self.leaving >= 0 else taken
         effects += self._end_draft() + self._revoke()
         effects += [ev.NoteDeath(batch.draws) for batch in touched]  # I18: no sample kills for ever
         return [*effects, self._record("left"), ev.StatusChanged()]

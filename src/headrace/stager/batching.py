@@ -268,7 +268,8 @@ def _set_apart(draws: list[Draw]) -> tuple[list[Draw], list[Draw]]:
             usual.append(draw)
             continue
         for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi):
-            (apart if count >= deaths.SERVED_APART else usual).append(replace(draw, lo=lo, hi=hi))
+            is_apart = count >= deaths.SERVED_APART
+            (apart if is_apart else usual).append(replace(draw, lo=lo, hi=hi, is_apart=is_apart))
     return usual, apart
 
 

@@ -14,6 +14,7 @@ from headrace.stager.view import View
 LEAST_EVERY_S = 0.5
 METRICS_PER_S = 512  # from all stagers together
 SILENT_S = 0.5
+SILENT_BETWEEN_S = 2.0  # between steps, where a loop may log or save
 BEHIND_VERSIONS = 3
 CATCHING_UP_S = 2.0  # it is shown for this long, as it is often over between two looks
 SLOW_SCALE, SLOW_MISSES = 0.8, 2
@@ -123,8 +124,17 @@ class MetricsSampler:
         patience_s = SILENT_S + 3 * session.speed.turnaround_s
         return session.obliged and self._view.clock() - session.heard_at > patience_s
 
+    def _leaves_its_batch(self, session: TrainerSession) -> bool:
+        """The round waits for it to begin. With no other trainer, no update comes that it would then owe."""
+        view = self._view
+        is_between = session.speed.turnaround_s and not session.is_computing
+        if not (is_between and session.is_awaited(view.version, view.host.now())):
+            return False
+        since = max([session.heard_at, *(batch.served_at for batch in session.batches.values())])
+        return view.clock() - since > SILENT_BETWEEN_S + 3 * session.speed.turnaround_s
+
     def _state(self, session: TrainerSession) -> TrainerState:
-        if self._is_silent(session):
+        if self._is_silent(session) or self._leaves_its_batch(session):
             return "silent"
         if (
             session.version >= 0

@@ -72,6 +72,7 @@ class Draw:
     hi: int
     fresh: bool
     fresh_chance: float = 1.0
+    is_apart: bool = False  # from any other that may have killed: see deaths.py
 
     @property
     def chance(self) -> float:
@@ -363,7 +364,10 @@ class ReplayBuffer:
         """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
         for draw in sorted(draws, key=lambda draw: draw.lo):
             block = draw.block
-            block.deaths = deaths.noted(block.deaths, Death(draw.lo, draw.hi, trainer))
+            for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
+                # A batch that was taken back from several trainers in turn dies with them all, undivided.
+                if count < deaths.SERVED_APART or draw.is_apart or not draw.fresh:
+                    block.deaths = deaths.noted(block.deaths, Death(lo, hi, trainer))
             if all(count < deaths.FATAL for _, _, count in deaths.counts(block.deaths, draw.lo, draw.hi)):
                 continue
             if draw.fresh and block in self._unseen:

@@ -49,7 +49,9 @@ def not_saved_again(committed: int, why: str) -> HeadraceError:
 
 def is_crashing() -> bool:
     """Whether an error is passing through the caller, as in a `finally`, or has ended the script."""
-    return isinstance(sys.exception() or getattr(sys, "last_value", None), Exception)
+    # At a prompt or in a notebook, the last error ended nothing, and may be hours old.
+    last = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+    return isinstance(sys.exception() or last, Exception)
 
 
 class LeavingWait:

@@ -26,6 +26,7 @@ from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING, new_id
 from headrace.core.memory_budget import Models, divide_trainer_node
 from headrace.core.messages import (
+    Abandon,
     BatchRef,
     Begin,
     Checked,
@@ -604,8 +605,8 @@ class Trainer:
         with signals.held(), self._calls.working():
             try:
                 yield
-            except BaseException:
-                self._disconnect()
+            except BaseException as error:
+                self._disconnect(is_interrupted=not isinstance(error, Exception))
                 if not self._driver.hands_off:
                     self._replica.discard()  # or the next backward pass would add to what is left
                     if self._scaling:
@@ -744,8 +745,10 @@ class Trainer:
         if self._connection:
             self._connection.close()
 
-    def _disconnect(self) -> None:
+    def _disconnect(self, is_interrupted: bool = False) -> None:
+        """To its stager, a trainer that hangs up has died with its batches. Ctrl-C or an exit is no death."""
         connection, self._connection = self._connection, None
+        spared = [self._driver.number_of(batch) for batch in self._outstanding if is_interrupted]
         self._deferred.clear()
         if self._scaling:
             self._scaling.drop_retries()
@@ -753,7 +756,10 @@ class Trainer:
         self._recorder.finish()
         self._driver.disconnected()
         if connection:
-            connection.close()
+            with contextlib.closing(connection), contextlib.suppress(OSError):
+                for number in spared:
+                    if number is not None:
+                        connection.send(Abandon(number, "unused"))
         self._device.share(NOTHING)
 
 

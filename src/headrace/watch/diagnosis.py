@@ -240,7 +240,12 @@ def _waiting(run: Situation) -> Finding | None:
         return Finding("starting", "Waiting for samples", there, advice)
     if not status.get("ranks") and run.current.lately.seconds > SETTLING_S:
         # A few may stay in flight for good: those too few to fill a batch, and those of a dead feeder.
-        if (left := status["samples"]["in_flight"]) and len(run.in_state("waiting")) < len(run.trainers):
+        left, is_fed = status["samples"]["in_flight"], len(run.in_state("waiting")) < len(run.trainers)
+        counted = run.current.overall.counts.get("offered", 0)
+        have_just_come = run.count("offered") or status["samples"]["offered"] > counted
+        if left and not run.time_shares["computing"] and (is_fed or have_just_come or not run.trainers):
+            return None  # the trainers' figures come a moment after the rank's, so it is too early to say
+        if left and is_fed:
             evidence = f"no rank is running, and {plural(left, 'sample')} still to be trained on"
             return Finding("backlog", "Training on buffered samples", evidence, "wait")
         if waiting := status.get("members") and status["members"]["waiting"]["count"]:
