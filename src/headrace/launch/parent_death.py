@@ -53,6 +53,7 @@ def guard(launcher: int) -> None:
             break
     if mark:
         process_tree.kill_trees(groups, mark)
+        groups -= {each.group for each in process_tree.joining(process_tree.trees_of(groups, mark))}
     for group in groups:  # even if /proc cannot be read
         with contextlib.suppress(OSError):
             os.killpg(group, signal.SIGKILL)
