@@ -47,4 +47,7 @@ Holding the commit for as long as the other could catch up was tried first, and 
 Two replicas that go wrong in the very same way, while the rest are out of reach, also count as agreed. A dissenter can take a copy from a trainer on its own node before the leader has heard, and that is then undone with the rest.
 
 **Test.** `tests/protocol/test_late_vote.py`. The simulator's check of restores (`replicas.py`) now also allows one that undoes a version which just one replica computed as recorded, and another otherwise.
-The TLA+ model has no late votes: they only delay a commit or cause a restore, either of which may happen there at any time.
+`tests/model/LateVotes.tla` shows that a commit which had its second vote is right, and that no late vote restores a run in which no step went wrong.
+
+**Tried by a second tester.** Nothing broke. In 103 drawn stories with no wrong step, one to three trainers joined, left, paused and died, while leaders and stagers were restarted. None had a restore, and every leave and close ended.
+Where a commit, a leave or a close took long, it took at most a few seconds more than before this change.

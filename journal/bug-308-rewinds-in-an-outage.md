@@ -13,3 +13,6 @@ If there were more, it writes `Started`, which gives the rank an open range. Bot
 
 **Test.** `test_it_ends_while_incarnations_still_wait_for_a_record` in `tests/protocol/test_full_ring_table.py`, `test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt` in
 `tests/producer/test_unheard_starts.py`, and seed 900095.
+
+**Tried by a second tester.** When more than 120 waited, the last that fitted was called `finished`, though it had been rewound. Seed 7303 of the check from outside showed it (L6).
+The header now also keeps the tally of the very last, which gets the ending. The layout is `HEADRNG6`. The test is `test_only_its_last_incarnation_is_called_finished`, and the second of those above for C.

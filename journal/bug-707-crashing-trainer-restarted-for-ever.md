@@ -30,3 +30,12 @@ A harmless sample can go with the culprit: if nothing else is left to fill a bat
 A held-out sample that kills in `evaluate` is not counted, and ends the run as before, by the launcher giving up.
 
 **Test.** `tests/protocol/test_fatal_sample.py`, and `tests/system/test_fatal_sample.py` with real deaths. The simulator holds each `fatal` against the trainers that were served it.
+
+**Tried by a second tester.** Harmless samples were dropped as `fatal` in four ways, and each has a test in those two files.
+
+- Trainers that were suspended and then killed counted against a batch that they had been served and never taken. Only a batch that was taken counts now, or one whose copying raised an error.
+- Ctrl-C in a call hangs up, which counted as a death with whatever the loop had fetched ahead. The trainer now gives those batches back first.
+- At a prompt or in a notebook, any earlier error made a plain `close` count as a death.
+- In a drain, a batch is taken back from one hung trainer after another. When three were then killed, all of it was dropped. A third death now counts only for a sample that was served apart.
+
+Two limits stay. A trainer that is killed while it copies a batch is not counted. A script that fails on any batch, as by a typing error, costs a sample or two at each start from the third, since it does die with them.

@@ -25,3 +25,9 @@ An earlier try, `stock = "memory"`, only widened the margin, and a second reader
 
 In one full run, `test_every_view_agrees_with_the_ledger` and the observer's fault run both failed on P1. In the first, all three ranks were blocked for 1.7 to 1.8 s in one step, of which
 255 ms were not excused. In the second, one rank was blocked for 520 ms. The host probably stalled the machine; that is not proved. Neither test was changed.
+
+## Two verdicts were wrong for a moment
+
+Two tests in `tests/watch/test_verdicts.py` failed under heavy load, and both had found a wrong verdict. A lone trainer that froze between two steps owed its stager nothing, so it was never shown as late, and the stall was put down to the network.
+It is late now once it has left a batch for 2 s beyond three usual rounds. And for a second after a rank had put its samples and gone, the trainers' figures were still from before, so the run was said to wait for samples, or to train on them before it did.
+That showed only if the start had taken over 5 s. The verdict now waits for those figures. Each has a test of its own there.

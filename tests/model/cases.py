@@ -9,6 +9,7 @@ ROUND_INVARIANTS = (
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
 RECOVERY_INVARIANTS = "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast"
+LATE_VOTE_INVARIANTS = "I3_CheckedCommitsAreRight P4_NoNeedlessRestore"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover cut"
 
@@ -41,11 +42,17 @@ def a_recovery(replicas: int, versions: int, faults: str = "", most: int = 1, co
     return Case("Recovery", {**constants, "Bug": "none"}, RECOVERY_INVARIANTS.split())
 
 
+def late_votes(replicas: int, versions: int) -> Case:
+    constants = {"Replicas": frozenset(range(1, replicas + 1)), "MaxVersion": versions, "Bug": "none"}
+    return Case("LateVotes", constants, LATE_VOTE_INVARIANTS.split())
+
+
 # The tests check these, and every instance in BUGS with its guard in place.
 SMALL = {
     "two_rows": a_round("a|c", ROUND_FAULTS),
     "two_pieces": a_round("a", "replan", pieces=2, stagers=3),
     "recovery": a_recovery(2, 2, RECOVERY_FAULTS),
+    "late_votes": late_votes(3, 3),
 }
 
 # These take up to several minutes each. journal/model-checking.md has their sizes.
@@ -105,6 +112,13 @@ BUGS = {
     "judges_a_snapshot_once": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "restores_past_a_commit": (a_recovery(1, 2, "restore"), "P4_CommitsLast"),
     "commits_unfenced": (a_recovery(1, 2, "takeover"), "P4_CommitsLast"),
+    "closes_a_lone_vote": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "commits_a_lone_step": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "counts_a_copy_as_a_vote": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "counts_a_dissenter": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "checks_only_the_last": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "trusts_an_earlier_term": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "disputes_an_unknown_digest": (late_votes(2, 2), "P4_NoNeedlessRestore"),
 }
 
 

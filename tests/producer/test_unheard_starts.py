@@ -72,6 +72,7 @@ def test_a_rank_that_rewinds_with_no_slot_left_is_counted_and_then_in_doubt(worl
     world.until(lambda: any(row.how == "finished" for row in world.keeper.of(RankClosed)))
     counted = {row.incarnation: row.samples for row in world.keeper.of(Unrecorded)}
     assert [counted.get(life) for life in lives[:240]] == [3] * 240
+    assert [row.incarnation for row in world.keeper.of(RankClosed) if row.how == "finished"] == lives[-1:]
     assert world.keeper.of(Started) == [Started(0, 0)]
 
 

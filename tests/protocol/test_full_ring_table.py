@@ -57,3 +57,17 @@ def test_its_feeder_signs_off_while_it_is_still_running():
     rank, drain = rank_with_a_full_table()
     drain.source.sign_off()
     assert counted(drain()).get(rank.incarnation)
+
+
+@pytest.mark.parametrize("rewinds", [120, 121, 122, 200])
+def test_only_its_last_incarnation_is_called_finished(rewinds):
+    """It used to be the last that the header had room for."""
+    rank, drain = rank_with_a_full_table()
+    rank.put(rewinds + 40, "a", TEN)
+    lives = [rank.put(step, "a", TEN).incarnation for step in range(rewinds, 0, -1)]
+    rank.close("finished")
+    rows = drain()
+    endings = {row.incarnation: row.how for row in rows if isinstance(row, RankClosed)}
+    assert [life for life, how in endings.items() if how != "rewound"] == lives[-1:]
+    assert counted(rows)[lives[-1]] == 10
+    assert (Started(0, 0) in rows) == any(life not in counted(rows) for life in lives)

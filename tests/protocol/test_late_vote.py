@@ -63,8 +63,8 @@ def test_the_run_is_stopped_before_the_other_answers():
 
 
 def test_the_other_two_are_cut_off_until_their_stagers_are_lost():
-    """The simulator's own check is stricter: it lets nothing be built on such a step."""
-    with story(checkpoint_every_s=EVERY_S) as run, patch.object(replicas, "_check_wrong_state"):
+    """The simulator's own check is stricter: it lets nothing be built on such a step. One is excused."""
+    with story(checkpoint_every_s=EVERY_S) as run, patch.object(replicas, "_check_wrong_state") as excused:
         until_a_commit_is_nearly_due(run, by_s=8.0)
         for node in "node-1", "node-2":
             run.cut(node, ["node-0", *KEEPERS])
@@ -74,8 +74,8 @@ def test_the_other_two_are_cut_off_until_their_stagers_are_lost():
         run.wait(4)
         run.site.network.cuts.clear()
         run.site.network.retry(within_s=0.0)
-        run.until("it is undone", lambda: run.restores, within_s=20)
-        assert run.restores[0] < wrong
+        it_is_undone_and_was_never_saved_or_copied(run, wrong)
+        assert [call.args[1] for call in excused.call_args_list] == [wrong]
 
 
 def test_a_commit_that_waits_says_so_and_is_made_once_the_other_agrees():

@@ -166,7 +166,7 @@ class Checks:
         if reason == "fatal":
             permutation, takers = Permutation(self._config.run.seed, put_id), self._truth.takers[put_id]
             return all(
-                len({each for span, each in takers if span.lo <= at < span.hi and not each.alive}) >= 3
+                len({trainer for span, trainer, died in takers if span.lo <= at < span.hi and died()}) >= 3
                 for at in map(permutation.priority, indices.tolist())
             )
         if reason == "too_old":

@@ -5,6 +5,7 @@ Like the real one it reads messages only while it waits: not while it computes, 
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
@@ -250,8 +251,14 @@ class TrainingLoop(Receiver):
         self._truth.served(ref.parts, memory)
         for part in ref.parts:
             if part.fresh:
-                self._truth.takers[part.span.put].append((part.span, self._process))
+                self._truth.takers[part.span.put].append(
+                    (part.span, self.id, partial(self._died_with, ref.batch))
+                )
         return ref.parts
+
+    def _died_with(self, batch: int) -> bool:
+        """It had taken that batch, and had neither submitted it nor given it back."""
+        return not self._process.alive and self.driver.machine.has_batch(batch)
 
     def _evaluate(self, parts: list[Part]) -> float:
         loss = self._process.random.random()

@@ -21,7 +21,7 @@ from headrace.protocol.commit_log import VERSION_PREFIX
 from headrace.protocol.swap import POINTER_KEY
 from tests.simulator.model import Gradient, Vector
 from tests.simulator.storage import Platter
-from tests.simulator.world import Broken, Process, World
+from tests.simulator.world import Broken, World
 
 
 @dataclass
@@ -60,7 +60,8 @@ class Truth:
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
         self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
-        self.takers: defaultdict[PutId, list[tuple[Span, Process]]] = defaultdict(list)  # of fresh samples
+        # Of fresh samples: the trainer, and whether it has died with them.
+        self.takers: defaultdict[PutId, list[tuple[Span, int, Callable[[], bool]]]] = defaultdict(list)
         self.missed_on: set[int] = set()  # versions on which some gradient was computed in vain
         self.counts: Counter[str] = Counter()  # of what a range of seeds is meant to cover
         self.evaluations: list[Evaluation] = []

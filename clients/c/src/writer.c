@@ -68,6 +68,10 @@ static void show_unopened(Writer *writer, int64_t place) {
     int64_t words[4];
     memcpy(words, &writer->last_unopened->tally, sizeof words);
     for (int i = 0; i < 4 && place < SHOWN_UNOPENED; i++) store(&header->unopened[place][i], words[i]);
+    if (place >= SHOWN_UNOPENED) {
+        store(&header->latest_unopened[0], 0); /* so that no incarnation is seen with another's counts */
+        for (int i = 3; i >= 0; i--) store(&header->latest_unopened[i], words[i]);
+    }
     store(&header->unopened_end, place + 1);
 }
 

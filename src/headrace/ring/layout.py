@@ -15,7 +15,7 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes
 from headrace.core.records import Reason
 
-MAGIC = int.from_bytes(b"HEADRNG5", "little")  # a new one for every change of layout
+MAGIC = int.from_bytes(b"HEADRNG6", "little")  # a new one for every change of layout
 OTHER_SETTINGS = 1  # in REFUSED, where otherwise the feeder's MAGIC would be
 PAGE_BYTES = 4096
 
@@ -26,6 +26,7 @@ TALLY_FIRST, TALLY_LAST, TALLY_SAMPLES, RESERVED, BLOCKED_STEP, UNEXCUSED_US, UN
 KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, OPENING = range(16, 24)
 # The rank's again: a tally for each incarnation that waits for a slot, and which of them are in use.
 UNOPENED_FIRST, UNOPENED_END = 24, 25
+LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 UNOPENED = range(32, PAGE_BYTES // 8, 4)
 
 # A slot's words: the entry,

@@ -180,7 +180,10 @@ class RingReader:
         """
         header = self._header
         first, end = max(0, header[ring.UNOPENED_FIRST]), max(0, header[ring.UNOPENED_END])
-        tallies = [TallyEntry(*(header[at + word] for word in range(4))) for at in ring.UNOPENED[first:end]]
+        places = [*ring.UNOPENED[first:end]]
+        if end > max(first, len(ring.UNOPENED)):  # the ring's ending is this one's, and no earlier one's
+            places.append(ring.LATEST_UNOPENED)
+        tallies = [TallyEntry(*(header[at + word] for word in range(4))) for at in places]
         sound = [t for t in tallies if t.incarnation > 0 and (not t.samples or _sensible(t))]
         return sound, len(sound) >= end - first
 

@@ -217,10 +217,14 @@ class RingWriter:
         header[ring.TALLY_FIRST], header[ring.TALLY_LAST], header[ring.TALLY_SAMPLES] = tally[1:]
 
     def _show_unopened(self) -> None:
-        """Copy the latest to the header, where it outlives the rank. If it does not fit, say just that."""
+        """Copy the latest to the header, where it outlives the rank. The overflow shares one place."""
         place = self._header[ring.UNOPENED_FIRST] + len(self._unopened) - 1
         if place < len(ring.UNOPENED):
             for word, value in enumerate(self._unopened[-1], ring.UNOPENED[place]):
+                self._header[word] = value
+        else:
+            self._header[ring.LATEST_UNOPENED] = 0  # so that no incarnation is seen with another's counts
+            for word, value in reversed(list(enumerate(self._unopened[-1], ring.LATEST_UNOPENED))):
                 self._header[word] = value
         self._header[ring.UNOPENED_END] = place + 1
 
