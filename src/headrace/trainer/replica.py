@@ -119,6 +119,7 @@ class TorchReplica:
         }
 
         self._names, self._has_submitted = set(model.state_dict()), False
+        self._modules = snapshot.module_metadata(model.state_dict())
         self._identities, self._checks_hooks = _identities(model), checks_hooks
         self._code = self._unsaved_code(saved={*self._parameters, *model.buffers()})
         self._cleared_at, self._is_taken_over = _autograd_position(), False
@@ -185,7 +186,8 @@ class TorchReplica:
 
     def averaged(self) -> dict[str, Any]:
         weights = snapshot.averaged_weights(self._state())
-        return {name: v.detach().clone() if isinstance(v, Tensor) else v for name, v in weights.items()}
+        weights.update({name: v.detach().clone() for name, v in weights.items() if isinstance(v, Tensor)})
+        return weights
 
     def require_gradient(self) -> None:
         """Raises unless a trained parameter has a gradient, whether from `backward` or set by hand."""
@@ -451,7 +453,7 @@ class TorchReplica:
         # The state may be of another scheduler, whose functions this script lacks.
         own["scheduler"] = snapshot.Lenient(None if self._scheduler is None else self._scheduler.state_dict())
         state = snapshot.loads(data, like=own)
-        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts"}
+        is_alike = isinstance(state, dict) and state.keys() ^ own.keys() <= {"layouts", "modules"}
         if not is_alike or state["structure"] != self._structure:
             raise ValueError("the saved state is of another model or optimizer")
         if self._ahead:
@@ -530,6 +532,7 @@ class TorchReplica:
         return {
             "structure": self._structure,
             "model": model,
+            "modules": self._modules,
             "outside": self._outside,
             "average": self._average and self._average.state(),
             **self._optimizing_state(),
@@ -649,6 +652,7 @@ class TorchReplica:
             *(value and float(value) for value in (self._clip_norm, self._ema_decay)),
             places,
             *self._saved_layouts.values(),
+            self._modules,  # replicas write shares of one file
         ]
 
     def _trial(self, reload: bool, ahead: AheadStepper | None = None) -> int:
