@@ -12,3 +12,6 @@ In a first try, the faulty trainer sometimes came back first, trained alone, and
 **Cost.** A single trainer that is started after such a dismissal trains at once, but has no commit for up to a minute. The trainers that were there for 15 s of splits still raise, and a launcher that sees the error in `status` still ends the run: nothing tells their fault from a lasting one at that time.
 
 **Test.** `tests/simulator/test_splits.py`. Its first two tests had asserted that no split follows the dismissal, which held only because of the refusal. They now assert when the dismissal comes, that each restart gets one split at most, that nothing is committed meanwhile, and that mended trainers commit within 5 s.
+
+**Tried by a second tester.** With one trainer on probation, a stop with a deadline of 2 s took 57 s, which a job at its time limit does not have. A stop's deadline now ends that wait, and what the trainer has is committed, as it would have been after the minute.
+The test is `test_probation_does_not_hold_a_stop_past_its_deadline`. A plain stop, and a trainer that leaves, still wait.

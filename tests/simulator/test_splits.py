@@ -3,6 +3,9 @@
 from contextlib import contextmanager
 from dataclasses import replace
 
+from headrace.core.host import Receiver
+from headrace.core.messages import Stop
+from headrace.core.records import Phase
 from headrace.protocol import checkpoint_schedule
 from tests.simulator.model import Replica
 from tests.simulator.scenario import draw
@@ -61,6 +64,18 @@ def test_a_run_that_keeps_splitting_evenly_stops_and_goes_on_once_its_trainers_a
         splits, stopped_at = restore_times(site), max(site.truth.decided)
         site.world.run(5)
         assert site.truth.seen_commit > stopped_at and restore_times(site) == splits
+
+
+def test_probation_does_not_hold_a_stop_past_its_deadline(monkeypatch):
+    with run_with_a_wrong_step(2, monkeypatch) as (site, errors, _):
+        run_until_both_are_dismissed(site, errors)
+        site.posts["trainer-0"].holds = 1
+        site.world.run(4)
+        trained, truth = max(site.truth.decided), site.truth
+        assert truth.seen_commit < trained
+        site.client._process.dial(f"keeper-{truth.pointer.keeper}:7400", Receiver()).send(Stop(30, True, 2))
+        site.world.run(5)
+        assert truth.pointer.phase is Phase.CLOSED and truth.pointer.commit.file.number >= trained
 
 
 def test_splits_that_have_gone_on_for_long_enough_must_also_be_five(monkeypatch):

@@ -422,7 +422,10 @@ class CheckpointSchedule:
             return False
         if rounds.disputed or rounds.late_votes.find_dispute(statuses, rounds.digest_of):
             return True
-        if self._is_on_probation(now):  # the trainer that comes back first may be the faulty one (I3)
+        log_state = self._commit_log.log_state
+        is_overdue = any(at and now.wall >= at for at in (log_state.stop_deadline, log_state.stop_undo_at))
+        # The trainer that comes back first may be the faulty one (I3). A stop's deadline ends that wait.
+        if self._is_on_probation(now) and not is_overdue:
             return True
         config = self._config
         late_s = MOST_LATE_SHARE * config.training.checkpoint_every_s
