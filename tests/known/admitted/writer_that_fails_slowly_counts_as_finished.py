@@ -1,14 +1,17 @@
-"""A simulation that fails behind the bridge counts as finished, and `headrace run` exits with 0.
+"""A simulation behind the bridge that takes over 10 s to fail counts as finished, and `headrace run` exits with 0.
 
 Promised: exit 0 means that the simulation ended normally, or was stopped on request.
-Happens: a writer that was started apart from the launcher raises inside its `with` block, and exits with 1.
-Cause: ADIOS2's `Stream.__exit__` closes the stream whatever the exception, so the bridge hears just what it hears
-from a writer that finishes, and closes its producer as finished. Only the writer's parent learns its status.
+Happens: a writer that was started apart from the launcher raises inside its `with` block, spends 20 s on a last
+dump of its state, and exits with 1. A writer on another node counts as finished however soon it fails.
+Cause: ADIOS2's `Stream.__exit__` closes the stream whatever the exception, so only the exit status tells. The bridge
+waits `EXIT_S` for that (bridge/stream.py), since a healthy writer may compute on for hours.
 """
 
+import atexit
 import shlex
 import subprocess
 import sys
+import time
 
 import _tools as tools
 
@@ -20,6 +23,7 @@ def write(name):
     import adios2
     import numpy as np
 
+    atexit.register(time.sleep, 20)
     library = adios2.Adios()
     io = library.declare_io("output")
     io.set_engine("SST")
@@ -42,7 +46,7 @@ def judge(scratch):
     with tools.Processes() as processes:
         writer = processes.start(tools.me("write", scratch / "stream"), stderr=subprocess.PIPE, text=True)
         launcher = processes.start([*tools.HEADRACE, "run", scratch / "run", *programs])
-        if "diverged" not in (said := writer.communicate(timeout=60)[1]):
+        if "diverged" not in (said := writer.communicate(timeout=90)[1]):
             raise tools.CannotTell(f"the writer did not get as far as its failure: {said[-300:]}")
         code = launcher.wait(60)
     if not headrace.Ledger.open(scratch / "run").totals()["used"]:
