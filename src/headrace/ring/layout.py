@@ -28,6 +28,7 @@ KEEP_RATE, STOPPED, FEEDER, RELEASES, REFUSED, COUNTED_SERIAL, COUNTED_SAMPLES, 
 UNOPENED_FIRST, UNOPENED_END = 24, 25
 LATEST_UNOPENED = 28  # the tally of the last of those that do not fit below
 UNOPENED = range(32, PAGE_BYTES // 8, 4)
+OPENED_NS, CLOSED_NS = 26, 27  # by the node's monotonic clock, which puts a rank's starts in order
 
 # A slot's words: the entry,
 SERIAL, CHECK, TYPE, BODY = range(4)
