@@ -35,3 +35,11 @@ The simulator's bound on recovery already waited, with one rank, until something
 
 **What is left.** A feeder knows only the kinds that its own ranks have put. If a node has put no such pair yet, and its halos show cells that another node put as the target of one, those cells can be trained on.
 Stretches of twice `target_after` need no such knowledge. No draw can do without it: to hold out the step that lies any distance after a held-out one is to hold out all.
+
+**Tried by a second tester.** One draw for all ranks had made a flaw of the lattice fatal: some intervals between puts come to almost whole turns. Four ranks that put 100 times, at every 38th step, held nothing out and got no score.
+At every 594th, with seed 6, they held out everything and trained on nothing. Before, the other ranks had made up for it. Steps from 1,000 on are now dealt among four lattices; [the journal](held-out.md) has the numbers.
+The same runs now hold out 3% and 39%, for a declared 10%. The tests are `test_no_interval_between_puts_holds_out_nothing_or_most` and the one after it, in `tests/core/test_holdout.py`.
+The cost is that an older run with single held-out steps is refused for a resume even if it has one rank.
+
+The observer and the check from outside had judged each rank by itself, and now judge across a simulation's ranks. In seeds 2500051 and 2500075 a recovery takes 16.5 and 13.1 s, where it took under 1 s:
+every put until then is held out, and a version follows within 2 s of the first that is not. For the same reason a light run with stretches of 14 s comes close to the 16 s that the check from outside allows for R2.

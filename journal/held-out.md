@@ -28,6 +28,17 @@ The wrong guess was the golden ratio. It is best for consecutive steps, but at t
 held-out step in 100 outputs. The multiplier in use is the one of 60,000 random ones that leaves the smallest holes over those
 intervals. Some other interval will resonate with it: the chance stays exact then, and the steps come in clumps.
 
+With one draw for a whole simulation, such a clump can be the whole run. So steps from 1,000 on are dealt among four lattices, by a fifth. For 100 outputs and a declared 10%,
+over all seeds and every interval up to 10,000:
+
+| | One lattice | A hash | **Four lattices** |
+|---|---|---|---|
+| Runs that hold nothing out | 2% | 0.003% | 0.008% |
+| The most that a run holds out | 100% | 27% | 56% |
+| Standard deviation at the usual intervals, in points: median and worst | 0.8, 2.0 | 3.0, 4.6 | 1.4, 3.4 |
+
+Stretches keep their one lattice, which resonates only if puts are some dozens of stretches apart.
+
 ## When it is scored
 
 Four trainers that sleep 60 ms a batch and 20 ms an exam; milliseconds a version, in two runs on a busy machine:

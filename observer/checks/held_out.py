@@ -27,8 +27,9 @@ def steps(history: History, claims: Claims) -> set[tuple[int, int]]:
 
 def check(history: History, claims: Claims, truth: Truth) -> Iterator[str]:
     held = steps(history, claims)
+    on_any_rank = {step for _, step in held}  # the ranks are one simulation's, and so share halos
     for offer in history.offers.values():
-        if leaked := [s for s in offer.offered.fresh + offer.offered.replayed if (s[0], s[2]) in held]:
+        if leaked := [s for s in offer.offered.fresh + offer.offered.replayed if s[2] in on_any_rank]:
             yield f"the gradient of {offer} had {leaked}, whose steps are held out"
     yield from _losses(history, claims)
     if claims.closed:

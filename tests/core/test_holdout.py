@@ -22,6 +22,20 @@ def test_each_member_each_step_and_each_stretch_of_time_has_its_share(every):
     assert grid.reshape(100, 4, 100).mean(axis=2) == pytest.approx(0.1, abs=0.05)
 
 
+@pytest.mark.parametrize("first", [0, 1])
+def test_no_interval_between_puts_holds_out_nothing_or_most(first):
+    held = holdout(0.1, ranks_per_member=0)
+    for every in range(1, 1001):
+        assert 0 < drawn(held, 1, range(first, 100 * every, every)).mean() < 0.35, every
+
+
+@pytest.mark.parametrize("every", [38, 69, 198, 594, 990])
+def test_an_interval_that_resonates_with_one_lattice_has_its_share_with_any_seed(every):
+    for seed in range(100):
+        grid = drawn(holdout(0.1, seed, ranks_per_member=0), 1, range(0, 200 * every, every))
+        assert 0.02 < grid.mean() < 0.45, seed  # a quarter of the steps still share one fate
+
+
 def test_every_step_has_the_same_chance():
     assert np.mean([drawn(holdout(0.2, seed), 2, range(3)) for seed in range(2000)], 0) == pytest.approx(
         0.2, abs=0.03

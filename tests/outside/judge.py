@@ -951,10 +951,12 @@ class Judge:
         span = range(0, AFTER * (self.mix["targets"] or 1) + 1, AFTER)
         trained = {tuple(s[:4]) for g in self.gradients.values() for s in g["samples"]}
         windows = {(key[0], key[2] + k) for key in self.scored if key[3] != "rows" for k in span}
+        size = 2 if self.mix["members"] else self.mix["ranks"]  # a simulation's ranks share halos
+        held = {(rank // size, step) for rank, step in self.held_steps}
         for rank, _, step, kind in trained:
             self.check(
                 "H1",
-                (rank, step) not in self.held_steps,
+                (rank // size, step) not in held,
                 f"rank {rank}'s step {step} is held out, and its {kind} were in a gradient",
             )
             self.checked["H2"] += 1

@@ -39,7 +39,8 @@ def test_a_trainer_that_comes_back_at_the_close_gets_an_error_only_if_its_gradie
         link.end.refuse()
         run.train(2)
         run.stop(drain=False)
-        run.next(Assignment, lambda news: news.phase is Phase.CLOSED, to="stager-0", within_s=10.0)
+        # The last commit may await the vote of the trainer that is away, for `lost_after_s`, which is 5 s.
+        run.next(Assignment, lambda news: news.phase is Phase.CLOSED, to="stager-0", within_s=6.0)
         attaching.release()
         run.next(Dismiss, to="trainer-1", within_s=1.0)
         assert run.errors == [NO_VERDICT] * arrives

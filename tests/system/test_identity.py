@@ -176,8 +176,9 @@ def test_an_archive_of_another_version_is_refused_and_a_damaged_one_is_not(tmp_p
     check_identity(run, 0)
 
 
-def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed(tmp_path):
-    create_run(tmp_path, {"training": {"held_out_share": 0.1}})
+@pytest.mark.parametrize("ranks", [0, 1])
+def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resumed(tmp_path, ranks):
+    create_run(tmp_path, {"simulation": {"ranks": ranks}, "training": {"held_out_share": 0.1}})
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
     Book().store(note.parent)
     settle(run, 0)

@@ -172,15 +172,16 @@ def check_settled(run: Run, only_to_read: bool = False) -> None:
             )
     if not only_to_read and drew_by_rank(run):
         raise HeadraceError(
-            "This run began with an older Headrace, which held out other steps on each rank: "
+            "This run began with an older Headrace, which held out other steps: "
             "go on with that version, or export its weights and start a new run."
         )
 
 
 def drew_by_rank(run: Run) -> bool:
     """Whether it is an older run, whose held-out steps are not those that would be drawn now."""
-    simulation = run.config.simulation
-    if not run.config.training.held_out_share or 1 in (simulation.ranks, simulation.ranks_per_member):
+    simulation, training = run.config.simulation, run.config.training
+    is_same = 1 in (simulation.ranks, simulation.ranks_per_member) and training.held_out_steps > 1
+    if not training.held_out_share or is_same:
         return False
     notes = (_read(run, index) for index in range(len(run.config.run.keepers)))
     return any(note and note.held_out_by == "rank" for note in notes)

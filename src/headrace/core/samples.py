@@ -33,6 +33,10 @@ _STRIDES = (0x9E3779B9, 0x61C88647, 0x6A09E667, 0x95F61999, 0xB504F333, 0x4AFB0C
 TURN = 1 << 64
 BY_MEMBER, BY_STEP = 0x6A09E667F3BCC909, 0xED77D26410750A77
 BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the golden ratio is the most even
+# Some intervals between puts, such as 594, come to almost whole turns, so that all steps or none would be
+# held out. Later steps are therefore dealt among four lattices, which hardly ever resonate together.
+DEALT_FROM, DEAL = 1000, 0x8C49C0E027BB73E3
+BY_DEALT_STEP = (BY_STEP, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x246859DA53EFFAD3)
 
 
 class SampleId(NamedTuple):
@@ -117,7 +121,7 @@ class Holdout:
     """
 
     def __init__(self, config: Config, by_rank: bool = False) -> None:
-        """`by_rank` is for reading an older run, in which each rank had a draw of its own."""
+        """`by_rank` is for reading an older run, in which each rank had one lattice of its own."""
         self._start = xxhash.xxh3_64_intdigest(b"held out", config.run.seed)
         self._below = int(config.training.held_out_share * TURN)
         self._stretch, self._by_rank = config.training.held_out_steps, by_rank
@@ -163,4 +167,7 @@ class Holdout:
         if member in self._members:
             return True
         row = put.rank if self._by_rank else member
-        return (self._start + row * BY_MEMBER + step // self._stretch * self._by_stretch) % TURN < self._below
+        by = self._by_stretch
+        if self._stretch == 1 and step >= DEALT_FROM and not self._by_rank:
+            by = BY_DEALT_STEP[step * DEAL % TURN * len(BY_DEALT_STEP) // TURN]
+        return (self._start + row * BY_MEMBER + step // self._stretch * by) % TURN < self._below
