@@ -44,6 +44,7 @@ class Hello(Message):
     to: int
     lane: Lane
     number: Natural = 0  # of a link for samples, among its sender's: see records.Handoff
+    sent_at: Amount | None = None  # as in Block
 
 
 MOST_DEATHS_NOTED = 256  # for one block
@@ -69,6 +70,7 @@ class Block(Cargo):
     # once one of them is known to be filed.
     counted_in: Batches = ()
     deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
+    sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
 
 
 class Taken(Message):
