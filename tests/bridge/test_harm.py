@@ -1,6 +1,8 @@
 """What a bridge owes the simulation in front of it: not to crash it, expose it, or hide its failure."""
 
+import grp
 import os
+import pwd
 import shlex
 import signal
 import stat
@@ -134,13 +136,32 @@ def test_the_contact_file_is_private_before_the_bridge_calls(rig):
     assert stat.S_IMODE(contact.stat().st_mode) == 0o600
 
 
+def pretend_group(monkeypatch, directory, name, members):
+    """The user is ada, and this is both her primary group and the directory's."""
+    gid = directory.stat().st_gid
+    monkeypatch.setattr(pwd, "getpwuid", lambda uid: pwd.struct_passwd(("ada", "", uid, gid, "", "", "")))
+    monkeypatch.setattr(grp, "getgrgid", lambda _: grp.struct_group((name, "", gid, members)))
+
+
+def test_a_directory_in_which_only_the_users_own_group_may_write_is_not_refused(tmp_path, monkeypatch):
+    (contact := tmp_path / "sim.sst").touch()
+    pretend_group(monkeypatch, tmp_path, "ada", [])
+    tmp_path.chmod(0o775)
+    keep_private(contact)
+    tmp_path.chmod(0o777)
+    with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
+        keep_private(contact)
+
+
 def test_a_contact_file_that_another_user_made_or_could_replace_is_refused(tmp_path, monkeypatch):
     (contact := tmp_path / "sim.sst").touch()
     tmp_path.chmod(0o1777)
     keep_private(contact)
     tmp_path.chmod(0o775)
-    with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
-        keep_private(contact)
+    for name, members in ("staff", []), ("ada", ["bob"]):
+        pretend_group(monkeypatch, tmp_path, name, members)
+        with pytest.raises(headrace.HeadraceError, match="chmod go-w"):
+            keep_private(contact)
     monkeypatch.setattr(os, "geteuid", lambda: contact.stat().st_uid + 1)
     with pytest.raises(headrace.HeadraceError, match="belongs to another user"):
         keep_private(contact)

@@ -1,8 +1,10 @@
 """The reader's end of an SST stream. It finds the writer, and tells its closing from its death."""
 
 import fcntl
+import grp
 import logging
 import os
+import pwd
 import re
 import shlex
 import signal
@@ -26,7 +28,7 @@ from headrace.bridge.writer_process import WriterProcess, sockets_of
 from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.joining import joining
-from headrace.core.privacy import OPEN_TO_OTHERS, WRITABLE_BY_OTHERS
+from headrace.core.privacy import OPEN_TO_OTHERS
 from headrace.ring.layout import MAX_RELAYED
 
 log = logging.getLogger(__name__)
@@ -75,11 +77,24 @@ def keep_private(path: Path) -> None:
         return
     except OSError as error:
         raise HeadraceError(f"Cannot make {path} private ({error.strerror}): choose another path.") from None
-    if mode & WRITABLE_BY_OTHERS and not mode & stat.S_ISVTX:
+    is_shared = mode & stat.S_IWOTH or (mode & stat.S_IWGRP and not _has_private_group(directory))
+    if is_shared and not mode & stat.S_ISVTX:
         raise HeadraceError(
             f"Other users may replace {path}: choose another path, "
             f"or run `chmod go-w {shlex.quote(str(directory))}`."
         )
+
+
+def _has_private_group(directory: Path) -> bool:
+    """Most distributions give each user a group of their own, and a umask that lets that group write."""
+    with suppress(OSError):
+        os.getxattr(directory, "system.posix_acl_access")
+        return False  # the group's bits then stand for others too
+    try:
+        user, group = pwd.getpwuid(os.geteuid()), grp.getgrgid(directory.stat().st_gid)
+    except (KeyError, OSError):
+        return False
+    return (group.gr_gid, group.gr_name) == (user.pw_gid, user.pw_name) and {*group.gr_mem} <= {user.pw_name}
 
 
 @contextmanager
