@@ -182,12 +182,18 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         std::shared_ptr<ScalarPuts> &puts = single_values[name];
         bool is_again = put.shape_id == adios2::ShapeID::GlobalValue ||
                         (put.shape_id == adios2::ShapeID::GlobalArray && puts && puts->start == put.start);
-        if (!puts || puts->step_id != step_id || (is_again && puts->values.size() == 1))
+        auto last_differs = [&] {
+            return std::memcmp(puts->values.back().bytes, puts->values[0].bytes, sizeof value.bytes) != 0;
+        };
+        if (!puts || puts->step_id != step_id || (is_again && puts->values.size() == 1)) {
             puts = std::make_shared<ScalarPuts>(ScalarPuts{step_id, {}, {}});
-        else if (is_again) puts->values.pop_back();
+        } else if (is_again) {
+            puts->unlike_first -= last_differs();
+            puts->values.pop_back();
+        }
         puts->start = put.start;
         puts->values.push_back(value);
-        puts->differ |= std::memcmp(value.bytes, puts->values[0].bytes, sizeof value.bytes) != 0;
+        puts->unlike_first += last_differs();
         for (const Kind &kind : settings.kinds)
             if (name != settings.step && std::count(kind.scalars.begin(), kind.scalars.end(), name))
                 process.scalars[kind.name][name] = puts;

@@ -241,7 +241,7 @@ std::string name_in_kind(adios2::IO io, const std::string &iteration, const Kind
 Scalar Frame::scalar(const std::string &name, const Block *block) const {
     if (auto found = single_values.find(name); found != single_values.end()) {
         const ScalarPuts &puts = *found->second;
-        if (!puts.differ) return puts.values[0];
+        if (!puts.unlike_first) return puts.values[0];
         if (block && block->among == static_cast<int64_t>(puts.values.size()))
             return puts.values[static_cast<size_t>(block->number)];
         std::string fix = name == settings.step ? "" : ", or one for each block, with arrays in one order";

@@ -15,7 +15,7 @@ struct ScalarPuts {
     size_t step_id;
     adios2::Dims start; // of the last, if it is a cell of a global array
     std::vector<Scalar> values;
-    bool differ = false;
+    size_t unlike_first = 0; // how many of them
 };
 
 using SingleValues = std::map<std::string, std::shared_ptr<ScalarPuts>>; // by name

@@ -7,6 +7,7 @@ import pytest
 
 import headrace
 from headrace.bridge.remembered import RememberedAttributes
+from headrace.bridge.step import Step
 from headrace.core.columns import MISSED
 from headrace.trainer.attributes import guarded
 from tests.bridge.test_skips import NEVER_WAIT, recorded_steps, write_until_one_comes_in
@@ -70,3 +71,19 @@ def test_a_note_has_the_latest_units_and_serves_only_whole_and_for_its_own_strea
     assert step.inherited == {"T": {"unit": 2}}
     note.write_bytes(note.read_bytes()[:-1])
     assert not RememberedAttributes(note, 7).complete(Heard(5))
+
+
+class InSight(Step):
+    """A step in which ADIOS2 shows this unit of `T`."""
+
+    def __init__(self, number, unit):
+        self.number, self.owners, self.inherited, self.outdated = number, {"T": ["T/unit"]}, {}, {}
+        self.attribute = lambda name: unit
+
+
+def test_the_unit_of_a_step_that_is_sent_again_does_not_replace_a_newer_one(tmp_path):
+    RememberedAttributes(note := tmp_path / "note", 7).complete(InSight(0, "kV"))
+    (second := RememberedAttributes(note, 7)).pass_over(InSight(0, "V"))
+    steps = [InSight(number, unit) for number, unit in enumerate(["V", "V", "mV", "V"], 5)]
+    units = [second.complete(step) and step.attributes("T")["unit"] for step in steps]
+    assert units == ["kV", "kV", "mV", "V"]

@@ -4,6 +4,8 @@ import json
 import subprocess
 import sys
 
+import pytest
+
 from tests.bridge.rig import LOOPBACK
 from tests.system.rig import PATIENCE_S
 
@@ -65,6 +67,29 @@ def test_each_member_of_one_job_reads_a_stream_of_its_own(rig):
     bridge = rig.bridge("wait_s = 60\n[kinds.k]\ntile = [4, 4]", "s-{rank}")
     rig.finish(rig.launch(bridge, ranks=4, settings={"simulation": {"ranks": 4, "ranks_per_member": 2}}))
     assert sorted(sample.fields["u"].max() for sample in rig.samples("k")) == [0, 1, 2, 3]
+
+
+ONE_JOB = {"simulation": {"ranks": 4, "ranks_per_member": 2}}
+NAMED = "HEADRACE_MEMBER=$((HEADRACE_RANK / 2)) HEADRACE_RANK=$((HEADRACE_RANK % 2))"
+
+
+@pytest.mark.parametrize(("variables", "option"), [("", "--ranks 2"), (NAMED, "")], ids=["counted", "named"])
+def test_the_bridges_of_each_member_of_one_job_share_all_of_its_stream(rig, variables, option):
+    for member in range(2):
+        write(rig, [[(16, 4 * tile, 4, 4 * member + tile) for tile in range(4)]], f"s-{member}", bridges=2)
+    *bridge, stream, file = rig.bridge("wait_s = 60\n[kinds.k]\ntile = [4, 4]", "s-")
+    line = f'exec env {variables} "$@" "{stream}$((HEADRACE_RANK / 2))" "{file}" {option}'
+    rig.finish(rig.launch(["sh", "-c", line, "sh", *bridge], ranks=4, settings=ONE_JOB))
+    found = sorted((sample.fields["u"].max(), sample.rank) for sample in rig.samples("k"))
+    assert found == [(tile, tile // 2) for tile in range(8)]
+
+
+def test_a_bridge_does_not_guess_whether_the_members_of_one_job_share_a_stream(rig):
+    rig.launch(training=False, settings=ONE_JOB)
+    command = [*rig.bridge("wait_s = 1\n[kinds.k]"), "--run", rig.directory, "--node", "feeder-0"]
+    bridge = rig.start(["env", "HEADRACE_RANKS=4", *command], stderr=subprocess.PIPE)
+    assert "2 if each member has its own, or 4" in bridge.communicate(timeout=PATIENCE_S)[1]
+    assert bridge.returncode == 2
 
 
 def test_a_hole_in_an_array_of_bytes_is_refused_though_its_blocks_overlap(rig):

@@ -92,6 +92,26 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
     assert f"rank 0, 0 to {skips[0].last} of its stream (late)" in told
 
 
+@pytest.mark.parametrize(
+    ("format", "keeps"),
+    [("adios", {"FirstTimestepPrecious": "true"}), ("variable_based", {"ReserveQueueLimit": 10})],
+)
+def test_a_restarted_bridge_does_not_put_again_what_its_writer_sends_again(rig, format, keeps):
+    writer, run = rig.writer(format, **keeps), rig.launch(rig.bridge(KINDS[format]), restart_ranks=True)
+    writer.write(3)
+    until(lambda: recorded_steps(rig) == set(writer.written))
+    os.kill(run.pid("rank-0"), signal.SIGKILL)
+    until(lambda: "died" in headrace.Ledger.open(rig.directory).endings().values())
+    write_until_one_comes_in(rig, writer)
+    writer.close()
+    ledger = rig.finish(run)
+    steps = sorted(sample.step for sample in rig.samples("mesh"))
+    assert steps == sorted(set(steps))
+    skipped = [writer.written[n] for skip in ledger.skipped_steps() for n in range(skip.first, skip.last + 1)]
+    assert sorted({*steps, *skipped}) == writer.written
+    assert not list(rig.directory.glob("logs/*.progress"))
+
+
 @pytest.mark.parametrize("format", KINDS)
 def test_a_bridge_whose_writer_dies_has_not_finished_and_a_new_pair_goes_on(rig, format):
     run = rig.launch(training=False, settings={"simulation": {"ranks": 1}})

@@ -101,6 +101,11 @@ def test_cells_go_with_their_blocks_and_a_global_value_is_its_last(rig):
     assert run_calls(rig, ROW | {"kinds.k.scalars": "dx, t"}, calls) == [(0, 1, 1, 7), (0, 2, 2, 7)]
 
 
+def test_cells_that_are_equal_once_corrected_serve_every_block(rig):
+    calls = "begin cell dx 0 1 cell dx 1 9 cell dx 1 1 put a 1 1 end"
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "dx"}, calls) == [(0, 1, 1)]
+
+
 @pytest.mark.parametrize(
     "blocks", ["put a 1 0 put a 1 0 put a 1 0", "at a 2 0 1 0 at a 2 1 1 0 at b 2 1 1 0 at b 2 0 1 0"]
 )

@@ -87,13 +87,27 @@ def test_a_full_table_still_counts_every_sample(world, rewinds):
     out.close()
     world.until(lambda: RankClosed(0, last.incarnation, "finished") in world.keeper.of(RankClosed))
     world.until(lambda: last.staged)
-    assert all(receipt.staged == bool(receipt.kept or id(receipt) in late) for receipt in receipts)
+    world.until(lambda: receipts[-1].staged)
+    assert all(receipt.staged for receipt in receipts)
     incarnations = list(dict.fromkeys(receipt.incarnation for receipt in receipts))
     assert [row.incarnation for row in world.keeper.of(RankOpened)] == incarnations
     for incarnation in incarnations:
         tallied = sum(row.samples for row in world.keeper.of(Unrecorded) if row.incarnation == incarnation)
         timely = [r for r in receipts if r.incarnation == incarnation and id(r) not in late]
         assert tallied == sum(r.offered - r.kept for r in timely)
+
+
+@pytest.mark.parametrize("rewinds", [0, 300])
+def test_a_put_that_got_no_slot_turns_staged_once_the_ledger_has_its_count(world, rewinds):
+    """With no further call, as when a program waits for its last receipt before it closes."""
+    out = world.producer()
+    receipts = [out.put(step, x=np.ones(10)) for step in [*range(4100), *[7, 6] * rewinds]]
+    assert receipts[4099].dropped == receipts[-1].dropped == {"ring_full": 10}
+    assert not any(receipt.staged for receipt in receipts)
+    world.feeder()
+    world.until(lambda: receipts[4099].staged)
+    assert any(row.last_step == 4099 for row in world.keeper.of(Unrecorded))
+    world.until(lambda: receipts[-1].staged)
 
 
 def test_a_small_ring_is_reused_for_ever_and_receipts_stay_staged(make_world):

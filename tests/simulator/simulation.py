@@ -82,7 +82,7 @@ class RankLoop:
     def _advance(self) -> None:
         scenario, random = self._scenario, self._process.random
         for put in self._unstaged:
-            put.staged = put.receipt.staged
+            put.staged = bool(put.receipt._entry) and put.receipt.staged  # a mere count is no progress
             self.staged_at = max(self.staged_at, put.at) if put.staged else self.staged_at
         self._unstaged = [put for put in self._unstaged if not put.staged][-32:]
         if self.finishing:

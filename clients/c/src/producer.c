@@ -134,7 +134,8 @@ static bool unmap_closed(headrace *out, double stop_at) {
         handover->bytes = left;
     }
     hr_reclaim(writer);
-    if (handover->bytes > data_at || (writer->live_count && out->has_feeder)) return false;
+    bool is_awaited = !hr_is_counted(writer, writer->tallied) || writer->live_count;
+    if (handover->bytes > data_at || (is_awaited && out->has_feeder)) return false;
     munmap(handover->memory, (size_t)handover->bytes);
     handover->memory = NULL;
     writer->ring = NULL;
@@ -264,7 +265,10 @@ bool headrace_staged(headrace *out, const headrace_receipt *receipt) {
     if (!out || !receipt) return false;
     bool is_closed = out->is_closed;
     if (is_closed) lock();
-    bool is_staged = hr_is_staged(&out->rank.writer, receipt->serial, receipt->slot);
+    Writer *writer = &out->rank.writer;
+    bool is_staged = receipt->serial < 0 && receipt->serial >= -writer->tallied.serial
+                         ? hr_is_counted(writer, (TallyMark){-receipt->serial, receipt->slot})
+                         : hr_is_staged(writer, receipt->serial, receipt->slot);
     if (is_closed) unlock();
     if (is_staged) return true;
     hr_ring_doorbell(&out->handover); /* its feeder may be a new one */

@@ -225,6 +225,8 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         receipt.serial = writer->serial;
     } else {
         hr_tally(writer, entry->step, entry->samples);
+        receipt.serial = -writer->tallied.serial; /* negated, as no entry's is */
+        receipt.slot = writer->tallied.samples;
     }
     return receipt;
 }

@@ -196,6 +196,7 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples) {
     } else {
         store_tally(writer, tally);
     }
+    writer->tallied = (TallyMark){writer->serial + 1, load(&writer->ring->header.tally_samples)};
 }
 
 bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes) {
@@ -246,4 +247,19 @@ bool hr_is_staged(const Writer *writer, int64_t serial, int64_t slot) {
     if (writer->serial - serial >= REMEMBERED_SERIALS) return false;
     return writer->staged[serial % REMEMBERED_SERIALS / 8] >> serial % 8 & 1 ||
            (writer->ring && load(&writer->ring->table[slot].staged) == serial);
+}
+
+static bool is_before(TallyMark one, TallyMark other) {
+    return one.serial < other.serial || (one.serial == other.serial && one.samples < other.samples);
+}
+
+bool hr_is_counted(Writer *writer, TallyMark mark) {
+    if (writer->ring) {
+        TallyMark now;
+        now.serial = load(&writer->ring->header.counted_serial); /* first, as the feeder stores it */
+        now.samples = load(&writer->ring->header.counted_samples);
+        if (is_before(writer->counted, now)) writer->counted = now;
+        writer->was_taken |= load(&writer->ring->header.feeder) != 0;
+    }
+    return mark.samples ? !is_before(writer->counted, mark) : writer->was_taken;
 }

@@ -24,12 +24,19 @@ typedef struct Unopened {
     TallyEntry tally;
 } Unopened;
 
+/* How far the header's tally had come: the serial that it will have, and its samples. */
+typedef struct {
+    int64_t serial, samples;
+} TallyMark;
+
 typedef struct {
     Ring *ring; /* NULL once a closed one is unmapped */
     int64_t data_bytes;
     int64_t incarnation, recorded_incarnation;
     int64_t serial, releases, names_used;
     int64_t reclaimed_bytes; /* ever */
+    TallyMark tallied, counted; /* by the last put with no slot; the most that the ledger was seen to have */
+    bool was_taken;             /* by any feeder */
     Unopened *unopened, *last_unopened;
     Extents extents;
     int slots_used, free_count, live_count;
@@ -71,3 +78,5 @@ void hr_drop_last_chunk(Writer *writer);
 int hr_publish_put(Writer *writer, PutEntry entry);
 
 bool hr_is_staged(const Writer *writer, int64_t serial, int64_t slot);
+/* The same for a put that got no slot: whether a feeder has the ring, and the ledger the tally. */
+bool hr_is_counted(Writer *writer, TallyMark mark);

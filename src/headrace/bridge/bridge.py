@@ -10,6 +10,7 @@ import logging
 from headrace.bridge import openpmd
 from headrace.bridge.arrays import Array, Frame, choose, listed
 from headrace.bridge.intake import Intake, PutArguments
+from headrace.bridge.progress import Progress
 from headrace.bridge.remembered import RememberedAttributes
 from headrace.bridge.settings import BridgeSettings, Kind, RowShare
 from headrace.bridge.step import Step
@@ -78,28 +79,39 @@ class Reservation:
 
 class Bridge:
     def __init__(
-        self, out: Producer, settings: BridgeSettings, share: RowShare, remembered: RememberedAttributes
+        self,
+        out: Producer,
+        settings: BridgeSettings,
+        share: RowShare,
+        remembered: RememberedAttributes,
+        progress: Progress,
     ) -> None:
-        self._out, self._settings, self._remembered = out, settings, remembered
+        self._out, self._settings, self._remembered, self._progress = out, settings, remembered, progress
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
         self._reservation = Reservation()
         self._last_step: int | None = None
 
     def relay(self, stream: SstStream) -> None:
         """Put every step of the stream, until the writer closes it."""
-        due = 0
+        due = self._progress.due
         for step in stream.steps():
             try:
+                if step.number < due:
+                    self._remembered.pass_over(step)
+                    stream.release()
+                    continue
                 loads = [(frame.step, self._read(frame)) for frame in self._frames(step)]
                 stream.release()
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
+            self._progress.begin(step.number)
             for number, by_kind in loads:
                 self._put(number, by_kind)
             self._out.relayed(stream.id, step.number, self._last_step or 0)
             _tell_of_gap(due, step.number)
             due = step.number + 1
         self._remembered.forget()
+        self._progress.forget()
         if stream.length is not None:
             self._out.relayed(stream.id, max(due, stream.length), None)
             _tell_of_gap(due, stream.length)

@@ -23,6 +23,11 @@ class RememberedAttributes:
         self._path, self._stream_id = path, stream_id
         self._inherited = self._read()
         self._noted: dict[tuple[str, str], object] | None = None
+        self._outdated: dict[str, Attributes] = {}
+
+    def pass_over(self, step: Step) -> None:
+        """For a step that is sent again. Its attributes stay in sight, though the note's are newer."""
+        self._outdated = {owner: step.attributes(owner) for owner in step.owners}
 
     def complete(self, step: Step) -> bool:
         """Gives the step what earlier bridges heard. Returns whether it then has all that the writer sent."""
@@ -30,7 +35,12 @@ class RememberedAttributes:
             self._inherited = {}
         if self._inherited is None:
             return False
-        step.inherited = self._inherited
+        for owner, old in self._outdated.items():
+            heard, noted = step.attributes(owner), self._inherited.get(owner, {})
+            self._outdated[owner] = {
+                name: old[name] for name in noted.keys() & old if heard.get(name) == old[name]
+            }
+        step.inherited, step.outdated = self._inherited, self._outdated
         owners = {owner: step.attributes(owner) for owner in step.owners.keys() | self._inherited.keys()}
         # Others, such as a time, may change in every step, and are not worth a write each.
         gist = {

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from headrace.bridge.settings import BridgeSettings, RowShare
 from headrace.bridge.verbose_log import VerboseLog
+from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
 from headrace.producer.producer import Producer
@@ -24,6 +25,7 @@ def run_bridge(
     settings = BridgeSettings.load(file)
     _check_adios()
     from headrace.bridge.bridge import Bridge
+    from headrace.bridge.progress import Progress
     from headrace.bridge.remembered import RememberedAttributes
     from headrace.bridge.stream import SstStream
 
@@ -31,18 +33,37 @@ def run_bridge(
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     with VerboseLog() as verbose_log, Producer(run, rank=rank, node=node) as out:
         start_logging("bridge", str(out.rank))
-        share = (
-            RowShare(0, 1) if RANK_MARK in stream else RowShare(out.rank, ranks or _ranks_from_environment())
-        )
+        opened_run = Run.open(run)
+        per_member = opened_run.config.simulation.ranks_per_member
+        share = RowShare(0, 1) if RANK_MARK in stream else _share(out.rank, ranks, per_member)
         if share.rank >= share.ranks:
             raise HeadraceError(
                 f"Say with --ranks how many bridges share the stream: this is rank {share.rank}."
             )
         # Through all of an ensemble's members, or each would read the streams of the first.
         number = out._rank.rank
-        note = Run.open(run).directory / "logs" / f"bridge-{number}.attributes"
+        notes = opened_run.directory / "logs" / f"bridge-{number}"
         with SstStream(stream.replace(RANK_MARK, str(number)), settings, verbose_log) as opened:
-            Bridge(out, settings, share, RememberedAttributes(note, opened.id)).relay(opened)
+            remembered = RememberedAttributes(notes.with_suffix(".attributes"), opened.id)
+            progress = Progress(notes.with_suffix(".progress"), opened.id)
+            Bridge(out, settings, share, remembered, progress).relay(opened)
+
+
+def _share(rank: int, given: int | None, per_member: int) -> RowShare:
+    """The rows that no bridge reads are in no count, so this must not guess who shares the stream."""
+    ranks = given or _ranks_from_environment()
+    if not per_member:
+        return RowShare(rank, ranks)
+    if os.environ.get(MEMBER_VARIABLE):  # the environment may still count the whole job
+        return RowShare(rank, min(ranks, per_member))
+    if given:
+        return RowShare(rank % given, given)
+    if ranks > per_member:
+        raise HeadraceError(
+            "Say with --ranks how many bridges share the stream: "
+            f"{per_member} if each member has its own, or {ranks} if the whole job has one."
+        )
+    return RowShare(rank, ranks)
 
 
 def _ranks_from_environment() -> int:

@@ -92,6 +92,7 @@ class Step:
             ) from None
         self.owners: defaultdict[str, list[str]] = defaultdict(list)  # `phi/unit` is `unit`, owned by `phi`
         self.inherited: dict[str, Attributes] = {}  # by owner: what was sent before this process joined
+        self.outdated: dict[str, Attributes] = {}  # likewise: what was heard, but is older than that
         for name in self._described:
             self.owners[name.rpartition("/")[0]].append(name)
 
@@ -113,7 +114,8 @@ class Step:
     def attributes(self, owner: str) -> Attributes:
         """The owner's attributes that JSON can hold."""
         plain = {name.rpartition("/")[2]: _plain(self.attribute(name)) for name in self.owners.get(owner, ())}
-        heard = {name: value for name, value in plain.items() if value is not None}
+        outdated = self.outdated.get(owner, {})
+        heard = {name: value for name, value in plain.items() if value is not None and name not in outdated}
         return self.inherited.get(owner, {}) | heard
 
     def is_array(self, name: str) -> bool:

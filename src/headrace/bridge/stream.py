@@ -49,12 +49,12 @@ EARLIEST_S, LATEST_S = 0.05, 0.5
 def stream_id(path: Path) -> int | None:
     """An id that differs each time that a writer starts, or None while there is no writer."""
     try:
-        text = path.read_bytes()
+        text, written_at = path.read_bytes(), path.stat().st_mtime_ns  # a port and an address may recur
     except FileNotFoundError:
         return None
     except PermissionError:
         raise HeadraceError(f"Cannot read {path}: run the bridge and its writer as one user.") from None
-    return checksum(text) % MAX_RELAYED if text else None
+    return checksum(text, b"%d" % written_at) % MAX_RELAYED if text else None
 
 
 def keep_private(path: Path) -> None:

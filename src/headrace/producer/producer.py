@@ -139,7 +139,7 @@ class Producer:
 
     @property
     def rank(self) -> int:
-        """This rank's number. In an ensemble, it is the number within this member."""
+        """This rank's number as it was given: within its member if one was named, else in the whole run."""
         return self._own_rank
 
     @property

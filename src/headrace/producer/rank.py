@@ -98,6 +98,8 @@ class Receipt:
         self.first = put.first
         self.offered, self.kept = put.count, kept
         self._owner, self._put, self._wanted, self._cut, self._entry = owner, put, wanted, cut, entry
+        if entry is None:  # it got no slot, and is only counted
+            self._tally_serial, self._tally_samples = owner.writer.tallied
         self.dropped = {str(cut): wanted - kept} if wanted > kept else {}
         if put.count > wanted:
             self.dropped[str(Reason.KEEP_RATE)] = put.count - wanted
@@ -105,7 +107,9 @@ class Receipt:
     @property
     def staged(self) -> bool:
         """Turns true once a stager has had every kept sample and the ledger knows it. It never waits."""
-        return self._entry is not None and self._owner.is_staged(self._entry)
+        if self._entry is None:
+            return self._owner.is_counted(self._tally_serial, self._tally_samples)
+        return self._owner.is_staged(self._entry)
 
     def indices(self, reason: str | None = None) -> NDArray[np.int64]:
         """The indices within this put that were kept, or dropped for that reason, in ascending order."""
@@ -491,6 +495,12 @@ class Rank:
 
     def is_staged(self, published: PublishedEntry) -> bool:
         if self.writer.is_staged(published):
+            return True
+        self._remind()
+        return False
+
+    def is_counted(self, serial: int, samples: int) -> bool:
+        if self.writer.is_counted(serial, samples):
             return True
         self._remind()
         return False

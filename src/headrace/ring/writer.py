@@ -53,6 +53,7 @@ class RingWriter:
         self._recorded_incarnation = 0
         self._unopened: deque[TallyEntry] = deque()  # incarnations that found no slot, with what they dropped
         self._relayed: deque[ring.RelayedEntry] = deque(maxlen=MAX_WAITING_RELAYED)
+        self._counted = (0, 0)  # the most that was seen: the feeder zeroes its samples for a moment
         self._midway = False
         self.catch_up(incarnation)
 
@@ -121,6 +122,18 @@ class RingWriter:
 
     def is_staged(self, entry: PublishedEntry) -> bool:
         return entry.staged or self._ring.get(entry.slot, ring.STAGED) == entry.serial
+
+    @property
+    def tallied(self) -> tuple[int, int]:
+        """The serial that the header's tally will have, and its samples so far."""
+        return self._serial + 1, self._header[ring.TALLY_SAMPLES]
+
+    def is_counted(self, serial: int, samples: int) -> bool:
+        """Whether a feeder has the ring, and the ledger what `tallied` then gave."""
+        header = self._header
+        # The serial first: the feeder stores it first.
+        self._counted = max(self._counted, (header[ring.COUNTED_SERIAL], header[ring.COUNTED_SAMPLES]))
+        return self._counted >= (serial, samples) if samples else bool(header[ring.FEEDER])
 
     def catch_up(self, incarnation: int, wants_slot: bool = True) -> bool:
         """Publish the tally and new incarnations, if there is room. Returns whether a put may follow."""
