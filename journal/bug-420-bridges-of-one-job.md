@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_each_member_of_one_job_reads_a_stream_of_its_own` in `tests/bridge/test_pairs.py`.
+
+**Tried by a second tester.** Names with `{rank}` held. Those without did not: see [bug 425](bug-425-bridges-of-one-job-read-a-part.md).

@@ -12,3 +12,6 @@ Values that are all equal serve every block. Otherwise a block gets the one with
 **Cost.** A program that corrects a local value by putting it again is now refused, or read as giving one to each block, which is what a file would hold.
 
 **Test.** `test_a_scalar_that_is_put_for_each_block_arrives_with_its_own` and the two after it, in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** Cells that were equal once one had been corrected still counted as differing, and were refused unless there was one for each block. They now serve every block (`test_cells_that_are_equal_once_corrected_serve_every_block`).
+A local value that is put twice for one block stays refused. The same calls come from a program with a value for each of two levels, whose kind takes the first, and there the last is wrong.

@@ -18,3 +18,5 @@ To refuse such a bridge would also have refused every stream that has no attribu
 **Test.** `tests/bridge/test_attributes.py`.
 
 **What is left.** A unit that changes while no bridge is there, and never again, arrives with its old value. The successor hears the same bytes whether or not it changed, so the only cure is to trust no note, and to fail every loop that reads a unit after any restart.
+
+**Tried by a second tester.** A writer that sends old steps again would put their attributes over the note's: see [bug 426](bug-426-restarted-bridge-repeats-steps.md).

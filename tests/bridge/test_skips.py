@@ -94,7 +94,11 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
 
 @pytest.mark.parametrize(
     ("format", "keeps"),
-    [("adios", {"FirstTimestepPrecious": "true"}), ("variable_based", {"ReserveQueueLimit": 10})],
+    # With a reserve, openPMD-api's wheel hangs in its third step, whoever reads it.
+    [
+        *((format, {"FirstTimestepPrecious": "true"}) for format in KINDS),
+        ("adios", {"ReserveQueueLimit": 10}),
+    ],
 )
 def test_a_restarted_bridge_does_not_put_again_what_its_writer_sends_again(rig, format, keeps):
     writer, run = rig.writer(format, **keeps), rig.launch(rig.bridge(KINDS[format]), restart_ranks=True)

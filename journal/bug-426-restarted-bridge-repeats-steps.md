@@ -1,0 +1,14 @@
+# Bug 426: a restarted bridge put steps again
+
+**How it showed.** With `FirstTimestepPrecious`, the first step was trained on as fresh once more after each restart of a bridge. A writer with a `ReserveQueueLimit` sends its whole reserve again.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** A bridge put whatever SST sent, and knew nothing of the one before.
+
+**Fix.** Before a step's puts, a bridge notes its number in the run directory, under the stream's id (`bridge/progress.py`). Its successor passes over the steps up to there, and their attributes do not replace newer ones.
+A step that was noted and never put is reported as skipped. The id now covers when the contact file was written, so that a new writer at the same port and address is not taken for the old.
+
+**Cost.** One write of about 90 bytes for each bridge and step, after the writer has been let go. It is not synced, so after the loss of the bridge's node a step can still come twice.
+
+**Test.** `test_a_restarted_bridge_does_not_put_again_what_its_writer_sends_again` in `tests/bridge/test_skips.py`, and the last in `tests/bridge/test_attributes.py`.
