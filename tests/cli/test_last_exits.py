@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
@@ -79,6 +80,24 @@ def test_a_busy_trainer_that_has_detached_itself_is_waited_for(tmp_path, monkeyp
     with headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=["sh", "-c", script]) as run:
         run.wait(PATIENCE_S)
         assert results.exists() and (tmp_path / "kept").exists()
+
+
+def test_a_busy_daemon_that_holds_the_launcher_is_named(tmp_path, monkeypatch, caplog):
+    monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
+    monkeypatch.setattr("headrace.launch.reaper.IDLE_S", 1.5)
+    daemon = shlex.join(["sh", "-c", f"echo $$ > {tmp_path}/pid; while :; do :; done"])
+    train = shell(f"setsid -f {daemon}", training())
+    with (
+        ThreadPoolExecutor(1) as pool,
+        headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=train) as run,
+    ):
+        waiting = pool.submit(run.wait, PATIENCE_S)
+        until(lambda: "left busy processes behind" in caplog.text)
+        pid = int((tmp_path / "pid").read_text())
+        assert f"`kill {pid}`" in caplog.text and not waiting.done()
+        os.kill(pid, signal.SIGTERM)
+        waiting.result(PATIENCE_S)
+    assert outcome(run)[0] is True
 
 
 MPIRUN = "mpirun --allow-run-as-root --oversubscribe --bind-to none -n 1"

@@ -1,8 +1,12 @@
-"""The only trainer dies while the run trains on for a number of versions."""
+"""The only trainer dies while the run trains on for a number of versions, or just before (I13)."""
 
 import pytest
 
+from headrace.core.config import Config
+from headrace.core.metrics import MetricsHistory
 from headrace.core.records import TrainOn
+from headrace.core.run import Run
+from headrace.watch.overview import compose
 from tests.protocol.script import story
 
 VERSIONS = 130
@@ -25,3 +29,38 @@ def test_versions_that_were_undone_are_made_again(deaths_after, checkpoint_every
             run.until("it has gone back", lambda before=restores: len(run.restores) > before, 30)
         ledger = run.close_and_audit().ledger
         assert sum(v.survives and v.loss is not None for v in ledger.versions()[began + 1 :]) == VERSIONS
+
+
+@pytest.mark.parametrize(
+    ("dies", "succeeded"),
+    [("before the drain", False), ("while it trains on", False), ("long before", True), ("never", True)],
+)
+def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies, succeeded):
+    def restore():
+        before = len(run.restores)
+        run.restart("trainer-0")
+        run.until("it has gone back", lambda: len(run.restores) > before, 30)
+
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0) as run:
+        run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
+        run.restart("stager-0")  # so that the reservoir has only samples that the checkpoint lacks
+        run.train(80, 15)
+        if dies == "long before":
+            restore()
+            run.train(10)
+        if dies == "before the drain":
+            run.pause("rank-0")  # or fresh samples would fill the reservoir again
+            run.restart("stager-0")
+            restore()
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+        if dies == "while it trains on":
+            run.train(20)
+            restore()
+        run.until("it has closed", lambda: run.pointer.attendance, 30)
+        run.resume("rank-0")
+        checks, pointer = run.close_and_audit(), run.pointer
+    history = MetricsHistory.recall([entry for segment in checks.segments for entry in segment.entries])
+    status = {"live": False, "phase": "closed", "exact": True, "loss": 0.5, "samples": checks.ledger.totals()}
+    seen = compose(Run(tmp_path, Config(), b""), status, history, 1.0, None, pointer)
+    assert seen["succeeded"] is succeeded
+    assert (seen["verdict"]["code"] == "training_on_cut") is not succeeded

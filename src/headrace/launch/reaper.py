@@ -31,6 +31,10 @@ IDLE_S = 20.0  # a process that missed the close, say while paused, is ended aft
 BUSY_SHARE = 0.05
 LOOK_EVERY_S = 1.0
 CLOSING_S = 10.0  # from when feeders take no more rings, until the launcher has seen the close
+LEFT_BEHIND = (
+    "%s has exited, but has left busy processes behind, which are waited for. If they are daemons that will "
+    "never end, run `kill %s`, and start them outside the run next time."
+)
 
 
 def reap(supervisor: Supervisor, run: Run) -> None:
@@ -44,6 +48,7 @@ def reap(supervisor: Supervisor, run: Run) -> None:
     pointer = Source(run, await_keepers(run)).pointer
     attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
+    told_of: set[str] = set()
     while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
         # A rank that opens a Producer now finds no feeder, and says so in a note.
         late = {rank for rank, _ in _noted(run) - earlier_starts} if may_drive else set()
@@ -58,6 +63,9 @@ def reap(supervisor: Supervisor, run: Run) -> None:
                 measured[child.name] = now, (cpu_s := supervisor.cpu_s(child))
                 if abs(cpu_s - before_s) < BUSY_SHARE * IDLE_S:
                     _end_idle(supervisor, child)
+                elif child.name not in told_of and (pids := supervisor.left_behind(child)):
+                    told_of.add(child.name)
+                    log.warning(LEFT_BEHIND, child.name, " ".join(map(str, pids)))
 
 
 def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> bool:

@@ -156,6 +156,11 @@ class Supervisor:
         """With all that it has started."""
         return sum(each.cpu_s for each in process_tree.trees_of([self.pid(child)], self._mark, child.name))
 
+    def left_behind(self, child: Child) -> list[int]:
+        """The ids of the processes that a command has detached, once it has exited itself."""
+        tree = [] if child.process else process_tree.trees_of([], self._mark, child.name)
+        return [each.pid for each in tree]
+
     def at_work(self) -> list[Child]:
         """The commands that have a process left, if only one that has detached itself."""
         marked = process_tree.marked_commands(self._mark)

@@ -45,6 +45,7 @@ from headrace.protocol.commit_log_events import (
     ChangeDone,
     CompleteChange,
     Confirm,
+    CutTrainingOn,
     Decide,
     FileIfAsked,
     FileSegment,
@@ -203,6 +204,8 @@ class CommitLog:
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
+            case CutTrainingOn():
+                log_state.is_training_on_cut = True
             case Decide():
                 return self._decide(event, now, wall)
             case RecordDigest() | NameArchive() | Confirm():
@@ -278,7 +281,8 @@ class CommitLog:
         # Version 0 is made by its commit, and never has a key.
         archived = [_version_key(e) for e in entries if isinstance(e, Version) and e.decision.version]
         in_vain = log_state.is_resumed_in_vain(self.pointer.commit.file.number if self.pointer.commit else -1)
-        attendance = log_state.attendance.at_close(log_state.applied_at, in_vain) if log_state.closed else b""
+        ending = log_state.applied_at, in_vain, log_state.is_training_on_cut
+        attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
         before, self._packed_log_state = self._packed_log_state, log_state.pack()
         changed = {key: value for key, value in self._packed_log_state.items() if value != before.get(key)}
         self._filing = _Filing(file, entries, attendance, changed, archived)

@@ -56,6 +56,11 @@ class BeginTrainingOn:
 
 
 @dataclass(slots=True)
+class CutTrainingOn:
+    """It ends early, because a restore has left nothing to replay. The run has then failed."""
+
+
+@dataclass(slots=True)
 class FileSegment:
     """File what has been written: now, or as soon as the segment before is published."""
 
@@ -68,6 +73,7 @@ Write = (
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
+    | CutTrainingOn
     | FileReceipts
     | FileSegment
 )

@@ -74,12 +74,12 @@ class Attendance(Struct, array_like=True):
         for trainer in [trainer for trainer in self.names if trainer not in keep][:excess]:
             del self.names[trainer]
 
-    def at_close(self, applied_at: dict[int, float], resumed_in_vain: bool = False) -> bytes:
+    def at_close(self, applied_at: dict[int, float], in_vain: bool = False, is_cut: bool = False) -> bytes:
         """`applied_at` is the time of the last version that each trainer contributed to."""
         by_time = sorted((at, self.names[id]) for id, at in applied_at.items() if id in self.names)
         trained_at = {name: at for at, name in by_time}
         any_failed = bool(self.ranks.failed)
-        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, any_failed, resumed_in_vain)
+        final = FinalAttendance(self.running_ranks, self.ended_ranks, trained_at, any_failed, in_vain, is_cut)
         return zlib.compress(msgpack.encode(final), 1)
 
 
@@ -89,6 +89,7 @@ class FinalAttendance(Struct, array_like=True):
     trained_at: dict[str, float]  # by a trainer's name: the time of the last version with its gradient
     any_failed: bool = False  # some rank's latest incarnation aborted or died
     resumed_in_vain: bool = False  # see LogState.is_resumed_in_vain
+    is_training_on_cut: bool = False  # as in LogState
 
     @staticmethod
     def unpack(packed: bytes) -> "FinalAttendance":
@@ -177,6 +178,8 @@ class LogState(Struct):
     resumes: int = 0  # how often the run has closed and been opened again
     term: int = 0
     outages: list[Outage] = field(default_factory=list)  # since the run was last opened, the oldest first
+    is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
+    is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
 
     @property
     def closed(self) -> bool:
@@ -297,6 +300,7 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages = []
+                    self.is_set_back = self.is_training_on_cut = False
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
@@ -441,6 +445,7 @@ class LogState(Struct):
         if version.decision.restores is not None:
             undone = sum(samples for _, samples in self.uncommitted)
             self._add({"used": -undone, f"dropped/{Reason.ROLLED_BACK}": undone})
+            self.is_set_back |= undone > 0 or self.phase is Phase.DRAINING
             if self.training_on_from:  # version numbers go on through a restore, but undone ones do not count
                 since, start = self.training_on_from
                 # A checkpoint from before the last restore is the state that that one went back to.
@@ -469,6 +474,7 @@ class LogState(Struct):
             _, self.forgotten_through = self.last_applied.pop(oldest)
             self.applied_at.pop(oldest, None)
         self._add(counts)
+        self.is_set_back &= not counts["used"]
         self.uncommitted.append((number, counts["used"]))
         if len(self.uncommitted) > 256:  # the commit of an older version says what it leaves
             (_, first), (later, second), *rest = self.uncommitted

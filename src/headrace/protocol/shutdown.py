@@ -21,7 +21,7 @@ from headrace.core.messages import Stop
 from headrace.core.records import Phase, PhaseChange, TrainOn
 from headrace.protocol.absences import Absences
 from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import Append, BeginTrainingOn, FileSegment, SetStop
+from headrace.protocol.commit_log_events import Append, BeginTrainingOn, CutTrainingOn, FileSegment, SetStop
 from headrace.protocol.coordinator import Coordinator
 from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.membership import Membership
@@ -74,7 +74,7 @@ class CheckHold:
     """Every rank has finished. Ask whether the launcher holds the run open, as a rank may yet open again."""
 
 
-ShutdownEffect = CheckHold | Append | FileSegment | SetStop | BeginTrainingOn | Notice
+ShutdownEffect = CheckHold | Append | FileSegment | SetStop | BeginTrainingOn | CutTrainingOn | Notice
 
 
 class ShutdownPhase(Enum):
@@ -212,13 +212,13 @@ class Shutdown:
             if self._has_trained_enough(now):
                 self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
             elif self._cannot_train_on(now):
-                self.phase = ShutdownPhase.SAVING
+                effects += self._give_up_training_on()
         elif self.phase is ShutdownPhase.DRAINING and drained:
+            self.phase = ShutdownPhase.TRAINING_ON if self.train_on else ShutdownPhase.SAVING
             if self.train_on:
                 text = "The stream has ended, and training goes on from the reservoirs"
                 effects += [Notice(logging.INFO, text), BeginTrainingOn()]
-            goes_on = self.train_on and not self._cannot_train_on(now)
-            self.phase = ShutdownPhase.TRAINING_ON if goes_on else ShutdownPhase.SAVING
+                effects += self._give_up_training_on() if self._cannot_train_on(now) else []
         if (
             self.phase is ShutdownPhase.SAVING
             and progress.saved  # I16: a run closes only at a version that is committed
@@ -244,9 +244,18 @@ class Shutdown:
         return not length or timed_out or 0 < length.versions <= self._commit_log.version - version
 
     def _cannot_train_on(self, now: Instant) -> bool:
+        return self._has_nothing_left() or self._has_stalled(now)
+
+    def _has_nothing_left(self) -> bool:
         statuses = [seen.status for seen in self._membership.seen.values()]
-        nothing_left = self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.seen for s in statuses)
-        return nothing_left or self._has_stalled(now)
+        return self._empty_heartbeats >= EMPTY_HEARTBEATS and not any(s and s.seen for s in statuses)
+
+    def _give_up_training_on(self) -> list[ShutdownEffect]:
+        """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
+        self.phase = ShutdownPhase.SAVING
+        if not (self._log_state.is_set_back and self._has_nothing_left()):
+            return []
+        return [Notice(logging.ERROR, "A restore has left nothing to train on from"), CutTrainingOn()]
 
     def _still_s(self, now: Instant) -> float:
         """How long there has been no new version, since the stop was asked for and with trainers at hand."""

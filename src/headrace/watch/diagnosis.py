@@ -170,6 +170,10 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
+    if run.attendance and run.attendance.is_training_on_cut:
+        evidence = "the run went back to a checkpoint, and no reservoir then had a sample to replay"
+        advice = "resume it with more samples, and lower training.checkpoint_every_s to lose less"
+        yield Finding("training_on_cut", "Training on was cut short", evidence, advice)
 
 
 def _unclosed_ranks(run: Situation) -> str:
