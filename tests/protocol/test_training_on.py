@@ -64,3 +64,22 @@ def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies,
     seen = compose(Run(tmp_path, Config(), b""), status, history, 1.0, None, pointer)
     assert seen["succeeded"] is succeeded
     assert (seen["verdict"]["code"] == "training_on_cut") is not succeeded
+
+
+def test_a_second_restore_to_the_same_checkpoint_keeps_what_that_holds():
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0) as run:
+        run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
+        run.train(100)
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=2 * VERSIONS))
+        log_state = run.site.posts[run.leader].program.leader.commit_log.log_state
+        run.until("it trains on", lambda: log_state.training_on_from)
+        _, began = log_state.training_on_from
+        run.until("some of that is committed", lambda: run.committed > began, 10)
+        checkpoint = run.committed
+        for restores in range(2):
+            run.train(60)
+            run.restart("trainer-0")
+            run.until("it has gone back", lambda before=restores: len(run.restores) > before, 30)
+        assert run.committed == checkpoint
+        versions = run.close_and_audit().ledger.versions()[began + 1 :]
+        assert sum(v.survives and v.loss is not None for v in versions) == 2 * VERSIONS
