@@ -1,15 +1,13 @@
-"""With many blocks of many variables, the ADIOS2 plugin holds a step for about a second, and hands over nothing.
+"""With a million Puts in a step, the ADIOS2 plugin holds the step for more than 500 ms, only to count what it drops.
 
 Promised (P1, docs/guides/adios2-and-openpmd.md): with the plugin "the simulation waits at most 500 ms a step". The
-plugin accepts 4,096 blocks of each variable, and the ring has records for 3,968 puts.
+plugin accepts 4,096 blocks of each variable, and any number of variables.
 
-A rank of a block-structured code writes 2,000 blocks of 8 x 8 x 8 cells for each of 80 variables. The plugin then
-takes well over 500 ms of processor time in every step, beyond what ADIOS2's null engine takes. Its own bookkeeping
-uses up the deadline, so every sample is dropped too. The audit reports the breach.
+A rank of a block-structured code with detailed chemistry writes 3,900 blocks of 8 x 8 x 8 cells for each of 400
+variables. The plugin takes over 500 ms of processor time in a step, beyond what ADIOS2's null engine takes.
 
-Cause: only copying heeds the deadline. Each Put still costs a system call and several allocations (`Blocks::add`,
-`Engine::put`), and `EndStep` sorts, copies and checks every block's description (`match_blocks`,
-`Intake::complete` in clients/adios2/intake.cpp, and then `hr_put`) however late it is.
+Cause: every drop is reported, so a block that there is no time to copy is still described and kept (`Engine::put`,
+`Blocks::add` in clients/adios2), at about a microsecond each. No deadline bounds that.
 """
 
 import _common as common
@@ -20,7 +18,7 @@ WRITER = r"""
 #include <ctime>
 #include <unistd.h>
 int main(int, char **argv) {
-    const size_t blocks = 2000, variables = 80, n = 8;
+    const size_t blocks = 3900, variables = 400, n = 8;
     adios2::ADIOS adios(argv[1]);
     adios2::IO io = adios.DeclareIO("output");
     std::vector<adios2::Variable<double>> all;

@@ -1,16 +1,14 @@
-"""With the bridge set up as its guide says, another user of the machine reads the simulation's fields, and then starves the run.
+"""Under a loose umask, another user who reads the contact file before the bridge does can read the stream, and starve the run.
 
 Promised (both pages of guarantees): "Without the run's secret, nobody on the same machine or network can read a model or a
-sample". Neither has an exception for the bridge. The guide says only, near its end, that "SST authenticates nobody", and gives
-no advice.
+sample".
 
-What happens: the guide's openPMD program runs in a directory that others may look in, under the usual umask, with the writer's
-settings that the guide advises. SST leaves its contact file readable by all. Another user opens the stream with the `adios2`
-package, and gets every step bit for bit. That user then holds a step. The writer's queue stays full, so the bridge gets no more
-steps, and the simulation cannot close its output until that user lets go.
+What happens: the guide's openPMD program starts under the usual umask, in a directory that others may look in. Another user
+copies its contact file before any bridge is up. The bridge then makes the file private and warns, but the copy still opens the
+stream. That user gets every step bit for bit, and then holds one, so that the bridge gets no more.
 
-Cause: SST's only protection is the mode of STREAM.sst. bridge/stream.py, `SstStream._open`, neither narrows it, nor refuses or
-warns of one that others can read, and the guide does not say to set a umask or use a private directory.
+Cause: SST asks a reader for nothing but what is in STREAM.sst, which the writer makes with its own umask. None of Headrace's code
+runs before that, and `keep_private` (bridge/stream.py) cannot take back what has been read.
 
 With `control`, the simulation runs under umask 077.
 """
@@ -65,7 +63,7 @@ with open("steps", "a", buffering=1) as log:
 """
 # The interpreter's own files may be out of that user's reach, so all is imported first.
 STRANGER = f"""
-import json, os, signal, sys, time, zlib
+import json, os, shutil, signal, sys, time, zlib
 sys.modules["torch"] = None
 import adios2, numpy
 os.setgroups([])
@@ -73,12 +71,15 @@ os.setgid({NOBODY})
 os.setuid({NOBODY})
 signal.alarm(100)
 if not os.access(sys.argv[1] + ".sst", os.R_OK):
-    sys.exit(print("[]", flush=True))
+    sys.exit(print("refused", flush=True))
+shutil.copyfile(sys.argv[1] + ".sst", sys.argv[2] + ".sst")
+print("copied", flush=True)
+input()
 library, seen = adios2.Adios(), []
 io = library.declare_io("stranger")
 io.set_engine("SST")
 io.set_parameter("NetworkInterface", "lo")
-stream = adios2.Stream(io, sys.argv[1], "r")
+stream = adios2.Stream(io, sys.argv[2], "r")
 for _ in stream.steps():
     name = next(name for name in stream.available_variables() if name.endswith("rho"))
     seen.append(zlib.crc32(stream.read(name)))
@@ -105,16 +106,24 @@ def check():
         quiet, umask = {"stderr": subprocess.DEVNULL}, 0o077 if "control" in sys.argv else 0o022
         processes = [writer := subprocess.Popen([sys.executable, "sim.py"], umask=umask, **quiet)]
         try:
+            (theirs := place / "theirs").mkdir()
+            os.chown(theirs, NOBODY, NOBODY)
+            if not until((place / "sim.sst").exists, 60):
+                raise CannotTell("the simulation did not open its stream")
+            argv = [sys.executable, "-I", "-c", STRANGER, str(place / "sim"), str(theirs / "sim")]
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+            processes.append(other := subprocess.Popen(argv, cwd="/", env={"HOME": "/"}, **pipes))
+            if (said := other.stdout.readline()) == b"refused\n":
+                return False, "the other user could not read the contact file"
+            if not said:
+                raise CannotTell("the other user's program ended early")
             bridge = headrace_command("bridge", "sim.sst", "bridge.toml")
             with headrace.LocalRun(
                 place / "run", simulation=bridge, training=[sys.executable, "train.py"]
             ) as run:
                 if not until(lambda: len(times(place, "steps")) > 10, 60):
                     raise CannotTell("the run did not begin to train")
-                argv = [sys.executable, "-I", "-c", STRANGER, str(place / "sim")]
-                processes.append(
-                    other := subprocess.Popen(argv, stdout=subprocess.PIPE, cwd="/", env={"HOME": "/"})
-                )
+                other.stdin.write(b"\n")
                 said = select.select([other.stdout], [], [], 30)[0] and other.stdout.readline()
                 if not said:
                     raise CannotTell("the other user's program said nothing")
