@@ -15,3 +15,5 @@ Every trainer is treated so, as none can know that it is the last. The TLA+ mode
 **Cost.** Leaving at a saved version takes a heartbeat or two and one read of the checkpoint, and up to those 8 s while the keepers are down. `Status` and `Assignment` have a new field each, and the protocol is 4.
 
 **Test.** `test_it_is_saved_again_before_the_last_trainer_leaves` in `tests/protocol/test_lost_checkpoint.py`.
+
+**Tried by a second tester.** Trainers left in quick succession, alone and beside a partner, and while the stager or keepers were paused or killed. None raised or hung. The mutant of the new guard is killed.

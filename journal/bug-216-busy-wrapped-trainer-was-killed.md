@@ -20,3 +20,6 @@ What a command leaves running is killed if the command fails. After one that exi
 This costs a pass over `/proc` when a user's program fails, and each second after the close. An idle daemon that a program leaves holds the launcher for 23 s, and is then killed.
 A process escapes only if it detaches itself and also clears its environment, changes its user or moves to another cgroup, as a submitted job does.
 The tests are `test_a_busy_trainer_that_has_detached_itself_is_waited_for` and `test_no_wrapper_lets_a_program_outlive_its_launcher`.
+
+**Tried by a second tester.** A busy daemon that a trainer's script had started held the launcher for as long as it ran, and nothing said which process that was. It cannot be told from a detached program that is saving results,
+so it is still waited for. After 20 s a warning now gives its id, and says how to end it. The test is `test_a_busy_daemon_that_holds_the_launcher_is_named`.

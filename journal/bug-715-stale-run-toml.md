@@ -12,3 +12,5 @@
 
 **Test.** `test_only_the_runs_secret_opens_a_port` in `tests/etcd/test_gateway.py`, and `test_settings_bind_a_keeper_only_once_it_has_had_a_part_in_the_run` in `tests/system/test_identity.py`.
 The test of flipped bits in that note now gives its keeper some records first.
+
+**Tried by a second tester.** Runs that the last version had closed, or left crashed, were exported and resumed, and resumed again with another `tls`, with one keeper or three. Nothing broke.

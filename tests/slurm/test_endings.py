@@ -4,6 +4,7 @@ import shlex
 import time
 
 from tests.cli.programs import SAMPLES, simulation, training
+from tests.cli.test_last_exits import DRIVER
 from tests.slurm.test_jobs import User
 from tests.system.rig import HEADRACE, until
 
@@ -110,3 +111,16 @@ def test_a_stop_waits_for_a_rank_that_writes_its_output_and_ends_one_that_still_
     (here / "go-on").touch()
     state, said = user.await_end(job)
     assert state == "COMPLETED" and (here / "results").exists(), said
+
+
+def test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared(site, tmp_path):
+    user = User(site, tmp_path, nodes=1)
+    user.edit("run.toml", "# ranks_per_member = 0", "ranks_per_member = 1")
+    between = "    while not member and not os.path.exists('go-on'): time.sleep(0.05)\n"
+    job = user.submit(1, *programs([*simulation()[:2], "import os" + DRIVER + between], training(batch=8)))
+    until(lambda: (seen := user.status())["version"] > 0 and seen["members"]["finished"]["count"])
+    site.run(*HEADRACE, "stop", user.directory)
+    until(lambda: "Waiting for simulation" in user.output(job))
+    (site.directory / "go-on").touch()
+    state, said = user.await_end(job)
+    assert state == "COMPLETED", said

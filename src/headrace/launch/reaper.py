@@ -14,6 +14,7 @@ from pathlib import Path
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
 from headrace.core.errors import HeadraceError
+from headrace.core.records import CommitPointer
 from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.close_detector import latest_pointer
@@ -37,21 +38,39 @@ LEFT_BEHIND = (
 )
 
 
+class LateStarts:
+    """Watches for a driver that was between two members at the close, and so looked as if it had finished."""
+
+    def __init__(self, run: Run) -> None:
+        self._run, settings = run, run.config.simulation
+        # Only a driver that goes from member to member can be between two ranks that nobody has declared.
+        self._may_drive = settings.ranks_per_member and not settings.ranks
+        self._earlier = self._noted(written_before=time.time() - CLOSING_S)
+
+    def ranks(self) -> set[int]:
+        """A rank that opens a Producer now finds no feeder, and says so in a note."""
+        return {rank for rank, _ in self._noted() - self._earlier}
+
+    def is_any_unfinished(self) -> bool:
+        attendance = _attendance(latest_pointer(self._run)) if (late := self.ranks()) else None
+        return bool(attendance and attendance.unfinished_ranks(0, late))
+
+    def _noted(self, written_before: float = math.inf) -> set[tuple[int, int]]:
+        notes = all_notes(self._run.directory, written_before) if self._may_drive else []
+        return {(note.rank, note.incarnation) for note in notes if note.rank is not None}
+
+
 def reap(supervisor: Supervisor, run: Run) -> None:
     """Wait for or end every process, and return when none is left."""
     supervisor.stop_restarting()
-    # Only a driver that goes from member to member can be between two ranks that nobody has declared.
-    may_drive = run.config.simulation.ranks_per_member and not run.config.simulation.ranks
-    earlier_starts = _noted(run, written_before=time.time() - CLOSING_S) if may_drive else set()
+    late_starts = LateStarts(run)
     if not _left_after(supervisor, GRACE_S):
         return
-    pointer = Source(run, await_keepers(run)).pointer
-    attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
+    attendance = _attendance(Source(run, await_keepers(run)).pointer)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
     told_of: set[str] = set()
     while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
-        # A rank that opens a Producer now finds no feeder, and says so in a note.
-        late = {rank for rank, _ in _noted(run) - earlier_starts} if may_drive else set()
+        late = late_starts.ranks()
         for child in left:
             now = time.monotonic()
             if child.name not in measured:
@@ -73,12 +92,11 @@ def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> boo
 
     The attendance also has the ranks of earlier starts, so the ledger has the last word.
     """
-    settings, pointer = run.config.simulation, latest_pointer(run)
+    settings, attendance = run.config.simulation, _attendance(latest_pointer(run))
 
     def is_its(rank: int) -> bool:
         return member is None or settings.member_of(rank) == member
 
-    attendance = FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
     if attendance and any(map(is_its, attendance.unfinished_ranks(settings.ranks))):
         return False
     try:
@@ -101,9 +119,8 @@ def _left_after(supervisor: Supervisor, seconds: float) -> list[Child]:
     return supervisor.at_work()
 
 
-def _noted(run: Run, written_before: float = math.inf) -> set[tuple[int, int]]:
-    notes = all_notes(run.directory, written_before)
-    return {(note.rank, note.incarnation) for note in notes if note.rank is not None}
+def _attendance(pointer: CommitPointer | None) -> FinalAttendance | None:
+    return FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
 
 
 def _end_idle(supervisor: Supervisor, child: Child) -> None:

@@ -20,6 +20,7 @@ import signal
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
@@ -33,6 +34,7 @@ from headrace.launch.children import hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.move import former_keepers, has_begun, move_keepers, note_begun
 from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end, unheard_ranks
+from headrace.launch.reaper import LateStarts
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory, free_keepers
 from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
@@ -335,9 +337,8 @@ class SlurmJob:
         After the last close they have all the job's time. If Slurm ends it first, its record is left
         unfinished, which is a failure.
         """
-        unwanted = [each for each in self._simulations if each.code is None and not each.did_its_part()]
-        end_steps(unwanted)
-        self._simulations = [each for each in self._simulations if each not in unwanted]
+        late_starts = LateStarts(self._run)
+        self._end_unwanted(lambda each: not each.did_its_part())
         for simulation in self._simulations:
             log.info("Waiting for %s, whose ranks have closed their Producers", simulation.child.name)
         while self._simulations or self._nodes.code is None:
@@ -349,8 +350,15 @@ class SlurmJob:
                 if not self._has_finished(ended):
                     self._exits[ended.member] = ended.child.failure()
                     self._note_exits()
+            self._end_unwanted(lambda each: each.member is None and late_starts.is_any_unfinished())
         if not self.is_over:
             self._heed_warning()
+
+    def _end_unwanted(self, is_unwanted: Callable[[Simulation], bool]) -> None:
+        """Their exits then say nothing."""
+        unwanted = [each for each in self._simulations if each.code is None and is_unwanted(each)]
+        end_steps(unwanted)
+        self._simulations = [each for each in self._simulations if each not in unwanted]
 
     def _note_exits(self, training: str = "") -> None:
         simulation = next(filter(None, self._exits.values()), "") if self._exits else None
