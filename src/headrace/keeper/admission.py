@@ -25,6 +25,8 @@ from headrace.keeper.horizon import Flows, Horizon
 from headrace.keeper.log_writer import LogWriter
 from headrace.protocol.commit_log_events import Append, BatchesArrived, SetKeepRate
 from headrace.protocol.coordinator import Coordinator
+from headrace.protocol.rank_order import ClockReadings
+from headrace.protocol.shutdown import FIND_KEEPER_S
 
 log = logging.getLogger(__name__)
 
@@ -39,10 +41,21 @@ GATHERED_AFTER_S, LONGEST_GATHERING_S = 0.5, 3.0  # see `Admission._gathering`
 
 class Admission:
     def __init__(
-        self, host: Host, writer: LogWriter, rounds: Coordinator, config: Config, clock: Callable[[], float]
+        self,
+        host: Host,
+        writer: LogWriter,
+        rounds: Coordinator,
+        config: Config,
+        clock: Callable[[], float],
+        serving_clock: Callable[[], float],
     ):
+        """A feeder's silence is measured by `serving_clock`, which stands still in an outage of keepers."""
+        self._serving_clock = serving_clock
         self._writer, commit_log = writer, writer.commit_log
         self._commit_log, self._rounds, self._config, self._clock = commit_log, rounds, config, clock
+        began_at = host.now()
+        self._term_s: Callable[[], float] = lambda: host.now() - began_at  # unlike `clock`, it counts pauses
+        self._resumes, self._resumed_s = commit_log.log_state.resumes, 0.0
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
         self._horizon = Horizon(
@@ -59,7 +72,8 @@ class Admission:
             for feeder, account in commit_log.log_state.accounts.items()
             if account.live and not account.is_stager
         ]
-        self._heard_at = dict.fromkeys(live, clock() + 1.0)  # they have yet to find this keeper
+        self._heard_at = dict.fromkeys(live, serving_clock() + 1.0)  # they have yet to find this keeper
+        self._any_heard_at = serving_clock()
         self._first_heard_at: dict[int, float] = {}  # for each feeder in `reports`, the earliest first
         self._layout = (-1, b"")
         self._first_layout_at: float | None = None
@@ -88,6 +102,11 @@ class Admission:
         return all(feeder in self.reports and self.reports[feeder].drained for feeder in self._heard_at)
 
     @property
+    def hears_no_feeder(self) -> bool:
+        """Though one that can reach us has had the time to."""
+        return self._serving_clock() - self._any_heard_at > max(FIND_KEEPER_S, 10 * self.every_s)
+
+    @property
     def open_ranks(self) -> int:
         return sum(report.open_ranks for report in self.reports.values())
 
@@ -107,7 +126,7 @@ class Admission:
 
     def tick(self) -> None:
         """Call every `every_s`."""
-        horizon = self._clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
+        horizon = self._serving_clock() - max(self._config.run.lost_after_s, 16 * self.every_s)
         for feeder in [feeder for feeder, at in self._heard_at.items() if at < horizon]:
             del self._heard_at[feeder]
             report = self.reports.pop(feeder, None)
@@ -133,6 +152,8 @@ class Admission:
         demand_weights = [
             sum(wanted.get(member.id, 0.0) for member in group) for group in rounds.layout.groups
         ]
+        if self._resumes != self._commit_log.log_state.resumes:
+            self._resumes, self._resumed_s = self._commit_log.log_state.resumes, self._term_s()
         event_batches = published.event_batches
         trainers = max(len(statuses), sum(status.active for status in statuses.values()))
         self.children.broadcast(
@@ -148,6 +169,8 @@ class Admission:
                 feeders=len(self._heard_at),
                 block_bytes=self._block_bytes(max(1, trainers)),
                 resumes=self._commit_log.log_state.resumes,
+                sent_s=self._term_s(),
+                resumed_s=self._resumed_s,
                 suspected=sorted(rounds.suspected),
                 durable={
                     f: event_batches[f]
@@ -183,7 +206,8 @@ class Admission:
         return min(self._supply / trainers / BLOCKS_PER_S or most, most)
 
     def _on_reports(self, reports: list[FeederReport]) -> None:
-        commit_log, now = self._commit_log, self._clock()
+        commit_log, now = self._commit_log, self._serving_clock()
+        self._any_heard_at = now
         if commit_log.log_state.closed:
             return
         for report in reports:
@@ -193,7 +217,8 @@ class Admission:
             account = commit_log.log_state.accounts.get(report.feeder)
             if account is None or account.lost:
                 self._writer.step(Append(Joined(report.feeder, "feeder", report.name)))
-            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches))
+            clocks = ClockReadings(report.sent_at, report.sent_after, self._term_s())
+            self._writer.step(BatchesArrived(report.feeder, report.durable, report.event_batches, clocks))
             report.event_batches = []
             self._first_heard_at.setdefault(report.feeder, now)
             self.reports[report.feeder], self._heard_at[report.feeder] = report, now

@@ -12,7 +12,10 @@ from headrace.core.messages import (
     FeederJoin,
     FileChunk,
     Heartbeat,
+    Knock,
+    LeaderReach,
     Message,
+    Redirect,
     StagerJoin,
     Stop,
     WantChunk,
@@ -20,14 +23,17 @@ from headrace.core.messages import (
     WantTrace,
 )
 from headrace.core.records import CommitPointer, Phase
+from headrace.keeper.knocking import Knocker
 from headrace.keeper.leader import TICK_S, Leader, turn_away
 from headrace.keeper.log_writer import SwapRunner
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.effects import Notice
 from headrace.protocol.election import (
+    SEARCHING_S,
     Election,
     ElectionEvent,
     ExitKeeper,
+    FeederRefused,
     JoinRefused,
     KeeperTicked,
     Lead,
@@ -79,6 +85,7 @@ class Keeper(Receiver):
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
         self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water, config.run.id)
+        self._knocker = Knocker(host.dial, self._peers, self._step)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
@@ -91,11 +98,18 @@ class Keeper(Receiver):
     def pointer(self) -> CommitPointer:
         return self._peers.pointer
 
+    @property
+    def pointer_on_disk(self) -> CommitPointer:
+        return self._peers.machine.noted
+
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         match message:
             case Heartbeat():
                 link.receiver = self._peers
                 self._peers.on_message(link, message, payload)
+            case Knock():
+                link.send(message)
+                link.finish()
             case WantFile() | FileChunk():
                 self._blobs.serve(link, message, payload)
             case WantChunk() | Collect():
@@ -103,9 +117,15 @@ class Keeper(Receiver):
             case StagerJoin() | FeederJoin() | Ask() | Stop() | WantTrace():
                 if self.leader and not self.leader.ended:
                     self.leader.on_request(link, message)
+                elif isinstance(message, FeederJoin) and message.searched_s > SEARCHING_S:
+                    # It may be cut off from the leader, and yet reach a feeder that is not.
+                    self._step(FeederRefused())
+                    link.send(Redirect(self._peers.machine.leaders_reach(self._peers.clock()).feeder))
+                    link.finish()
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
+                    self._knocker.knock()
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)
             case _:
@@ -115,9 +135,8 @@ class Keeper(Receiver):
         leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)
-        self._step(
-            KeeperTicked(resigned, deaf, self._is_whole(), progress, self._store.own_is_sound, is_read)
-        )
+        is_sound, reach = self._store.own_is_sound, leader.reach if leader else LeaderReach()
+        self._step(KeeperTicked(resigned, deaf, self._is_whole(), progress, is_sound, is_read, reach))
         if not self._exiting:
             self._host.after(TICK_S, self._tick)
 

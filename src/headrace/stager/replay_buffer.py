@@ -359,6 +359,10 @@ class ReplayBuffer:
         for draw in self._settle(draws):
             self._drop(draw, reason)
 
+    def expire(self, now: float) -> None:
+        if max_age_s := self._config.drops.max_age_s:
+            self.drop_born_before(now - max_age_s, Reason.TOO_OLD)
+
     def note_death(self, draws: list[Draw], trainer: int) -> None:
         """These have been given back. A replayed sample keeps its fate, and is only replayed no more."""
         for draw in sorted(draws, key=lambda draw: draw.lo):

@@ -80,7 +80,18 @@ from headrace.core.messages.trainers import (
     WantEvalBatch,
     Written,
 )
-from headrace.core.messages.keepers import Answer, Ask, Collect, FileChunk, Heartbeat, Stop, Stored, WantFile
+from headrace.core.messages.keepers import (
+    Answer,
+    Ask,
+    Collect,
+    FileChunk,
+    Heartbeat,
+    Knock,
+    LeaderReach,
+    Stop,
+    Stored,
+    WantFile,
+)
 from headrace.core.messages.tracing import Trace, Tracing, WantTrace
 
 __all__ = [
@@ -119,7 +130,9 @@ __all__ = [
     "Heartbeat",
     "Hello",
     "Keep",
+    "Knock",
     "Lane",
+    "LeaderReach",
     "Leave",
     "Load",
     "LoggedUpdate",
