@@ -70,6 +70,20 @@ def listed(batch):
     return found
 
 
+def took(batch):
+    """Says that this trainer has these fresh samples, though it may never get to their gradient."""
+    keys = [
+        [r, inc, step, kind, index]
+        for kind, s in batch.kinds.items()
+        for r, inc, step, index, fresh in zip(
+            *(c.tolist() for c in (s.rank, s.incarnation, s.step, s.index, s.fresh)), strict=True
+        )
+        if fresh
+    ]
+    record("took", samples=keys)
+    return batch
+
+
 def ctrl_c(*_):
     """Raises only while Headrace's own code runs, so that our records stay whole."""
     global exposed
@@ -156,6 +170,12 @@ def glitch(*_):
     told.pop("hook").remove()
 
 
+def slow_down(*_):
+    """A save calls state_dict twice, and so does a load. Our own calls are not slowed."""
+    if exposed and told["save_s"] and os.path.exists(told["lasts"]):
+        time.sleep(told["save_s"] / 2)
+
+
 def obey():
     """Between two steps. True if it is time to leave, as it is once the version `until` is held."""
     if (path := Path(job["orders"])).exists():
@@ -167,7 +187,7 @@ def obey():
         elif order["what"] == "slow":
             told.update(steps=order["steps"], seconds=order["seconds"])
         elif order["what"] == "slow saves":
-            told["save_s"] = order["seconds"]
+            told.update(save_s=order["seconds"], lasts=order["lasts"])
         elif order["what"] == "close":
             told.update(steps=1, seconds=0.6)
             threading.Timer(order["seconds"], close_from_thread).start()
@@ -245,17 +265,16 @@ try:
             lambda: headrace.Trainer(other, Noisy(other.parameters(), 0.1)),
         )
     trainer = join()
-    # A save calls state_dict twice. Our own calls are not slowed.
-    model.register_state_dict_post_hook(lambda *_: time.sleep(told["save_s"] / 2 * exposed))
+    model.register_state_dict_post_hook(slow_down)
     signal.signal(signal.SIGHUP, close_in_handler)
     if mix["interrupts"]:
         signal.signal(signal.SIGALRM, ctrl_c)
         ctrl_c()
     while signal.SIGTERM not in orders:
         batches = (
-            headrace.Loader(job["batch"], lambda batch: batch, trainer=trainer, prefetch=2)
+            headrace.Loader(job["batch"], took, trainer=trainer, prefetch=2)
             if style == "loader"
-            else trainer.batches(job["batch"])
+            else map(took, trainer.batches(job["batch"]))
         )
         batches = fetched_ahead(batches) if style == "fetch" else iter(batches)
         try:

@@ -62,12 +62,16 @@ static void publish_tally(Writer *writer) {
     store(&writer->ring->header.tally_samples, 0);
 }
 
-/* Copies the latest to the header, where it outlives the rank. One that does not fit is only counted. */
+/* Copies the latest to the header, where it outlives the rank. The last place is used over and over. */
 static void show_unopened(Writer *writer, int64_t place) {
     Header *header = &writer->ring->header;
     int64_t words[4];
     memcpy(words, &writer->last_unopened->tally, sizeof words);
     for (int i = 0; i < 4 && place < SHOWN_UNOPENED; i++) store(&header->unopened[place][i], words[i]);
+    if (place >= SHOWN_UNOPENED) {
+        store(&header->latest_unopened[0], 0); /* so that no incarnation is seen with another's counts */
+        for (int i = 3; i >= 0; i--) store(&header->latest_unopened[i], words[i]);
+    }
     store(&header->unopened_end, place + 1);
 }
 
