@@ -1251,3 +1251,8 @@ These runs put 97 of the list's 196 promises to the test. They reach none of tho
 
 That tester and two others then read the code and wrote cases of their own, on real processes. They found 33 bugs that were not known: 218 to 224, 331 to 341, 418 to 424, 522 to 525, 752 to 754, and 830. Each has its entry.
 The check had missed those in the core because it never moves a rank to another node or edits `run.toml`, ends its ranks before it strikes in a closing, reads from a node that reaches the keepers, and lasts only minutes.
+
+## A fault that did not end
+
+`--seed 3 --faults clients` failed G9, also at 05172f6. The fault `slow_saves` slowed loads too, and was ended by an order that a trainer reads only after a step. One that had fallen behind took none,
+so it was judged with its fault still at work. The fault now ends for all at once. What it showed meanwhile is a bug all the same: a trainer whose load outlasts the log of updates loads again and again.

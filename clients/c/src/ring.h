@@ -30,6 +30,7 @@ typedef struct {
     Word stopped, feeder, releases, refused, counted_serial, counted_samples, opening;
     Word unopened_first, unopened_end; /* from here on, the rank writes again */
     Word opened_ns, closed_ns;
+    _Alignas(32) Word latest_unopened[4]; /* the last of those that do not fit below */
     _Alignas(256) Word unopened[SHOWN_UNOPENED][4];
 } Header;
 
@@ -47,6 +48,7 @@ typedef struct {
 } Ring;
 
 _Static_assert(offsetof(Header, keep_rate) == 16 * 8 && sizeof(Slot) == 24 * 8, "see docs/ring.md");
+_Static_assert(offsetof(Header, latest_unopened) == 28 * 8, "see docs/ring.md");
 _Static_assert(offsetof(Header, unopened) == 32 * 8 && sizeof(Header) == PAGE_BYTES, "see docs/ring.md");
 _Static_assert(offsetof(Ring, data) % (64 << 10) == 0, "madvise needs whole pages, which may have 64 KiB");
 _Static_assert(ATOMIC_LONG_LOCK_FREE == 2, "a lock would not be shared with the feeder");

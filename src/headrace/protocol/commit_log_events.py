@@ -58,6 +58,11 @@ class BeginTrainingOn:
 
 
 @dataclass(slots=True)
+class CutTrainingOn:
+    """It ends early, because a restore has left nothing to replay. The run has then failed."""
+
+
+@dataclass(slots=True)
 class FileSegment:
     """File what has been written: now, or as soon as the segment before is published."""
 
@@ -70,6 +75,7 @@ Write = (
     | SetKeepRate
     | SetStop
     | BeginTrainingOn
+    | CutTrainingOn
     | FileReceipts
     | FileSegment
 )

@@ -170,6 +170,10 @@ def _bad_endings(run: Situation) -> Iterator[Finding]:
     if never or in_vain:
         evidence = "no sample is in a version" if never else "no gradient was applied since the run resumed"
         yield Finding("no_trainers", "Nothing was trained on", evidence, "see the logs")
+    if run.attendance and run.attendance.is_training_on_cut:
+        evidence = "the run went back to a checkpoint, and no reservoir then had a sample to replay"
+        advice = "resume it with more samples, and lower training.checkpoint_every_s to lose less"
+        yield Finding("training_on_cut", "Training on was cut short", evidence, advice)
 
 
 def _unclosed_ranks(run: Situation) -> str:
@@ -246,7 +250,12 @@ def _waiting(run: Situation) -> Finding | None:
         return Finding("starting", "Waiting for samples", there, advice)
     if not status.get("ranks") and run.current.lately.seconds > SETTLING_S:
         # A few may stay in flight for good: those too few to fill a batch, and those of a dead feeder.
-        if (left := status["samples"]["in_flight"]) and len(run.in_state("waiting")) < len(run.trainers):
+        left, is_fed = status["samples"]["in_flight"], len(run.in_state("waiting")) < len(run.trainers)
+        counted = run.current.overall.counts.get("offered", 0)
+        have_just_come = run.count("offered") or status["samples"]["offered"] > counted
+        if left and not run.time_shares["computing"] and (is_fed or have_just_come or not run.trainers):
+            return None  # the trainers' figures come a moment after the rank's, so it is too early to say
+        if left and is_fed:
             evidence = f"no rank is running, and {plural(left, 'sample')} still to be trained on"
             return Finding("backlog", "Training on buffered samples", evidence, "wait")
         if waiting := status.get("members") and status["members"]["waiting"]["count"]:
