@@ -153,9 +153,16 @@ def a_shadow_is_stepped_with_half_the_mean():
     """Only while the round is open, so that the constructor's trial passes."""
     from headrace.trainer.ahead import AheadStepper
 
+    halves = {}  # by token: the stepper reads later ranges in the first vector that it was given
+
     @around(AheadStepper, "mean_ready")
     def mean_ready(original, self, token, vector, ranges):
-        return original(self, token, vector / 2, ranges)
+        if token not in halves:
+            halves.clear()
+            halves[token] = vector.copy()
+        for start, stop in ranges:
+            halves[token][start:stop] = vector[start:stop] / 2
+        return original(self, token, halves[token], ranges)
 
 
 INSIDE = {
