@@ -9,7 +9,7 @@
 **Fix.** Strangers no longer reach etcd. It listens on two Unix sockets in a private directory. `storage/etcd/doorman.py`, a small child of etcd's, holds the TCP ports, does the TLS handshake with OpenSSL, and carries the bytes of callers that have the run's certificate.
 Either process ends when the other does. Nothing changed on the wire or on the disk.
 
-**Cost.** One more process for each keeper, of about 15 MB, through which every swap and every message between members passes. A keeper needs a temporary directory that it can write in.
+**Cost.** One more process for each keeper, of about 15 MB, through which every swap and every message between members passes. A swap takes [half a millisecond longer](cost-of-fixes.md). A keeper needs a temporary directory that it can write in.
 
 **Test.** `tests/etcd/test_doorman.py`, first of all `test_a_certificate_that_crashes_go_never_gets_to_it`.
 

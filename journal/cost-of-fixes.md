@@ -11,5 +11,15 @@ and a round waits for more votes ([301](bug-301-minority-wins-the-vote.md)). Com
 | `goodput --no-peer --seconds 20` | MB/s | 621 (547 to 662) | 638 (638 to 645) |
 
 The ranges overlap in every row, though the trainers' 5% is about what copy-on-write costs when it is timed alone. The promises held in all runs.
-Later mends, such as one more read of the buffers for each batch ([506](bug-506-fitted-buffers.md)) and the wait of [825](bug-825-round-closes-on-a-trainer-that-missed.md), were not timed.
+Later mends, such as one more read of the buffers for each batch ([506](bug-506-fitted-buffers.md)) and the wait of [825](bug-825-round-closes-on-a-trainer-that-missed.md), came after it.
 What the fixes cost in availability, and the formats that they changed, is in each bug's entry.
+
+Commit 51345ad has those mends, and the doorman of [607](bug-607-handshake-crashes-etcd.md), through which every swap passes. It ran against ef7119d in the same way.
+
+| What ran | Figure | Before: median (range) | After |
+|---|---|---|---|
+| 1,500 swaps of 2 KB, on three members | A swap, ms | 3.24 (2.78 to 3.25) | 3.72 (3.54 to 3.82) |
+| `step --only general_1m --no-peer` | A version, ms | 82.4 (79.3 to 83.5) | 84.5 (83.2 to 84.7) |
+| | The trainers' CPU time for a version, ms | 200 (186 to 210) | 227 (223 to 232) |
+
+So a swap takes half a millisecond longer, and the trainers of a small model use about 13% more CPU time. A model with many buffers, which 506's hooks copy, was not timed.
