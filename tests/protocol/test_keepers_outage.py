@@ -2,7 +2,7 @@
 
 from unittest.mock import patch
 
-from headrace.core.messages import Assignment
+from headrace.core.messages import Assignment, Redirect
 from headrace.core.records import Phase
 from tests.protocol.script import story
 
@@ -89,4 +89,16 @@ def test_a_leader_that_is_cut_off_from_etcd_too_writes_off_no_feeder():
         run.wait(20.0)
         mend(run)
         run.resume(*standbys)
+        assert lost(run) == 0
+
+
+def test_a_feeder_that_is_sent_on_to_one_that_it_cannot_reach_still_finds_the_leader():
+    with story(homes=(0,), feeders=2, ranks=2, keepers=5) as run:
+        feeder, network = run.site.posts["feeder-1"].program, run.site.network
+        run.cut("sim-1", ["sim-0"])
+        listener = network._listeners.pop(f"{run.leader}:7400")  # so calls are refused, and none stays open
+        run.break_links("feeder-1")
+        run.next(Redirect, lambda redirect: redirect.address, to="feeder-1")
+        network._listeners[f"{run.leader}:7400"] = listener
+        run.until("it has found the leader", lambda: feeder.uplink.rooted, 1.5)
         assert lost(run) == 0

@@ -43,6 +43,31 @@ def test_a_leader_that_cannot_call_the_only_trainers_node_is_replaced():
         run.close_and_audit()
 
 
+def split_the_keepers(run):
+    """Only the leader reaches the trainer's node, and only the others the feeder's."""
+    run.cut(run.leader, ["sim-0"])
+    run.cut("node-0", [keeper for keeper in KEEPERS if keeper != run.leader])
+
+
+def test_keepers_that_reach_either_the_trainers_or_the_feeders_do_not_take_turns():
+    with story(homes=(0,), checkpoint_every_s=1.0) as run:
+        first = run.leader
+        split_the_keepers(run)
+        run.wait(20.0)
+        term, version = run.pointer.term, run.version
+        run.wait(10.0)
+        assert (run.leader, run.pointer.term) == (first, term) and run.committed >= version
+
+
+def test_no_keeper_that_may_not_reach_the_trainers_takes_over_just_before_a_deadline():
+    with story(homes=(0,), checkpoint_every_s=1.0) as run:
+        run.stop(deadline_s=3.0)
+        run.wait(0.1)
+        split_the_keepers(run)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+        assert not run.restores and run.committed == run.version
+
+
 def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
     with story(checkpoint_every_s=1.0) as run:
         run.hold(Heartbeat, to=run.leader)

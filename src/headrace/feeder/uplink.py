@@ -6,7 +6,8 @@ its parent goes back to the keepers alone, and meanwhile keeps its subtree toget
 feeder that was itself paused accuses nobody.
 
 The leader writes off a feeder that does not find it soon. So the keepers are asked in turn, all of them
-in about a second: the call to one that is silent stays open while the next is asked.
+in about a second: the call to one that is silent stays open while the next is asked. So does the call to a
+feeder that a keeper has named.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -69,6 +70,11 @@ class FeederUplink(Receiver):
     @property
     def searching(self) -> bool:
         return not self.rooted and not self._stopped
+
+    @property
+    def _has_hope_of_parent(self) -> bool:
+        """It has a parent, or has only just asked one."""
+        return self._parent is not None and (self._joined or self._silent_s <= self._every_s)
 
     def stop(self) -> None:
         self._stopped = True
@@ -169,7 +175,7 @@ class FeederUplink(Receiver):
             self._start_over()
         elif not self._joined or self._silent_s > 2.5 * every_s:
             self._send_no_news()
-        if self._calls and all(self._lost_s - since_s > every_s for _, since_s in self._calls.values()):
+        if all(self._lost_s - since_s > every_s for _, since_s in self._calls.values()):
             self._call_later()
 
     def _send_no_news(self) -> None:
@@ -191,7 +197,7 @@ class FeederUplink(Receiver):
         self._joined = self.rooted = False
 
     def _call_later(self) -> None:
-        if self._is_call_due or self._parent is not None:
+        if self._is_call_due or self._has_hope_of_parent:
             return
         self._is_call_due, keepers = True, len(self._keepers)
         rounds = min(8, self._failures // keepers)
@@ -200,7 +206,7 @@ class FeederUplink(Receiver):
 
     def _call_keeper(self) -> None:
         self._is_call_due = False
-        if self._stopped or self._parent is not None:
+        if self._stopped or self._has_hope_of_parent:
             return
         called = {keeper for keeper, _ in self._calls.values()}
         for _ in self._keepers:

@@ -224,7 +224,7 @@ class Leader:
         hears_too_few = 1 + len(self._peers.fresh()) < self._peers.copies
         return LeaderReach(
             cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors,
-            hears_no_feeder=self._admission.hears_no_feeder,
+            hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
         )

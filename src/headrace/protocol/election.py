@@ -10,7 +10,8 @@ decide only how fast a silent leader is replaced, and how rarely a healthy one i
 
 A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
 cut off from all trainers or all feeders, which keep calling the standby; it says that it cannot commit; or
-it takes no calls.
+it takes no calls. Trainers count for more than feeders, so that keepers who each reach only one of the two
+do not take turns, and commit nothing.
 
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
@@ -51,6 +52,7 @@ JOINING_S = 1.0
 SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
 MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
+UNFIT_S = 120.0  # after leading without reaching the trainers, before feeders are a reason to try again
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
@@ -147,6 +149,7 @@ class Election:
         self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
         self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
+        self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
         self._was_closing = peers.noted.phase is Phase.CLOSING  # by our disk, as we started
         self._was_in_the_run = peers.noted.serial > 0 and peers.noted.phase is not Phase.CLOSED
         # Our latest bid: its commit pointer, and etcd's keys if it gets in.
@@ -192,6 +195,8 @@ class Election:
         replaced = peers.pointer.term > self._bid.term
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
+            if tick.deaf or tick.reach.cannot_commit:
+                self._unfit_at = now
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
         whole = not is_open and tick.caught_up and tick.member_is_sound
         effects.append(self._advertise(tick.deaf, whole, tick.progress, tick.reach))
@@ -259,7 +264,8 @@ class Election:
             return True
         if reach.cannot_commit and now - self._unstuck_at > STUCK_S * (1 + self._turn / 2):
             return True
-        if reach.hears_no_feeder and now - self._feeder_asked_at < JOINING_S:
+        is_fit = now - self._unfit_at > UNFIT_S
+        if reach.hears_no_feeder and is_fit and now - self._feeder_asked_at < JOINING_S:
             return True
         insistent = self._join_asked_at > self._joining_since + JOINING_S
         return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S

@@ -27,6 +27,7 @@ from headrace.protocol.effects import Instant, Notice
 from headrace.protocol.membership import Membership
 
 FIND_KEEPER_S = 2.5  # for feeders and stagers that have just started, or lost their keeper, to be heard of
+TURNS_S = 15.0  # for leaders that hear no trainer to be replaced by one that does
 EMPTY_HEARTBEATS = 4  # a block between two stagers could slip through one round of statuses
 TRAIN_ON_PATIENCE_S = 30.0  # with no new version, beyond the time of a few batches, before training on ends
 
@@ -128,6 +129,14 @@ class Shutdown:
     def may_undo(self, now: Instant) -> bool:
         """Whether the user's deadline for a busy trainer has passed."""
         return self._log_state.stop_undo_at is not None and now.wall >= self._log_state.stop_undo_at
+
+    def is_near(self, now: Instant) -> bool:
+        """Whether the end is too near to change leaders for a feeder's sake.
+
+        The next might not reach the trainers, and past a deadline it would undo what they have not saved.
+        """
+        undo_at = self._log_state.stop_undo_at
+        return self.frozen or (undo_at is not None and now.wall >= undo_at - TURNS_S)
 
     def _is_out_of_patience(self, now: Instant) -> bool:
         if self._absences.has_given_up:  # I18: a trainer that is frozen for good does not hold the drain
