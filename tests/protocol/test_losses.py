@@ -120,6 +120,8 @@ def test_samples_that_were_passed_on_are_counted_once_whoever_had_them_first():
             before = log_state.figures()["samples"]
             assert (before["offered"], before["dropped"]) == (4, {"lost": 4}), order
             log_state.segments += FORGET_AFTER_SEGMENTS + 1
+            log_state.forget_the_long_gone()
+            assert log_state.figures()["samples"] == before, order
             with patch("headrace.protocol.log_state.MAX_FEEDERS_AWAY", 0):  # as once many more have been lost
                 log_state.forget_the_long_gone()
             assert FEEDER not in log_state.accounts and log_state.figures()["samples"] == before
