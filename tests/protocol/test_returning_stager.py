@@ -69,11 +69,11 @@ def test_it_is_answered_again_if_the_donors_link_breaks():
 
 
 def lose_next(run: Run, kind: type, **ends: str) -> None:
-    """Breaks the links on which such messages are waiting."""
+    """Breaks the links on which such messages are waiting. Both ends notice at once, whatever the seed."""
     hold = run.hold(kind, **ends)
     run.until("it is sent", lambda: hold.caught)
     run.wait(0.002)
     for end in list(run.site.network.stalled):
         end.frames.clear()
-        end.snap()
+        end.snap(noticed_in_s=(0,))
     hold.release()

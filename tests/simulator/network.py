@@ -190,10 +190,10 @@ class End:
         self.up = self.peer.up = True
         self.expect(sum(1 + bool(frame and isinstance(decode(frame[0]), Cargo)) for frame in self.frames))
 
-    def snap(self) -> None:
+    def snap(self, noticed_in_s: tuple[float, ...] = (0, 0, 0.05, 1.5)) -> None:
         """Break the link under both of its owners, who find out at different times."""
         for end in (self, self.peer):
-            end.due_at += self._network.world.random.choice((0, 0, 0.05, 1.5))
+            end.due_at += self._network.world.random.choice(noticed_in_s)
             end._end_stream(lose=True)
 
     def refuse(self) -> None:
