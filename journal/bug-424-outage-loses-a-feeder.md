@@ -14,3 +14,6 @@ and counted time in which it was itself not serving yet.
 Where a swap takes over a second, a dead feeder is written off later.
 
 **Test.** `tests/protocol/test_keepers_outage.py`.
+
+**Tried by a second tester.** With 300 real feeders, two keepers of three were frozen for 12 s and one came back. All feeders had a place after 2.7 s, where it had taken 5.6 s, and none was lost. During the outage they made
+860 calls a second between them, up from 140. A keeper's peak was 57 sockets, up from 52, and the tree was one level deeper. See bug 736 for what was mended.

@@ -13,7 +13,7 @@ It also takes over if the leader has twice failed to call each stager that could
 
 **Test.** The first five in `tests/protocol/test_partly_reached.py`.
 
-**Tried by a second tester.** In the simulator, the leader was cut from the feeder and both standbys from the trainer. They took turns every 3 s and committed nothing, and a stop's deadline then undid 125 versions
+**Tried by a second tester.** The leader was cut from the feeder and both standbys from the trainer. Real keepers took turns every 3 s and committed nothing, and in the simulator a stop's deadline then undid 125 versions
 that a live trainer held. Before the fix, that run committed and closed. Now a keeper that has led without reaching the trainers leaves feeders' calls alone for two minutes, so each standby tries once in that time.
 None tries from 15 s before a deadline, or once the last commit is due: a feeder that is cut from the leader then is lost, as before the fix. A stop with a shorter deadline that is given during such a try can still undo work.
 Also, a feeder that was sent on to one that it could not reach called no keeper for up to 4 s each time, which could bring bug 424 back. It now goes on calling (`tests/protocol/test_keepers_outage.py`).
