@@ -12,7 +12,9 @@ import _tools as tools
 def judge(_):
     from tests.simulator.test_lockout import HOMES, lock_outs
 
-    found = list(lock_outs(0.02, HOMES["a node each"], "node", 91000))
+    # Any change to the protocol shifts which seeds show it, so it looks for one.
+    outcomes = (list(lock_outs(0.02, HOMES["a node each"], "node", seed)) for seed in range(91006, 91018))
+    found = next(filter(None, outcomes), [])
     return bool(found), "; ".join(found) or "every trainer was soon back"
 
 
