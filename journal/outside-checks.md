@@ -1256,3 +1256,9 @@ The check had missed those in the core because it never moves a rank to another 
 
 `--seed 3 --faults clients` failed G9, also at 05172f6. The fault `slow_saves` slowed loads too, and was ended by an order that a trainer reads only after a step. One that had fallen behind took none,
 so it was judged with its fault still at work. The fault now ends for all at once. What it showed meanwhile is a bug all the same: a trainer whose load outlasts the log of updates loads again and again.
+
+With that mended, the same seed failed V11 once. That is [bug 226](bug-226-late-majority-loses-its-training.md), which is open. Seeds 7 and 7303 failed L6, which was a rest of [308](bug-308-rewinds-in-an-outage.md), and is fixed.
+
+## After those fixes, at commit 8ef6129
+
+Seeds 7601 to 7611 and 7620 ran beside the test suite: 7602 and 7608 with `--faults disks`, and 7603, 7606 and 7611 with `--faults clients`. They made 4,844 versions, and put 98 promises to the test, with no violation.
