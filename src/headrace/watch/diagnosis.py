@@ -253,7 +253,8 @@ def _waiting(run: Situation) -> Finding | None:
         left, is_fed = status["samples"]["in_flight"], len(run.in_state("waiting")) < len(run.trainers)
         counted = run.current.overall.counts.get("offered", 0)
         have_just_come = run.count("offered") or status["samples"]["offered"] > counted
-        if left and not run.time_shares["computing"] and (is_fed or have_just_come or not run.trainers):
+        has_computed = run.time_shares["computing"] or run.current.overall.spent_s.get("computing")
+        if left and not has_computed and (is_fed or have_just_come or not run.trainers):
             return None  # the trainers' figures come a moment after the rank's, so it is too early to say
         if left and is_fed:
             evidence = f"no rank is running, and {plural(left, 'sample')} still to be trained on"
