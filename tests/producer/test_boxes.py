@@ -222,3 +222,19 @@ def test_the_last_boxes_are_not_always_those_that_find_no_slot(world):
     world.until(lambda: RankClosed(rank, out.incarnation, "finished") in world.keeper.of(RankClosed))
     tallies = {row.serial: row.samples for row in world.keeper.of(Unrecorded) if row.rank == rank}
     assert sum(tallies.values()) == refused[-1] > 0 and len(tallies) <= 2
+
+
+def test_the_last_targets_are_not_always_those_that_find_no_slot(world):
+    x, last_kept = np.zeros(1), []
+    for rank in range(30):  # each has the last box with a chance of 1 in 2
+        out = world.producer(rank)
+        out.declare("box", tile=(1,), target_after=1)
+        for step in range(3817):  # with no feeder, these leave slots for about 150 puts
+            out.put(step, kind="old", x=x)
+        for step in (3817, 3818):
+            receipts = [out.put(step, kind="box", x=x, origin=n) for n in range(100)]
+        assert 30 < sum(receipt.kept for receipt in receipts) < 70
+        last_kept.append(receipts[-1].kept)
+        if last_kept[-1]:
+            break
+    assert last_kept[-1]

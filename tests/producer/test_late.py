@@ -1,5 +1,6 @@
 """Puts that come after their step's time is spent."""
 
+import gc
 import sys
 import threading
 from itertools import count
@@ -85,3 +86,63 @@ def test_they_give_no_other_thread_a_turn(world):
         sys.setswitchinterval(before)
         other.join()
     assert (kept, taken) == (0, [])
+
+
+@pytest.mark.parametrize("how", ["arrays", "ragged", "pairs", "kinds"])
+def test_they_leave_nothing_that_would_set_off_the_garbage_collector(how):
+    rank, ragged = late_rank(8192)[0], Ragged(np.ones(8), np.arange(9))
+    rank.put(0, "pairs", {"x": BOX, "origin": (-2, 0)})
+    put = {
+        "arrays": lambda n: rank.put(0, "b", {"x": BOX}),
+        "ragged": lambda n: rank.put(0, "b", {"x": ragged}),
+        "pairs": lambda n: rank.put(0, "pairs", {"x": BOX, "origin": (n, 0)}),
+        "kinds": lambda n: rank.put(0, f"kind-{n}", {"x": BOX}),
+    }[how]
+    gc.collect()
+    gc.disable()
+    try:
+        receipts = [put(n) for n in range(2000)]
+        made = gc.get_count()[0]
+    finally:
+        gc.enable()
+    assert made < 200 and all(receipt.dropped == {"deadline": receipt.offered} for receipt in receipts)
+
+
+def test_planning_a_step_asks_the_kernel_for_no_random_numbers(world, monkeypatch):
+    """Each such call would give every busy thread a turn."""
+    out = world.producer()
+    monkeypatch.setattr("random._urandom", lambda _: pytest.fail("the kernel was asked"))
+    for step in (5, 6, 7, 0):
+        out._rank.budget.spent_s = 1.0
+        for _ in range(400):
+            out.put(step, x=BOX)
+
+
+def costed_rank(call_s):
+    """Its clock counts the library's calls, so the long way takes longer than the short one."""
+    geometry, calls = ring.Geometry(1 << 15), count()
+    buffer, now = bytearray(geometry.data_at + 16 * MB), [0.0]
+
+    def tick():
+        now[0] = next(calls) * call_s
+
+    return Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: now[0]), Random(0)), tick
+
+
+def test_a_first_step_holds_time_back_for_puts_that_nobody_expected():
+    rank, tick = costed_rank(0.5e-6)
+    with at_each_call(tick):
+        receipts = [rank.put(0, kind, {"x": BOX}) for kind in "abc" for _ in range(4096)]
+    assert sum(receipt.kept > 0 for receipt in receipts) > 1000 and rank.budget.spent_s < 0.5
+
+
+@pytest.mark.parametrize("how", [{}, {"tile": (2, 2)}, {"tile": (2, 2), "target_after": 1}])
+def test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last(how):
+    (rank, tick), kept = costed_rank(10e-6), np.zeros(300)
+    rank.declare("mesh", declare(**how))
+    with at_each_call(tick):
+        for step in range(16):
+            puts = [{"x": BOX, "origin": (2 * n, 0)} if how else {"x": BOX} for n in range(len(kept))]
+            kept += [bool(rank.put(step, "mesh", put).kept and step) for put in puts]
+    thirds = kept.reshape(3, -1).mean(1) / 15
+    assert 0.1 < min(thirds) and max(thirds) < min(0.9, 1.25 * min(thirds))

@@ -3,6 +3,8 @@
 #include <xxhash.h>
 
 #define MARGIN 1.25 /* on a need that must be met in full */
+#define PUT_S 3e-6  /* about what a put takes that copies nothing */
+#define FEW_PUTS 8
 #define LEAST_NEED_S 1e-9
 
 static int place_of(const Budget *budget, const Series *series) {
@@ -19,12 +21,17 @@ static double owed_s(const Budget *budget, const Series *series) {
     return is_due ? budget->part * series->need_s : 0;
 }
 
+static bool guessed_wrong(const Budget *budget) {
+    if (budget->turns && budget->timed >= FEW_PUTS && 2 * budget->timed_s > budget->timed_owed_s) return false;
+    return budget->starved && budget->spent_s < budget->deadline_s / 2;
+}
+
 void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint64_t random) {
     *next = (Budget){.deadline_s = budget->deadline_s,
                      .number = budget->number + 1,
                      .longest_s = MAX(budget->longest_s, budget->needed_s),
                      .part = 1,
-                     .forgets = budget->starved && budget->spent_s < budget->deadline_s / 2};
+                     .forgets = guessed_wrong(budget)};
     double due_s = 0;
     for (const Series *series = all; series; series = series->next) due_s += owed_s(next, series);
     if (due_s > next->longest_s) next->part = next->longest_s / due_s;
@@ -35,9 +42,13 @@ void hr_next_budget(Budget *next, const Budget *budget, const Series *all, uint6
         next->all_owed_s += owed_s(next, series);
         next->most_owed_s = MAX(next->most_owed_s, owed_s(next, series));
     }
-    if (!has_whole || MARGIN * next->all_owed_s <= budget->deadline_s) return;
+    bool is_indivisible = has_whole || next->owed_series > PLACES;
+    if (!is_indivisible || MARGIN * next->all_owed_s <= budget->deadline_s) return;
     next->turns = random;
     for (; all; all = all->next) next->owed_by_place_s[place_of(next, all)] += owed_s(next, all);
+    double most_s = next->deadline_s - PUT_S * next->owed_series;
+    for (int place = 0; place < PLACES; most_s -= MARGIN * next->owed_by_place_s[place++])
+        next->most_by_place_s[place] = most_s;
 }
 
 void hr_adopt_budget(Budget *budget, const Budget *next, Series *all) {
@@ -51,7 +62,7 @@ double hr_allowance_s(const Budget *budget, const Series *series) {
     if (budget->turns && own_s) {
         for (int place = place_of(budget, series); place--;)
             left_s -= MARGIN * budget->owed_by_place_s[place];
-        return left_s;
+        return MIN(left_s, budget->most_by_place_s[place_of(budget, series)]);
     }
     double later_s = budget->all_owed_s - own_s;
     if (later_s <= 0 || budget->owed_series == (own_s > 0)) return left_s; /* the sum has been rounded */
@@ -59,17 +70,30 @@ double hr_allowance_s(const Budget *budget, const Series *series) {
     return MAX(left_s - later_s, left_s * own_s / (own_s + later_s));
 }
 
-void hr_charge(Budget *budget, Series *series, double spent_s, double done) {
+/* For a kind that got no time, as TimeBudget._guess_s. */
+static double guess_s(const Budget *budget, double spent_s, int64_t bytes) {
+    double most_s = MAX(budget->deadline_s, budget->most_s);
+    if (!budget->timed) return most_s;
+    double guess_s = budget->timed_s * MAX(1.0 / budget->timed, (double)bytes / MAX(1, budget->timed_bytes));
+    return spent_s < 2 * guess_s ? MIN(guess_s, most_s) : most_s;
+}
+
+void hr_charge(Budget *budget, Series *series, double spent_s, double done, int64_t bytes) {
     double own_s = owed_s(budget, series);
     budget->owed_series -= own_s > 0;
     budget->all_owed_s -= own_s;
     if (budget->turns) budget->owed_by_place_s[place_of(budget, series)] -= own_s;
     budget->spent_s += spent_s;
     budget->starved |= !done;
-    double untried_s = budget->turns && own_s ? own_s : MAX(budget->deadline_s, budget->most_s);
+    double untried_s = budget->turns && own_s ? own_s : guess_s(budget, spent_s, bytes);
     series->due_in = series->need_s ? 2 * budget->number - series->charged_in : !budget->number;
     series->need_s = MAX(LEAST_NEED_S, done ? spent_s / done : MAX(spent_s, untried_s));
     series->charged_in = budget->number;
     budget->needed_s += series->need_s;
     budget->most_s = MAX(budget->most_s, series->need_s);
+    if (!done) return;
+    budget->timed++;
+    budget->timed_s += series->need_s;
+    budget->timed_owed_s += own_s;
+    budget->timed_bytes += (double)bytes;
 }

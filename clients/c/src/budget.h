@@ -18,8 +18,11 @@ typedef struct {
     bool starved;               /* some kind got no time */
     bool forgets;               /* the last step's needs */
     uint64_t turns;             /* if not 0, the kinds take turns, in an order that this seeds */
+    int timed;                  /* the kinds that got some time, with their needs and sizes */
+    double timed_s, timed_owed_s, timed_bytes;
     int owed_series;             /* those that are due, and still to come */
     double all_owed_s, most_owed_s, owed_by_place_s[PLACES];
+    double most_by_place_s[PLACES]; /* settled as the step begins */
 } Budget;
 
 /* Changes only `next`, so that a put may still be refused. */
@@ -29,4 +32,4 @@ void hr_adopt_budget(Budget *budget, const Budget *next, Series *all);
 double hr_allowance_s(const Budget *budget, const Series *series);
 
 /* `done` is the fraction of the kind's copying that there was time for. */
-void hr_charge(Budget *budget, Series *series, double spent_s, double done);
+void hr_charge(Budget *budget, Series *series, double spent_s, double done, int64_t bytes);

@@ -38,6 +38,7 @@ void hr_begin_chains_step(Chains *chains, int64_t step) {
         else chains->list[waiting++] = *chain;
     }
     chains->count = waiting;
+    chains->due = due_now;
     chains->next = 0;
     chains->step = step;
     chains->most_arriving = waiting ? MAX(chains->most_arriving, chains->arriving) : 0;
@@ -58,6 +59,7 @@ Chain hr_take_chain(Chains *chains, Box box) {
         listed->steps_left = 0;
         chains->next = at + 1;
         chains->puts++;
+        chains->due--;
         count(chains, &chain, -1);
         bool others_wait = chains->crowded_out.count > same(chains->crowded_out.box, box);
         chain.ending |= others_wait && chain.length >= TURN_WINDOWS * chain.targets;

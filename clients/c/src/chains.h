@@ -34,6 +34,7 @@ typedef struct {
     int64_t promised;                /* as that, but a chain that ends counts until the next step */
     int64_t arriving, most_arriving; /* the cost of the chains' puts in this step, and in any */
     int64_t puts;                    /* of this step, that are targets or ask to begin a chain */
+    int64_t due;                     /* those that still wait for a put of this step */
     int64_t rivals;                  /* those that are still expected to ask, going by the last step */
     Refusals refused, crowded_out;   /* in this step, and in the last */
     uint64_t random;

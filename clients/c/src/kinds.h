@@ -29,6 +29,7 @@ typedef struct Series {
 /* As Turns in producer/rank.py: which of a kind's puts in a step get a slot. With `puts` at 0, all do. */
 typedef struct {
     int64_t puts, first, granted;
+    bool spares_targets;
 } Turns;
 
 typedef struct Kind {

@@ -107,7 +107,8 @@ static void make_room(Rank *rank, const Put *put) {
 }
 
 /* Call it for every put, once slots have been reclaimed. */
-static bool has_turn(const Writer *writer, const Put *put) {
+static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
+    const Writer *writer = &rank->writer;
     Turns *turns = &put->kind->turns;
     if (!put->earlier_puts) {
         int64_t slots = hr_slots_for_puts(writer);
@@ -117,8 +118,10 @@ static bool has_turn(const Writer *writer, const Put *put) {
         uint64_t draw = XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
         turns->first = (int64_t)(draw % (uint64_t)turns->puts);
         turns->granted = (slots - 2) / 2;
+        int64_t targets = rank->chains.due + is_target; /* this put has taken its chain */
+        if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;
     }
-    if (put->earlier_puts >= turns->puts) return true;
+    if (put->earlier_puts >= turns->puts || (is_target && turns->spares_targets)) return true;
     return (put->earlier_puts + turns->puts - turns->first) % turns->puts < turns->granted;
 }
 
@@ -198,7 +201,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
     int64_t allowed = hr_allowed_pieces(&rank->room, put->series, need_of(put, wanted, is_target), writer);
 
-    bool has_slot = hr_catch_up(writer, has_turn(writer, put) || is_target);
+    bool has_slot = hr_catch_up(writer, has_turn(rank, put, is_target));
     const headrace_declaration *declared = &put->kind->declared;
     /* It is refused, but having asked, it ends the turns of the chains that hold the slots. */
     if (!has_slot && declared->target_after && wanted && !is_target)
@@ -215,7 +218,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     hr_finish_copying();
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
-    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done);
+    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done, entry->bytes);
     entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
     entry->excused_ms = rank->budget.excused_s * 1e3;
 

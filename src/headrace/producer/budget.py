@@ -9,6 +9,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import accumulate
 from random import Random
 
 BRIEF_S = 1e-3
@@ -19,7 +20,10 @@ GRACE_S = 0.05  # longer than the naps that a call takes unasked, as for a lock 
 _libc = ctypes.PyDLL(None)
 
 MARGIN = 1.25  # on a need that must be met in full
-PUT_S = 50e-6  # about what a put takes that copies nothing. That cannot be cut.
+PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been measured. It cannot be cut.
+UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
+FEW_PUTS, MEASURED_PUTS = 8, 32
+SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
 PLACES = 256  # in the order of turns. More kinds than this share places, so that a put's work has a bound.
 
 
@@ -122,7 +126,9 @@ class Stopwatch:
             self._worked_s, self._faults = self._work()
 
 
-Series = tuple[str, int]  # a kind, and how many puts of it come earlier in the step
+Series = (
+    str  # how many puts of a kind come earlier in the step, and that kind. Text is not for the collector.
+)
 
 
 @dataclass
@@ -134,6 +140,7 @@ class BudgetHistory:
     due_s: defaultdict[int, dict[Series, float]] = field(default_factory=lambda: defaultdict(dict))
     whole: set[Series] = field(default_factory=set)
     longest_s: float = 0.0  # the most that a step has needed
+    put_s: float = PUT_S
 
 
 class TimeBudget:
@@ -144,8 +151,14 @@ class TimeBudget:
     expected by its own period, and those of the first step in the second. Periods are guesses, so those that
     are due are owed no more in all than the longest step yet has needed.
 
-    Whole arrays cannot be cut short, so a fair part of their time would be none. Where a step has such a kind
-    and is too much, the kinds take turns instead: each step draws the order in which their needs are met.
+    Whole arrays cannot be cut short, so a fair part of their time would be none. Nor can the small puts of a
+    step that has hundreds. Where such a step is too much, the kinds take turns instead: each step draws the
+    order in which their needs are met. What each may take is settled as the step begins. If time that was left
+    over went to those still to come, the last would be kept more often than the first.
+
+    A put that copies nothing takes time too, which is held back: for each kind that is due, or if that is more,
+    for as many again as have come unexpectedly. So is thrice what a small put has lately taken, since one that has
+    begun cannot be stopped. Beside busy threads that is tens of milliseconds.
 
     A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
     guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
@@ -156,12 +169,17 @@ class TimeBudget:
         self.spent_s = self.excused_s = 0.0  # our own time, and the rest of the block: see Stopwatch
         self._needs_s: dict[Series, float] = {}  # what each kind of this step would have taken in full
         self._most_s = deadline_s  # or the largest of those
-        self._starved = 0  # kinds that got no time
+        self._starved, self._starved_s = 0, 0.0  # kinds that got no time, and what their puts took
+        self._unexpected = 0
+        self._timed, self._timed_s, self._timed_bytes = 0, 0.0, 0  # those that got some, and their needs
+        self._timed_owed_s = 0.0
+        self._small_put_s = 0.0
         # What each kind needed last time, until it is put in this one. A step may have thousands.
         self._owed_s: dict[Series, float] = {}
         self._all_owed_s = self._most_owed_s = 0.0
         self._places: dict[Series, int] = {}  # first to last, if the kinds take turns
         self._owed_by_place_s: list[float] = []
+        self._most_by_place_s: list[float] = []
 
     @property
     def left_s(self) -> float:
@@ -178,8 +196,11 @@ class TimeBudget:
         """It may be called again, if the put that would have begun that step is refused."""
         past, number = self._past, self._number + 1
         following = TimeBudget(self._deadline_s, number, past)
+        following._small_put_s = self._small_put_s * 3 / 4
         past.due_s.pop(self._number, None)
-        if not self._starved or self.spent_s - 2 * PUT_S * self._starved >= self._deadline_s / 2:
+        if self._starved >= MEASURED_PUTS:
+            past.put_s = max(PUT_S / 2, self._starved_s / self._starved)
+        if not self._guessed_wrong():
             for series, need_s in self._needs_s.items():
                 if series in past.due_in:
                     past.due_s[past.due_in[series]][series] = need_s
@@ -191,40 +212,90 @@ class TimeBudget:
         following._owed_s = needs_s
         following._all_owed_s = sum(needs_s.values())
         following._most_owed_s = max(needs_s.values(), default=0.0)
-        if MARGIN * following._all_owed_s > self._deadline_s and not past.whole.isdisjoint(needs_s):
-            following._owed_by_place_s = [0.0] * PLACES
-            for drawn, series in enumerate(random.sample(list(needs_s), len(needs_s))):
-                following._places[series] = place = drawn * PLACES // max(PLACES, len(needs_s))
-                following._owed_by_place_s[place] += needs_s[series]
+        is_indivisible = len(needs_s) > PLACES or not past.whole.isdisjoint(needs_s)
+        if is_indivisible and MARGIN * following._all_owed_s > self._deadline_s:
+            following._draw_turns(random)
         return following
 
+    def _guessed_wrong(self) -> bool:
+        if self._places and self._timed >= FEW_PUTS and 2 * self._timed_s > self._timed_owed_s:
+            return (
+                False  # those that had a turn bear the plan out, and a step with none favours its first puts
+            )
+        return self._starved > 0 and self.left_s > (self._deadline_s - self._starved_s) / 2
+
+    def _draw_turns(self, random: Random) -> None:
+        count, self._owed_by_place_s = len(self._owed_s), [0.0] * PLACES
+        for drawn, series in enumerate(random.sample(list(self._owed_s), count)):
+            self._places[series] = place = drawn * PLACES // max(PLACES, count)
+            self._owed_by_place_s[place] += self._owed_s[series]
+        spare_s = self._deadline_s - (self._past.put_s + UNTIMED_S) * count
+        earlier_s = accumulate(self._owed_by_place_s, initial=0.0)
+        self._most_by_place_s = [spare_s - MARGIN * owed_s for owed_s in earlier_s]
+
+    @property
+    def is_short(self) -> bool:
+        """Whether some kinds may get no time at all."""
+        return bool(self._places) or self._spare_s() <= 0
+
+    def is_late(self, series: Series) -> bool:
+        """Whether this one gets none. It is quicker than `allowance_s`."""
+        place = self._places.get(series)
+        return (place is not None and self._most_by_place_s[place] <= 0) or self._spare_s() <= 0
+
+    def _spare_s(self) -> float:
+        to_come = len(self._owed_s) - 1
+        if to_come < self._unexpected:
+            to_come = self._unexpected
+        held_s = self._past.put_s * to_come + UNTIMED_S * len(self._needs_s) + 3 * self._small_put_s
+        return self._deadline_s - self.spent_s - held_s
+
     def allowance_s(self, series: Series) -> float:
-        left_s = self.left_s
-        later_kinds = len(self._owed_s) - (series in self._owed_s)
-        if not later_kinds:
-            return left_s
-        most_s = left_s - PUT_S * later_kinds
+        left_s, most_s = self.left_s, self._spare_s()
         if (place := self._places.get(series)) is not None:
-            return min(most_s, left_s - MARGIN * sum(self._owed_by_place_s[:place]))
+            earlier_s = sum(self._owed_by_place_s[:place])
+            return min(most_s - MARGIN * earlier_s, self._most_by_place_s[place])
         later_s = self._all_owed_s - self._owed_s.get(series, 0.0)
-        if later_s <= 0:
+        if later_s <= 0 or len(self._owed_s) == (series in self._owed_s):  # the sum has been rounded
             return most_s
         own_s = self._owed_s.get(series, self._most_owed_s)
         return min(most_s, max(left_s - later_s, left_s * own_s / (own_s + later_s)))
 
-    def charge(self, series: Series, spent_s: float, done: float) -> None:
-        """`done` is the fraction of the kind's copying that there was time for."""
-        self.spent_s += spent_s
-        self._starved += not done
-        owed_s = self._owed_s.pop(series, 0.0)
-        self._all_owed_s -= owed_s
-        # A kind that got no time is taken to need as much as any: a lower guess could starve it for good.
-        untried_s = self._most_s
+    def note_need(self, series: Series, spent_s: float, done: float | None, nbytes: int) -> None:
+        """`done` is the fraction of the kind's copying that there was time for, or None if it never began."""
+        if owed_s := self._owed_s.pop(series, 0.0):
+            self._all_owed_s -= owed_s
+        else:
+            self._unexpected += 1
         if (place := self._places.get(series)) is not None:
-            untried_s = owed_s
             self._owed_by_place_s[place] -= owed_s
-        self._needs_s[series] = need_s = spent_s / done if done else max(spent_s, untried_s)
-        self._most_s = max(self._most_s, need_s)
-        if (last := self._past.last_put_in.get(series, None if self._number else -1)) is not None:
-            self._past.due_in[series] = 2 * self._number - last
-        self._past.last_put_in[series] = self._number
+        if done:
+            need_s = spent_s / done
+            self._timed += 1
+            self._timed_s += need_s
+            self._timed_owed_s += owed_s
+            self._timed_bytes += nbytes
+            if nbytes <= SMALL_BYTES:
+                self._small_put_s += (min(spent_s, self._deadline_s / 6) - self._small_put_s) / 2
+        else:
+            self._starved += 1
+            self._starved_s += spent_s * (done is None)
+            tried_s = 0.0 if done is None else spent_s
+            need_s = max(tried_s, owed_s if place is not None else self._guess_s(tried_s, nbytes))
+        self._needs_s[series] = need_s
+        if need_s > self._most_s:
+            self._most_s = need_s
+        past, number = self._past, self._number
+        if (last := past.last_put_in.get(series, None if number else -1)) is not None:
+            past.due_in[series] = 2 * number - last
+        past.last_put_in[series] = number
+
+    def _guess_s(self, spent_s: float, nbytes: int) -> float:
+        """For a kind that got no time: as much as the others needed, or more if it is larger.
+
+        If it has had that much in vain, as much as any, since a low guess could starve it for good.
+        """
+        if not self._timed:
+            return self._most_s
+        guess_s = self._timed_s * max(1 / self._timed, nbytes / (self._timed_bytes or 1))
+        return min(guess_s, self._most_s) if spent_s < 2 * guess_s else self._most_s

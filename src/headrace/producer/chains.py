@@ -59,6 +59,11 @@ class Chains:
         self._rivals, self._puts = self._puts - len(due_now), 0
         self._crowded_out, self._refused = self._refused, set()
 
+    @property
+    def due(self) -> int:
+        """How many still wait for a put of this step."""
+        return len(self._by_step.get(self._step, ()))
+
     def take(self, box: Box) -> Chain | None:
         """The chain that waits for this put, if there is one. It ends unless it is passed to `extend`."""
         chain = self._by_step.get(self._step, {}).pop(box, None)

@@ -201,7 +201,10 @@ def checked_origin(cut: Cut, origin: Any) -> tuple[int, ...]:
     origin = origin if isinstance(origin, tuple) else _each(origin, 1)
     if len(origin) != cut.axes:
         raise ValueError(f"Give `origin` one number for each axis that is cut, which makes {cut.axes}.")
-    return tuple(_integer("origin", at, -MAX_NUMBER) for at in origin)
+    for at in origin:
+        if type(at) is not int or not -MAX_NUMBER <= at <= MAX_NUMBER:
+            return tuple(_integer("origin", at, -MAX_NUMBER) for at in origin)
+    return tuple(origin)
 
 
 def _each(value: Any, axes: int) -> tuple[Any, ...]:

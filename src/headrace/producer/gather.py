@@ -116,13 +116,9 @@ class Offsets:
         if offsets.ndim != 1 or offsets.dtype.kind not in "iu" or not len(offsets):
             raise ValueError(f"Give `{name}` integer offsets, one more than it has samples.")
         values = value.values if is_list(value.values) else as_array(name, value.values)
-        if offsets[0] < 0 or offsets[-1] > len(values) or _ever_falls(offsets):
-            raise ValueError(f"Give `{name}` offsets that never fall, within its {len(values)} rows.")
+        rows = checked_rows(name, offsets, len(values))
         self.items = items = Items(array_in_time(name, values, late))
         self.dtype, self.shape, self.item_bytes = items.dtype, items.shape, items.item_bytes
-        rows = int(offsets[-1]) - int(offsets[0])
-        if rows >> 32 and np.diff(offsets).max() >> 32:
-            raise ValueError(f"Split the samples of `{name}`: each must have fewer than 2**32 rows.")
         self.count = len(offsets) - 1
         self.nbytes = rows * self.item_bytes + LENGTH.itemsize * self.count
 
@@ -278,6 +274,16 @@ def scalars_in(values: Mapping[str, Any]) -> dict[str, Array]:
         if scalar.dtype.kind not in "biufc":
             raise ValueError(f"Give `{name}` as a number, or as an array with a first axis.")
     return scalars
+
+
+def checked_rows(name: str, offsets: Array, most_rows: int) -> int:
+    """How many rows a ragged field's samples have in all."""
+    first, last = offsets.item(0), offsets.item(-1)
+    if first < 0 or last > most_rows or _ever_falls(offsets):
+        raise ValueError(f"Give `{name}` offsets that never fall, within its {most_rows} rows.")
+    if (last - first) >> 32 and np.diff(offsets).max() >> 32:
+        raise ValueError(f"Split the samples of `{name}`: each must have fewer than 2**32 rows.")
+    return int(last - first)
 
 
 def _ever_falls(offsets: Array) -> bool:

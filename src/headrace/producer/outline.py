@@ -9,9 +9,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from headrace.core.columns import Ragged
-from headrace.producer.declaration import Cut, checked_origin
-from headrace.producer.gather import Fields
+from headrace.core.columns import LENGTH, Ragged
+from headrace.producer.declaration import Cut
+from headrace.producer.gather import Fields, checked_rows
 from headrace.producer.whole import Whole
 
 MAX_FORMS = 1024
@@ -25,34 +25,46 @@ class Outline(NamedTuple):
     schema: bytes
 
 
+def has_plain_origin(values: Mapping[str, Any]) -> bool:
+    """Whether reading it, if there is one, runs none of the caller's code."""
+    return type(values.get("origin", 0)) in (tuple, list, int, np.ndarray)
+
+
 class Outlines:
     def __init__(self) -> None:
-        self._by_form: dict[Hashable, Outline] = {}
+        self._by_form: dict[Hashable, Outline] = {}  # without the bytes of ragged fields
 
     def of(self, cut: Cut | None, values: Mapping[str, Any]) -> Outline | None:
         """None unless all are NumPy's arrays or numbers. Raises TypeError or ValueError if they are wrong."""
         form: list[Hashable] = [cut]
-        has_offsets = False
+        ragged = []
         for name, value in values.items():
             kind = type(value)
-            if cut and name == "origin":
-                if kind is not tuple:
-                    return None
-                checked_origin(cut, value)
-            elif kind is np.ndarray or isinstance(value, np.generic):
+            if kind is np.ndarray or isinstance(value, np.generic):
                 form += name, value.dtype, value.shape
             elif kind is float or (kind is int and abs(value) < 1 << 63):
                 form += name, kind.__name__, None
             elif kind is Ragged and type(value.values) is type(value.offsets) is np.ndarray:
-                has_offsets = True  # which must be read each time
+                rows, offsets = value.values, value.offsets
+                form += name, (rows.dtype, offsets.dtype), (rows.ndim, rows.shape[1:], offsets.shape)
+                ragged.append(name)
             else:
                 return None
-        if not has_offsets and (outline := self._by_form.get(tuple(form))):
-            return outline
-        fields = Whole(cut, (0,) * cut.axes, values) if cut else Fields(values, lambda: True)
-        outline = Outline(fields.count, fields.nbytes, fields.schema)
-        if not has_offsets:
+        if (outline := self._by_form.get(key := tuple(form))) is None:
+            fields = Whole(cut, (0,) * cut.axes, values) if cut else Fields(values, lambda: True)
             if len(self._by_form) == MAX_FORMS:
                 self._by_form.clear()
-            self._by_form[tuple(form)] = outline
+            others = fields.nbytes - _ragged_bytes(values, ragged)
+            outline = self._by_form[key] = Outline(fields.count, others, fields.schema)
+        if ragged:  # whose offsets must be read each time
+            return Outline(outline.samples, outline.nbytes + _ragged_bytes(values, ragged), outline.schema)
         return outline
+
+
+def _ragged_bytes(values: Mapping[str, Any], names: list[str]) -> int:
+    nbytes = 0
+    for name in sorted(names):
+        rows, offsets = values[name].values, values[name].offsets
+        row_bytes = rows.nbytes // max(1, len(rows))
+        nbytes += checked_rows(name, offsets, len(rows)) * row_bytes + LENGTH.itemsize * (len(offsets) - 1)
+    return nbytes

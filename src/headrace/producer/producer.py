@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial, wraps
-from random import SystemRandom
+from random import Random
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -131,7 +131,8 @@ class Producer:
                 finally:
                     lock.release()
 
-        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, SystemRandom(), remind)
+        # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
+        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind)
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._leave_ending = partial(leave_ending, opened, node)
         self._refusal = ""
@@ -230,7 +231,6 @@ class Producer:
         self._rank.declare(kind, declared)
         self._rank.spend()
 
-    @_alone
     def put(self, /, step: int, kind: str | None = None, **fields: Any) -> Receipt:
         """Offer one step's arrays for training. They may be changed again as soon as this returns.
 
@@ -244,26 +244,24 @@ class Producer:
             **fields: Arrays, by name. Unless the kind is declared, the first axis indexes samples. A single
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
         """
-        return self._put(step, kind, fields, ())
+        return self._put_part(step, kind, fields, ())
 
     @_alone
-    def _put_part(self, step: int, kind: str, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
-        """For a bridge, which puts a part of a larger array. Only parts of one `layout` are paired."""
-        return self._put(step, kind, fields, layout)
+    def _put_part(
+        self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]
+    ) -> Receipt:
+        """A bridge puts parts of a larger array. Only parts of one `layout` are paired."""
+        return self._rank.put(step, kind, fields, layout, self._after_put)
 
-    def _put(self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
-        if self._rank.is_out_of_time(step):  # it keeps nothing, and the doorbell would let busy threads in
-            return self._rank.put(step, kind, fields, layout)
-        receipt = self._rank.put(step, kind, fields, layout)
-        if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
+    def _after_put(self) -> float:
+        if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._doorbell.ring(self._stopwatch.may_sleep)
-        self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
+        self._footprint.note(self._rank.step or 0, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
             with suppress(OSError):  # memory that is locked stays, as the simulation asked
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
-        self._rank.spend()
-        return receipt
+        return self._rank.spend()
 
     @_alone
     def relayed(self, stream: int, number: int, step: int | None) -> None:
@@ -326,12 +324,12 @@ class Producer:
             raise HeadraceError(self._refusal)
         if self._busy:
             raise HeadraceError("This call interrupts another: let a signal's handler only set a flag.")
-        if self._rank.writer.refused == OTHER_SETTINGS:
+        if (refused := self._rank.writer.refused) == OTHER_SETTINGS:
             raise HeadraceError(
                 "Give this rank the run.toml that the run began with: its feeder has another seed or "
                 "ranks_per_member, and takes nothing from it."
             )
-        if self._rank.writer.refused:
+        if refused:
             raise HeadraceError(
                 "Install the same Headrace as the feeder runs: it reads rings of another version."
             )

@@ -14,6 +14,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec import Struct
 from numpy.typing import NDArray
 
 from headrace.core.columns import Ragged, checksum, parse_schema
@@ -26,9 +27,9 @@ from headrace.producer.budget import Series, Stopwatch, TimeBudget
 from headrace.producer.chains import Box, Chains
 from headrace.producer.declaration import Cut, Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, SEQUENCES, Fields
-from headrace.producer.outline import Outlines
+from headrace.producer.outline import Outlines, has_plain_origin
 from headrace.producer.room import Need, Room
-from headrace.producer.whole import Whole
+from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
 from headrace.ring.layout import Ending, Geometry, PutEntry
 from headrace.ring.writer import PublishedEntry, RingWriter, WrittenChunk
@@ -47,15 +48,24 @@ PLAIN = (np.ndarray, np.generic, int, float, complex)
 MOST_INSPECTED = 1 << 16  # values of a list
 
 
-class Earlier:
+# What a put leaves behind is hidden from Python's garbage collector. Thousands of objects would set off a full
+# collection within the step, and that takes as long as the simulation's own lists make it.
+
+
+class Known(Struct, gc=False):
+    """A kind that has been put."""
+
+    schema: bytes
+    name_at: int  # in the ring
+    weight: float
+
+
+class Earlier(Struct, gc=False):
     """A kind's puts so far in the present step."""
 
-    __slots__ = ("boxes", "samples", "turns")
-
-    def __init__(self) -> None:
-        self.samples = 0
-        self.boxes: set[int] = set()  # one for each put
-        self.turns: Turns | None = None  # if the ring has too few slots for all the puts that are expected
+    puts: int = 0
+    samples: int = 0
+    turns: "Turns | None" = None  # if the ring has too few slots for all the puts that are expected
 
 
 class Turns(NamedTuple):
@@ -68,12 +78,13 @@ class Turns(NamedTuple):
     puts: int
     first: int
     granted: int
+    spares_targets: bool  # there are slots for all targets, beside those that are granted
 
     def include(self, earlier_puts: int) -> bool:
         return earlier_puts >= self.puts or (earlier_puts - self.first) % self.puts < self.granted
 
 
-class Receipt:
+class Receipt(Struct, gc=False, eq=False):
     """What `put` did with its samples. It works their indices out only when they are asked for.
 
     Attributes:
@@ -81,28 +92,28 @@ class Receipt:
         first (int): How many samples the step's earlier puts of this kind had.
         offered (int): How many were put.
         kept (int): How many were copied, and so may be trained on.
-        dropped (dict[str, int]): How many of the rest were dropped for each reason.
     """
 
-    def __init__(
-        self,
-        owner: "Rank",
-        put: PutId,
-        kept: int,
-        wanted: int,
-        cut: Reason,
-        entry: PublishedEntry | None = None,
-    ) -> None:
-        # It makes no list, tuple or closure: thousands of those would set off Python's garbage collector.
-        self.rank, self.incarnation, self.step, self.kind = put.rank, put.incarnation, put.step, put.kind
-        self.first = put.first
-        self.offered, self.kept = put.count, kept
-        self._owner, self._put, self._wanted, self._cut, self._entry = owner, put, wanted, cut, entry
-        if entry is None:  # it got no slot, and is only counted
-            self._tally_serial, self._tally_samples = owner.writer.tallied
-        self.dropped = {str(cut): wanted - kept} if wanted > kept else {}
-        if put.count > wanted:
-            self.dropped[str(Reason.KEEP_RATE)] = put.count - wanted
+    rank: int
+    incarnation: int
+    step: int
+    kind: str
+    first: int
+    offered: int
+    kept: int
+    _owner: "Rank"
+    _put: PutId
+    _wanted: int
+    _cut: Reason
+    _entry: PublishedEntry | None  # None if it got no slot, and is only counted
+    _tally_serial: int
+    _tally_samples: int
+
+    @property
+    def dropped(self) -> dict[str, int]:
+        """How many of the rest were dropped for each reason."""
+        counts = {self._cut: self._wanted - self.kept, Reason.KEEP_RATE: self.offered - self._wanted}
+        return {str(reason): count for reason, count in counts.items() if count}
 
     @property
     def staged(self) -> bool:
@@ -142,15 +153,16 @@ class Rank:
         self.writer = RingWriter(buffer, geometry, rank, self.incarnation)
         self.writer.grow(MIN_CAPACITY_BYTES)
         self.budget = TimeBudget(config.simulation.deadline_ms / 1e3)
-        self._step: int | None = None
+        self.step: int | None = None
         self._step_bytes = self._looks_left = 0
         self._passing_bytes = 0  # what this step has copied that waits for no target
         self._room = Room(self.writer, random)
-        self._kinds: dict[str, tuple[bytes, int, float]] = {}  # schema, its place in the ring, weight
+        self._kinds: dict[str, Known] = {}
         self._declared: dict[str, Declaration] = {}
         self._new_chains = partial(Chains, len(self.writer.data), self.writer.slots_for_puts // 2, random)
         self._chains = self._new_chains()
         self._earlier: dict[str, Earlier] = {}  # by kind
+        self._boxes: set[str] = set()  # those of paired kinds that the present step has had
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step had
         self._outlines = Outlines()
 
@@ -164,11 +176,16 @@ class Rank:
         self._declared[kind] = declaration
 
     def put(
-        self, step: int, kind: str | None, values: Mapping[str, Any], layout: Sequence[int] = ()
+        self,
+        step: int,
+        kind: str | None,
+        values: Mapping[str, Any],
+        layout: Sequence[int] = (),
+        afterwards: Callable[[], float] = lambda: 0.0,
     ) -> Receipt:
+        """`afterwards` does the rest of the call, unless it goes the short way, and returns its `spend`."""
         began = self._stopwatch.start()
-        if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, began)):
-            self.spend()
+        if self.is_out_of_time(step) and (receipt := self._drop_late(step, kind, values, layout, began)):
             return receipt
         may_sleep = type(step) is not int and not _is_plain(step)
         for name in values:
@@ -180,9 +197,9 @@ class Rank:
         if not isinstance(kind, str):
             raise TypeError("Give `kind` as a string, and each array by name: `put(step, density=density)`.")
         # Opening counts towards the first step.
-        budget = self.budget if self._step in (None, step) else self.budget.next_step(self._random)
-        earlier = (self._earlier.get(kind) if step == self._step else None) or Earlier()
-        series = kind, (earlier_puts := len(earlier.boxes))
+        budget = self.budget if self.step in (None, step) else self.budget.next_step(self._random)
+        earlier = (self._earlier.get(kind) if step == self.step else None) or Earlier()
+        series = f"{(earlier_puts := earlier.puts)} {kind}"
         if earlier_puts == MAX_PUTS:
             raise ValueError(
                 f"Put the kind {kind!r} at most {MAX_PUTS} times in step {step}: join its arrays."
@@ -194,8 +211,10 @@ class Rank:
         fields = Whole(cutting, origin, values) if cutting else Fields(values, lambda: self._now() >= stop_at)
         if fields.count > MAX_COUNT - earlier.samples:
             raise ValueError(f"Put at most {MAX_COUNT} samples of a kind in a step.")
-        box = _box(fields, earlier_puts, layout) if cutting and isinstance(fields, Whole) else earlier_puts
-        if box in earlier.boxes:
+        box = earlier_puts
+        if isinstance(fields, Whole):
+            box = _box(fields.cut, fields.origin, earlier_puts, layout)
+        if step == self.step and f"{box} {kind}" in self._boxes:
             raise ValueError(
                 f"Give each put of the kind {kind!r} in step {step} an `origin` of its own: "
                 "that is how it finds its target."
@@ -204,29 +223,30 @@ class Rank:
             fields.check_axes()  # only now, since a guess must not stop a simulation that is under way
         if not fields.schema:
             self._check_names(kind, values)
-        name_at, weight = self._learn(kind, fields.schema)
+        known = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
         self._stopwatch.may_sleep(False)
         writer = self.writer
         writer.begin()
-        if self._step is not None and step < self._step:
+        if self.step is not None and step < self.step:
             self.incarnation = new_id(self._random)
             self._chains = self._new_chains()
-        is_first = step != self._step
+        is_first = step != self.step
         self._step_bytes = fields.nbytes + (0 if is_first else self._step_bytes)
-        self._step, self.budget = step, budget
+        self.step, self.budget = step, budget
         if is_first:
-            self._earlier = {}
+            self._earlier, self._boxes = {}, set()
             self._chains.begin_step(step)
         put = PutId(self.rank, self.incarnation, step, kind, fields.count, earlier.samples)
         self._earlier[kind] = earlier
-        earlier.samples += put.count
-        earlier.boxes.add(box)
+        earlier.puts, earlier.samples = earlier_puts + 1, put.first + put.count
         if not earlier_puts and kind in self._last_puts and (puts := self._last_puts[kind]) > 1:
             earlier.turns = self._draw_turns(puts)
         self._last_puts[kind] = earlier_puts + 1
         target_after = cutting.target_after if cutting else 0
+        if target_after:
+            self._boxes.add(f"{box} {kind}")
         # Twice what waits for a target, since the gaps between large pieces are of no use.
         writer.grow(STEPS_OF_ROOM * self._step_bytes + 2 * self._chains.nbytes)
         chain = self._chains.take((kind, box)) if target_after else None
@@ -239,18 +259,19 @@ class Rank:
             self._passing_bytes = 0
 
         permutation = self.draw(put)
-        share = min(1.0, writer.keep_rate * weight)
+        share = min(1.0, writer.keep_rate * known.weight)
         wanted = min(put.count, permutation.kept(share))
         allowed = self._allowance(series, _need(fields, wanted, is_target))
-        has_turn = is_target or earlier.turns is None or earlier.turns.include(earlier_puts)
+        turns = earlier.turns
+        has_turn = turns is None or turns.include(earlier_puts) or (is_target and turns.spares_targets)
         if not writer.catch_up(self.incarnation, has_turn):
             writer.tally(step, put.count)
             if isinstance(fields, Whole) and target_after and wanted and not is_target:
                 # It is refused, but having asked, it ends the turns of the chains that hold the slots.
                 self._chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
-            self._charge(series, done=1)
             writer.end()
-            return Receipt(self, put, 0, put.count, Reason.RING_FULL)
+            budget.note_need(series, self.spend() + afterwards(), 1, fields.nbytes)
+            return self._receipt(put, 0, put.count, Reason.RING_FULL, None)
 
         chunks: list[WrittenChunk] = []
         done = 1.0
@@ -275,89 +296,101 @@ class Rank:
             self._chains.extend((kind, box), cutting, chain, chunks[0].nbytes, kept > 0)
         elif not target_after:
             self._passing_bytes += sum(chunk.nbytes for chunk in chunks)
-        self._charge(series, done)
+        copied_s = self.spend()  # now, so that the entry has it
         entry = PutEntry(
             self.incarnation, step, put.count, wanted, kept, ring.CUT_REASONS.index(cut), fields.nbytes,
-            name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
+            known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
             budget.excused_s * 1e3, put.first, box,
         )  # fmt: skip
         published = writer.publish_put(entry, chunks)
         writer.end()
-        return Receipt(self, put, kept, wanted, cut, published)
+        was_tried = done or stop_at > began
+        budget.note_need(series, copied_s + afterwards(), done if was_tried else None, fields.nbytes)
+        return self._receipt(put, kept, wanted, cut, published)
 
     def is_out_of_time(self, step: Any) -> bool:
-        """Whether this is the present step, with its time spent, and beyond its first few puts."""
+        """Whether this is the present step, beyond its first few puts, and without time for all the rest."""
         budget = self.budget
-        return (
-            budget.left_s <= 0 and type(step) is int and step == self._step and budget.puts >= RECLAIMING_PUTS
-        )
+        return type(step) is int and step == self.step and budget.is_short and budget.puts >= RECLAIMING_PUTS
 
-    def _drop_late(self, step: int, kind: Any, values: Mapping[str, Any], began: float) -> Receipt | None:
-        """The short way for a put that can keep nothing: it is checked and recorded, but plans no room.
+    def _drop_late(
+        self, step: int, kind: Any, values: Mapping[str, Any], layout: Sequence[int], began: float
+    ) -> Receipt | None:
+        """The short way for a put that gets no time: it is checked and recorded, and nothing else.
 
-        None if it must go the long way: to be refused, as a target, or for the checks of a first put.
+        None if it must go the long way: to be copied, to be refused, or for the checks of a first put.
         """
         is_unnamed, kind = kind is None, DEFAULT_KIND if kind is None else kind
         if type(kind) is not str:
             return None
-        cutting = self._declared.get(kind, UNDECLARED).cut
-        if (cutting and cutting.target_after) or ((cutting or is_unnamed) and kind not in self._kinds):
+        writer, budget, earlier = self.writer, self.budget, self._earlier.get(kind) or Earlier()
+        series = f"{(earlier_puts := earlier.puts)} {kind}"
+        if earlier_puts == MAX_PUTS or not budget.is_late(series):
             return None
-        earlier = self._earlier.get(kind) or Earlier()
-        earlier_puts, outline = len(earlier.boxes), self._outlines.of(cutting, values)
-        if outline is None or earlier_puts == MAX_PUTS or outline.samples > MAX_COUNT - earlier.samples:
+        cutting, origin, _ = self._declared.get(kind, UNDECLARED)
+        if (cutting or is_unnamed) and kind not in self._kinds:
             return None
-        name_at, weight = self._learn(kind, outline.schema)
+        box = earlier_puts
+        if cutting:
+            if not has_plain_origin(values):
+                return None
+            origin, values = split_origin(cutting, origin, values)
+            box = _box(cutting, origin, earlier_puts, layout)
+            if f"{box} {kind}" in self._boxes:
+                return None
+        outline = self._outlines.of(cutting, values)
+        if outline is None or outline.samples > MAX_COUNT - earlier.samples:
+            return None
+        samples, nbytes, schema = outline
+        known = self._learn(kind, schema)
 
-        writer, budget, series = self.writer, self.budget, (kind, earlier_puts)
         writer.begin()
-        put = PutId(self.rank, self.incarnation, step, kind, outline.samples, earlier.samples)
+        put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
         self._earlier[kind], self._last_puts[kind] = earlier, earlier_puts + 1
-        earlier.samples += put.count
-        earlier.boxes.add(earlier_puts)
-        if not writer.catch_up(
-            self.incarnation, earlier.turns is None or earlier.turns.include(earlier_puts)
-        ):
-            writer.tally(step, put.count)
-            budget.charge(series, 0.0, done=1)
-            writer.end()
-            return Receipt(self, put, 0, put.count, Reason.RING_FULL)
-        share = min(1.0, writer.keep_rate * weight)
-        if writer.stopped:
-            wanted, cut = put.count, Reason.RUN_ENDED
-        else:
-            wanted, cut = put.count if share == 1 else self.draw(put).kept(share), Reason.DEADLINE
+        earlier.puts, earlier.samples = earlier_puts + 1, put.first + samples
+        self._room.pass_over(series)
         if cutting:
             budget.note_whole(series)
-        budget.charge(series, 0.0, done=0 if wanted and cut == Reason.DEADLINE else 1)
-        entry = PutEntry(
-            self.incarnation, step, put.count, wanted, 0, ring.CUT_REASONS.index(cut), outline.nbytes,
-            name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
-            budget.excused_s * 1e3, put.first, earlier_puts,
-        )  # fmt: skip
-        published = writer.publish_put(entry, [])
+            if cutting.target_after:
+                self._boxes.add(f"{box} {kind}")
+                self._chains.take((kind, box))
+        entry, wanted, cut = None, samples, Reason.RING_FULL
+        if writer.catch_up(self.incarnation, earlier.turns is None or earlier.turns.include(earlier_puts)):
+            share = min(1.0, writer.keep_rate * known.weight)
+            cut = Reason.RUN_ENDED if writer.stopped else Reason.DEADLINE
+            if share < 1 and cut is Reason.DEADLINE:
+                wanted = self.draw(put).kept(share)
+            entry = writer.publish_put(PutEntry(
+                self.incarnation, step, samples, wanted, 0, ring.CUT_REASONS.index(cut), nbytes,
+                known.name_at, ring.NO_SLOT, share, (budget.spent_s + budget.excused_s) * 1e3, began,
+                budget.excused_s * 1e3, put.first, box,
+            ), ())  # fmt: skip
+        else:
+            writer.tally(step, samples)
+        receipt = self._receipt(put, 0, wanted, cut, entry)
+        budget.note_need(series, self.spend(), None, nbytes)
         writer.end()
-        return Receipt(self, put, 0, wanted, cut, published)
+        return receipt
 
-    def spend(self) -> None:
-        """Count the stopwatch's lap, which the caller spent outside `put`, towards the present step."""
-        elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.spent_s += elapsed_s - excused_s
-        self._note_blocked(excused_s)
+    def _receipt(
+        self, put: PutId, kept: int, wanted: int, cut: Reason, entry: PublishedEntry | None
+    ) -> Receipt:
+        serial, samples = self.writer.tallied if entry is None else (0, 0)
+        return Receipt(
+            put.rank, put.incarnation, put.step, put.kind, put.first, put.count, kept, self, put, wanted, cut,
+            entry, serial, samples,
+        )  # fmt: skip
+
+    def spend(self) -> float:
+        """Count the stopwatch's lap towards the present step. Returns what is not excused of it."""
+        budget, (elapsed_s, excused_s) = self.budget, self._stopwatch.lap()
+        budget.spent_s += elapsed_s - excused_s
+        budget.excused_s += excused_s
+        self.writer.note_blocked(budget.spent_s + budget.excused_s, budget.excused_s, self.step)
+        return elapsed_s - excused_s
 
     def close(self, how: Ending) -> None:
         self.writer.close(how)
-
-    def _charge(self, series: Series, done: float) -> None:
-        elapsed_s, excused_s = self._stopwatch.lap()
-        self.budget.charge(series, elapsed_s - excused_s, done)
-        self._note_blocked(excused_s)
-
-    def _note_blocked(self, excused_s: float) -> None:
-        self.budget.excused_s += excused_s
-        self.writer.note_blocked(
-            self.budget.spent_s + self.budget.excused_s, self.budget.excused_s, self._step
-        )
 
     def _check_held_out(self, cut: Cut) -> None:
         """A window is dropped if only some of its steps are held out, so enough must fit in a stretch."""
@@ -370,7 +403,7 @@ class Rank:
 
     def _check_names(self, kind: str, values: Mapping[str, Any]) -> None:
         """For a put whose dtypes are not known: its lists are empty, or there was no time to read them."""
-        if kind in self._kinds and (schema := self._kinds[kind][0]):
+        if kind in self._kinds and (schema := self._kinds[kind].schema):
             names = [field.name for field in parse_schema(schema)]
             if names != sorted(values):
                 raise ValueError(f"Keep the fields of the kind {kind!r} as {names}, or use another kind.")
@@ -378,26 +411,26 @@ class Rank:
     def _check_unnamed(self, values: Mapping[str, Any]) -> None:
         """For the first put of all that names no kind. It may have been meant for one that is declared."""
         for kind, declared in self._declared.items():
-            schema = self._kinds[kind][0] if kind in self._kinds else b""
+            schema = self._kinds[kind].schema if kind in self._kinds else b""
             if declared != UNDECLARED and _may_be_meant(declared.cut, schema, values):
                 raise ValueError(
                     f"Name this put's kind: `kind={kind!r}`, which was declared, "
                     f"or `kind={DEFAULT_KIND!r}` if that is not meant."
                 )
 
-    def _learn(self, kind: str, schema: bytes) -> tuple[int, float]:
+    def _learn(self, kind: str, schema: bytes) -> Known:
         known = self._kinds.get(kind)
-        if known is None or (schema and not known[0]):
+        if known is None or (schema and not known.schema):
             _check_kind(kind)
             weight = self._config.drops.weight(self.rank, kind)
             name_at = self.writer.add_name(kind, self._declared.get(kind, UNDECLARED).schema(schema))
-            known = self._kinds[kind] = (schema, name_at, weight)
-        elif schema and schema != known[0]:
+            known = self._kinds[kind] = Known(schema, name_at, weight)
+        elif schema and schema != known.schema:
             raise ValueError(
-                f"Keep the fields, dtypes and shapes of the kind {kind!r} as {known[0].decode()}, "
+                f"Keep the fields, dtypes and shapes of the kind {kind!r} as {known.schema.decode()}, "
                 f"or put {schema.decode()} under another kind."
             )
-        return known[1:]
+        return known
 
     def _reclaim(self) -> None:
         writer, budget = self.writer, self.budget
@@ -413,7 +446,9 @@ class Rank:
             self._reclaim()
         if 2 * puts <= (slots := self.writer.slots_for_puts):
             return None
-        return Turns(puts, self._random.randrange(puts), (slots - 2) // 2)
+        granted, targets = (slots - 2) // 2, self._chains.due
+        spares_targets = targets <= granted
+        return Turns(puts, self._random.randrange(puts), granted - targets * spares_targets, spares_targets)
 
     def _allowance(self, series: Series, need: Need) -> int:
         if self._room.is_tight(need.nbytes):
@@ -515,10 +550,10 @@ def _is_plain(value: Any) -> bool:
     return isinstance(value, PLAIN)
 
 
-def _box(fields: Whole, earlier_puts: int, layout: Sequence[int]) -> int:
+def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[int]) -> int:
     """What a put shares with its target: its origin and layout, or with ids, its place in the step."""
-    if (cut := fields.cut).target_after and not cut.id_field:
-        return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *fields.origin, *layout)) >> 1
+    if cut.target_after and not cut.id_field:
+        return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *origin, *layout)) >> 1
     return earlier_puts
 
 

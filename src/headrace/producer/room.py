@@ -2,7 +2,8 @@
 
 from collections import defaultdict
 from random import Random
-from typing import NamedTuple
+
+from msgspec import Struct
 
 from headrace.producer.budget import Series
 from headrace.ring.writer import RingWriter
@@ -14,7 +15,7 @@ MOST_AT_ONCE_BYTES = 32 << 20
 IDLE_STEPS, IDLE_S = 8, 5.0
 
 
-class Need(NamedTuple):
+class Need(Struct, gc=False):
     pieces: int
     nbytes: int
 
@@ -39,6 +40,7 @@ class Room:
         self._turns: dict[Series, tuple[int, int]] = {}  # when each kind was last put, and when it is due
         self._due: defaultdict[int, dict[Series, Need]] = defaultdict(dict)  # by turn
         self._grants: dict[Series, tuple[float, int]] = {}  # part and bytes, until the kind is put
+        self._needs: dict[Series, Need] = {}  # of those that are due in this step
         self._granted = 0
         self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
@@ -49,7 +51,8 @@ class Room:
         self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
         needs = self._due.pop(self._turn, {})
         needs = {series: need for series, need in needs.items() if self._turns[series][1] == self._turn}
-        extents, piece = self._writer.extents, max([size // pieces for pieces, size in needs.values()] or [0])
+        self._needs = needs
+        extents, piece = self._writer.extents, max([n.nbytes // n.pieces for n in needs.values()] or [0])
         self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {series: (1.0, need.nbytes) for series, need in needs.items()}
         if sum(need.nbytes for need in needs.values()) > self._free() + self._expected:
@@ -80,6 +83,11 @@ class Room:
         part *= min(1, left / (part * need.nbytes + held))  # in case it is larger than planned
         return max(need.pieces * (left - held) // need.nbytes, self._round(need.pieces, part))
 
+    def pass_over(self, series: Series) -> None:
+        """In place of `allowance`, for a put that gets no time. If it was due, it will need as much again."""
+        if series in self._grants:
+            self.allowance(series, self._needs[series])
+
     def _free(self) -> int:
         """A large piece has no use for small gaps, so it could not count on a grant of those."""
         extents = self._writer.extents
@@ -95,7 +103,7 @@ class Room:
         for series in sorted(
             fitting, key=lambda series: (needs[series].pieces > FEW_PIECES) + self._random.random()
         ):
-            pieces, nbytes = needs[series]
+            pieces, nbytes = needs[series].pieces, needs[series].nbytes
             granted = min(self._round(pieces, left / asked), pieces * left // nbytes)
             self._grants[series] = (granted / pieces, nbytes * granted // pieces)
             left, asked = left - nbytes * granted // pieces, asked - nbytes

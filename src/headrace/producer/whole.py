@@ -33,10 +33,8 @@ class Whole:
     """The arrays of one put. Raises TypeError or ValueError if they are wrong."""
 
     def __init__(self, cut: Cut, origin: tuple[int, ...], values: Mapping[str, Any]) -> None:
-        self.cut, self.origin = cut, origin
-        if _is_origin(given := values.get("origin"), cut):
-            self.origin = checked_origin(cut, given)
-            values = {name: value for name, value in values.items() if name != "origin"}
+        self.cut = cut
+        self.origin, values = split_origin(cut, origin, values)
         scalars = scalars_in(values)
         arrays = {
             name: _whole_array(name, values[name], cut) for name in sorted(values) if name not in scalars
@@ -113,9 +111,15 @@ def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
     return math.prod(cut.grid(sizes))
 
 
-def _is_origin(value: Any, cut: Cut) -> bool:
-    """An array that could be cut is a field, even if it is called `origin`."""
-    return value is not None and getattr(value, "ndim", 0) < cut.axes
+def split_origin(
+    cut: Cut, declared: tuple[int, ...], values: Mapping[str, Any]
+) -> tuple[tuple[int, ...], Mapping[str, Any]]:
+    """A put's origin, and its fields. An array that could be cut is a field, even if it is called `origin`."""
+    if (given := values.get("origin")) is None or getattr(given, "ndim", 0) >= cut.axes:
+        return declared, values
+    fields = dict(values)
+    del fields["origin"]
+    return checked_origin(cut, given), fields
 
 
 def _whole_array(name: str, value: Any, cut: Cut) -> Array:

@@ -154,10 +154,9 @@ class Ring:
         """A chunk is stored under the negated serial of its put."""
         code, layout = _FORMATS[type(entry)]
         body = layout.pack(*entry)
-        self.set(slot, SERIAL, serial)
-        self.set(slot, CHECK, _check(body, serial))
-        self.set(slot, TYPE, code)
-        at = 8 * (slot * SLOT_WORDS + BODY)
+        table, word = self.table, slot * SLOT_WORDS
+        table[word + SERIAL], table[word + CHECK], table[word + TYPE] = serial, _check(body, serial), code
+        at = 8 * (word + BODY)
         self._table_bytes[at : at + len(body)] = body
 
     def published(self, serial: int) -> Entry | None:

@@ -5,8 +5,10 @@ has the put's rows. Both come back in any order, so a block stuck on a frozen st
 """
 
 from collections import deque
-from dataclasses import dataclass
-from typing import Any, NamedTuple
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec import Struct
 
 from headrace.core.columns import checksum
 from headrace.core.extents import Extents
@@ -15,9 +17,10 @@ from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
+_NO_EXTENTS: dict[int, "WrittenChunk"] = {}  # shared, since extents are only ever taken out
 
 
-class WrittenChunk(NamedTuple):
+class WrittenChunk(Struct, gc=False):
     """A range of priorities, and where their bytes lie in the ring's data."""
 
     lo: int
@@ -26,14 +29,13 @@ class WrittenChunk(NamedTuple):
     nbytes: int
 
 
-@dataclass(slots=True)
-class PublishedEntry:
+class PublishedEntry(Struct, gc=False):  # thousands would set off Python's garbage collector
     """An entry, with the slots and data that it ties up."""
 
     serial: int
     slot: int
-    chunk_slots: list[int]
-    extents: dict[int, tuple[int, int]]  # by chunk slot, until freed
+    chunk_slots: tuple[int, ...]
+    extents: dict[int, WrittenChunk]  # by chunk slot, until freed
     staged: bool = False  # copied from the slot when that is reused
 
 
@@ -74,7 +76,7 @@ class RingWriter:
 
     @property
     def slots_for_puts(self) -> int:
-        return self._slots_left - self._spare_slots
+        return self._ring.slots - self._slots_used + len(self._free_slots) - self._spare_slots
 
     @property
     def _slots_left(self) -> int:
@@ -112,7 +114,8 @@ class RingWriter:
         for entry in self._live:
             settled = get(entry.slot, ring.SETTLED) == entry.serial
             for slot in [slot for slot in entry.extents if settled or get(slot, ring.FREED)]:
-                self.extents.give_back(*entry.extents.pop(slot))
+                chunk = entry.extents.pop(slot)
+                self.extents.give_back(chunk.offset, chunk.nbytes)
             if settled:
                 entry.staged = self.is_staged(entry)
                 self._free_slots += [*entry.chunk_slots, entry.slot]
@@ -153,11 +156,18 @@ class RingWriter:
                 self._header[ring.UNOPENED_END] = self._header[ring.UNOPENED_FIRST] = 0
         if waiting or not wants_slot or self.slots_for_puts < 2:
             return False
-        self._publish_tally()
+        if self._header[ring.TALLY_SAMPLES]:
+            self._publish_tally()
         return True
 
     def tally(self, step: int, samples: int) -> None:
         """Count a put for which there is no slot. It is in the header so that it outlives the rank."""
+        header = self._header
+        if not self._unopened and (before := header[ring.TALLY_SAMPLES]) and step == header[ring.TALLY_LAST]:
+            header[ring.TALLY_SAMPLES] = (
+                before + samples
+            )  # the usual case, of which a step may have thousands
+            return
         incarnation, first, last, before = self._unopened[-1] if self._unopened else self._load_tally()
         first, last = (min(first, step), max(last, step)) if before else (step, step)
         tally = TallyEntry(incarnation, first, last, before + samples)
@@ -167,14 +177,18 @@ class RingWriter:
         else:
             self._store_tally(tally)
 
-    def publish_put(self, put: PutEntry, chunks: list[WrittenChunk]) -> PublishedEntry:
+    def publish_put(self, put: PutEntry, chunks: Sequence[WrittenChunk]) -> PublishedEntry:
+        """`put` names no chunk yet."""
+        if not chunks:
+            return self._publish(put)
         slots = [self._take_slot() for _ in chunks]
         links = [*slots, ring.NO_SLOT]
         for slot, following, chunk in zip(slots, links[1:], chunks, strict=True):
-            self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
+            entry = ChunkEntry(chunk.lo, chunk.hi, chunk.offset, chunk.nbytes, following)
+            self._ring.store(slot, entry, -(self._serial + 1))
             for mark in (ring.SENT, ring.SENDER, ring.FREED):
                 self._ring.set(slot, mark, 0)
-        extents = {slot: (offset, nbytes) for slot, (_, _, offset, nbytes) in zip(slots, chunks, strict=True)}
+        extents = dict(zip(slots, chunks, strict=True))
         return self._publish(put._replace(first_chunk=links[0]), extents)
 
     def note_reserved(self, nbytes: int) -> None:
@@ -223,7 +237,7 @@ class RingWriter:
         for slot in self._free_slots:
             if self._ring.get(slot, ring.SERIAL) > self._serial:  # a later feeder would take it for an entry
                 self._ring.set(slot, ring.SERIAL, 0)
-        pieces = (piece for entry in self._live for piece in entry.extents.values())
+        pieces = ((c.offset, c.nbytes) for entry in self._live for c in entry.extents.values())
         self.extents = Extents.with_taken(self.extents.capacity, pieces)
         self._releases = -1
         last = self._ring.published(self._serial)
@@ -264,9 +278,9 @@ class RingWriter:
         self._header[ring.SLOTS_USED] = self._slots_used
         return self._slots_used - 1
 
-    def _publish(self, entry: Entry, extents: dict[int, tuple[int, int]] | None = None) -> PublishedEntry:
-        extents = extents or {}
-        published = PublishedEntry(self._serial + 1, self._take_slot(), list(extents), extents)
+    def _publish(self, entry: Entry, extents: dict[int, WrittenChunk] | None = None) -> PublishedEntry:
+        extents = extents or _NO_EXTENTS
+        published = PublishedEntry(self._serial + 1, self._take_slot(), tuple(extents), extents)
         self._ring.store(published.slot, entry, published.serial)
         self._ring.queue[published.serial % self._ring.slots] = published.slot
         self._live.append(published)
