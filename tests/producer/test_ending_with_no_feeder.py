@@ -1,4 +1,7 @@
-"""A rank that closes while its node has no feeder (bug 753)."""
+"""A rank that closes while its node has no feeder, or one that dies too soon (bug 753)."""
+
+import os
+import signal
 
 import numpy as np
 import pytest
@@ -54,7 +57,43 @@ def test_a_start_that_no_feeder_ever_read_is_counted(world):
     assert world.keeper.counts["unread_starts"] == 1
 
 
-def test_a_rank_with_a_feeder_leaves_no_note(world):
+@pytest.mark.parametrize("is_paused", [True, False])
+def test_a_feeder_that_dies_before_an_ending_is_filed_does_not_take_it_along(world, is_paused):
+    feeder = world.spawn()
+    out = world.producer()
+    receipt = out.put(0, x=np.ones(3))
+    world.until(lambda: receipt.staged)
+    if is_paused:
+        feeder.send_signal(signal.SIGSTOP)
+        os.waitpid(feeder.pid, os.WUNTRACED)
+    out.close()  # the keeper does not run meanwhile
+    feeder.kill()
+    feeder.wait()
+    world.feeder()
+    world.until(lambda: world.keeper.of(Ended), 10)
+    assert world.keeper.of(Ended)[0] == Ended(0, out.incarnation, "finished")
+    world.until(lambda: not notes(world))
+
+
+def test_a_rank_with_a_feeder_leaves_no_note_once_its_ending_is_filed(world):
+    world.keeper.confirming = False
     world.feeder()
     world.producer().close()
-    assert not notes(world)
+    world.until(lambda: world.keeper.of(RankClosed))
+    assert notes(world)
+    world.keeper.confirming = True
+    world.until(lambda: not notes(world))
+    assert not world.keeper.of(Ended) and not world.keeper.counts["unread_starts"]
+
+
+def test_a_rank_whose_feeder_answers_does_not_write_to_the_run_directory(world, monkeypatch):
+    if world.library:
+        pytest.skip("the C library's wait cannot be lengthened for a busy machine")
+    monkeypatch.setattr("headrace.producer.producer.ANSWER_S", 60)
+    monkeypatch.setattr("headrace.producer.budget.TimeBudget.left_s", 60)
+    monkeypatch.setattr("headrace.producer.producer.leave_ending", lambda *_: pytest.fail("it left a note"))
+    world.spawn()
+    with world.producer() as out:
+        receipt = out.put(0, x=np.ones(3))
+        world.until(lambda: receipt.staged)
+    assert [words.rank for words, _ in notes(world)] == [0]  # its feeder's

@@ -145,4 +145,4 @@ def test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last(how):
             puts = [{"x": BOX, "origin": (2 * n, 0)} if how else {"x": BOX} for n in range(len(kept))]
             kept += [bool(rank.put(step, "mesh", put).kept and step) for put in puts]
     thirds = kept.reshape(3, -1).mean(1) / 15
-    assert 0.1 < min(thirds) and max(thirds) < min(0.9, 1.25 * min(thirds))
+    assert min(thirds) > 0.1 and max(thirds) < min(0.9, 1.25 * min(thirds))

@@ -18,16 +18,24 @@ static double draw(Chains *chains) {
     return (double)(chains->random >> 11) / 0x1p53;
 }
 
+static void resize(Chains *chains, int64_t ring_bytes) {
+    chains->ring_bytes = ring_bytes;
+    chains->least_cost = ring_bytes / ((SLOTS - SPARE_SLOTS) / 2);
+    chains->bytes = chains->cost_held = chains->arriving = chains->most_arriving = 0;
+    for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
+        if (chain->steps_left) count(chains, chain, +1);
+}
+
 void hr_reset_chains(Chains *chains, const Writer *writer) {
     chains->count = 0;
-    chains->ring_bytes = writer->data_bytes;
-    chains->least_cost = writer->data_bytes / ((SLOTS - SPARE_SLOTS) / 2);
-    chains->bytes = chains->cost_held = chains->puts = 0;
+    chains->puts = 0;
+    resize(chains, writer->most_bytes);
     chains->refused = (Refusals){0};
     chains->random = (uint64_t)writer->incarnation;
 }
 
-void hr_begin_chains_step(Chains *chains, int64_t step) {
+void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes) {
+    if (ring_bytes != chains->ring_bytes) resize(chains, ring_bytes);
     int64_t arriving = 0;
     int waiting = 0, due_now = 0;
     for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++) {

@@ -41,7 +41,7 @@ typedef struct {
 } Chains;
 
 void hr_reset_chains(Chains *chains, const Writer *writer);
-void hr_begin_chains_step(Chains *chains, int64_t step);
+void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes);
 
 /* The chain that waits for this put. It ends unless it is passed to hr_extend_chain. */
 Chain hr_take_chain(Chains *chains, Box box);

@@ -3,9 +3,11 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <linux/sockios.h>
 #include <stddef.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -125,22 +127,82 @@ static bool offer(Handover *handover) {
     return false;
 }
 
-bool hr_ring_doorbell(Handover *handover) {
-    if (handover->socket >= 0) {
-        if (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN) return true;
+static bool send_byte(const Handover *handover) {
+    return handover->socket >= 0 && (send(handover->socket, "", 1, MSG_NOSIGNAL) == 1 || errno == EAGAIN);
+}
+
+/* A feeder looks after it reads a byte, so it has looked once it has read a second. */
+bool hr_is_answered(Handover *handover, double give_up_at) {
+    for (int sent = 0, unread; sent < 2; sent++) {
+        if (!send_byte(handover)) return false;
+        while (ioctl(handover->socket, SIOCOUTQ, &unread) || unread) {
+            if (now_s() >= give_up_at) return false;
+            nanosleep(&(struct timespec){.tv_nsec = 1000000}, NULL);
+        }
     }
+    return send_byte(handover); /* a feeder's death empties the socket too */
+}
+
+/* `sign` is what follows the feeder's address. Returns -1 if it is forged or ours, or /proc hides the rank. */
+static int64_t signed_ring_bytes(const Handover *handover, const Settings *settings, const char *sign) {
+    int pid, file, pipe, length = 0;
+    char path[64], link[7], expected[KEY_BYTES + 1];
+    struct stat facts;
+    Key token, proof;
+    if (sscanf(sign, "%9d-%9d-%9d-%n", &pid, &file, &pipe, &length) != 3 || !length) return -1;
+    if (pid == getpid() && file == handover->file) return -1;
+    sprintf(path, "/proc/%d/fd/%d", pid, file);
+    if (readlink(path, link, sizeof link) != sizeof link || memcmp(link, "/memfd:", sizeof link)) return -1;
+    if (stat(path, &facts)) return -1; /* only now, since to look at any other file might block */
+    uint64_t inode = facts.st_ino;
+    if (hr_sign(&token, &settings->ring_key, KEY_BYTES, &inode, sizeof inode) ||
+        hr_sign(&proof, &token, KEY_BYTES, sign, (size_t)length - 1))
+        return -1;
+    write_half_in_hex(expected, &proof);
+    return strncmp(sign + length, expected, KEY_BYTES) || sign[length + KEY_BYTES] != '\n' ? -1 : 512 * facts.st_blocks;
+}
+
+static double worked_s(void) {
+    struct timespec worked;
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &worked);
+    return (double)worked.tv_sec + (double)worked.tv_nsec * 1e-9;
+}
+
+Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s) {
+    Neighbours found = {0};
+    char line[256], prefix[64];
+    strcpy(write_half_in_hex(stpcpy(prefix, "@headrace-"), &handover->address_key), "-");
+    double give_up_at = worked_s() + most_s;
+    FILE *listing = fopen("/proc/net/unix", "re");
+    if (!listing) return found;
+    for (int lines = 1; fgets(line, sizeof line, listing) && (lines % 64 || worked_s() < give_up_at); lines++) {
+        const char *sign = strstr(line, prefix);
+        int64_t bytes = sign ? signed_ring_bytes(handover, settings, sign + strlen(prefix)) : -1;
+        if (bytes >= 0) found.ranks++, found.bytes += bytes;
+    }
+    found.are_all = feof(listing);
+    fclose(listing);
+    return found;
+}
+
+bool hr_ring_doorbell(Handover *handover) {
+    if (send_byte(handover)) return true;
     hr_may_sleep(true); /* it should not, but then the audit must see it */
     close_descriptor(&handover->socket);
     return handover->file >= 0 && offer(handover);
 }
 
-static void append_line(const Settings *settings, const char *suffix, const char *line) {
+static int open_notes(const Settings *settings, const char *suffix, int flags) {
     char path[PATH_MAX];
     int length = snprintf(path, sizeof path - 64, "%s/logs", settings->directory);
-    if (length < 0 || length >= (int)sizeof path - 64) return;
-    mkdir(path, 0700);
+    if (length < 0 || length >= (int)sizeof path - 64) return -1;
+    if (flags & O_CREAT) mkdir(path, 0700);
     strcpy(write_half_in_hex(stpcpy(path + length, "/headrace-"), &settings->address_key), suffix);
-    int file = open(path, O_WRONLY | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+    return open(path, flags | O_NONBLOCK | O_CLOEXEC, 0600);
+}
+
+static void append_line(const Settings *settings, const char *suffix, const char *line) {
+    int file = open_notes(settings, suffix, O_WRONLY | O_APPEND | O_CREAT);
     struct stat facts;
     if (file >= 0 && !fstat(file, &facts) && facts.st_size < MOST_NOTES_BYTES) {
         ssize_t written = write(file, line, strlen(line));
@@ -164,6 +226,26 @@ void hr_leave_ending(const Settings *settings, const Header *header) {
              load(&header->incarnation), load(&header->closed), load(&header->stopped),
              load(&header->opening), load(&header->opened_ns), load(&header->closed_ns), boot);
     append_line(settings, ".ends", line);
+}
+
+void hr_leave_bytes(const Settings *settings, const Handover *handover) {
+    char line[32];
+    struct stat facts;
+    if (fstat(handover->file, &facts)) return;
+    snprintf(line, sizeof line, "\n%ld .\n", 512 * (long)facts.st_blocks);
+    append_line(settings, ".left", line);
+}
+
+int64_t hr_bytes_left_behind(const Settings *settings) {
+    int file = open_notes(settings, ".left", O_RDONLY);
+    FILE *notes = file < 0 ? NULL : fdopen(file, "r");
+    if (!notes) return close_descriptor(&file), 0;
+    char line[32], stop;
+    int64_t sum = 0, bytes;
+    while (sum < INT64_MAX / 2 && fgets(line, sizeof line, notes))
+        if (sscanf(line, "%15ld %c", &bytes, &stop) == 2 && stop == '.' && bytes > 0) sum += bytes;
+    fclose(notes);
+    return sum;
 }
 
 void hr_hang_up(Handover *handover) {

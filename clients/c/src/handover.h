@@ -1,4 +1,4 @@
-/* How a ring gets to its feeder: "Handing it over" in docs/ring.md. Nothing here blocks or draws a signal. */
+/* How a ring gets to its feeder: "Handing it over" in docs/ring.md. Nothing here draws a signal. */
 #pragma once
 #include "ring.h"
 #include "settings.h"
@@ -17,6 +17,17 @@ headrace_status hr_create_ring(Handover *handover, const Settings *settings, int
 /* Wakes the feeder, first offering it the ring if none has it. Returns whether one has it now. */
 bool hr_ring_doorbell(Handover *handover);
 
+/* Whether a feeder has looked at the ring since this call began. It is the one call that waits. */
+bool hr_is_answered(Handover *handover, double give_up_at);
+
+/* The other ranks that run on this node, and the memory that their rings take. */
+typedef struct {
+    int64_t ranks, bytes;
+    bool are_all; /* the search was not cut short */
+} Neighbours;
+
+Neighbours hr_find_neighbours(const Handover *handover, const Settings *settings, double most_s);
+
 /* Closes the descriptors, and leaves the memory mapped. */
 void hr_hang_up(Handover *handover);
 
@@ -25,3 +36,7 @@ void hr_leave_note(const Settings *settings, int64_t incarnation);
 
 /* Says there how it has ended, as ring/endings.py does. */
 void hr_leave_ending(const Settings *settings, const Header *header);
+
+/* Says there how much memory its ring keeps while it waits for a paused feeder, and sums what others said. */
+void hr_leave_bytes(const Settings *settings, const Handover *handover);
+int64_t hr_bytes_left_behind(const Settings *settings);

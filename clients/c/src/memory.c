@@ -8,15 +8,18 @@
 #include <unistd.h>
 
 #define FEEDER_BYTES (64 * MB)
+#define TABLES_BYTES ((int64_t)offsetof(Ring, data))
+#define LOOK_EVERY_S 1.0 /* and whenever the ring has grown */
+#define LOOK_S 0.04
 
-/* The number at the start of the first of these variables that has one, or 1. */
+/* The number at the start of the first of these variables that has one, or 0. */
 static int64_t count_in(const char *const *names) {
     for (; *names; names++) {
         const char *text = getenv(*names);
         int count;
         if (text && *text >= '1' && *text <= '9' && sscanf(text, "%9d", &count) == 1) return count;
     }
-    return 1;
+    return 0;
 }
 
 /* Lowers `bytes` to the limits of this cgroup and of those above it. `group` is cut short on the way. */
@@ -61,15 +64,43 @@ static int64_t within_address_space(int64_t bytes, const Settings *settings) {
     return MIN(bytes, MAX(MB, left / (settings->has_ring_mb ? 2 : 8)));
 }
 
-int64_t hr_ring_bytes(const Settings *settings, int64_t tables_bytes) {
+static int64_t share_of(const Share *share, int64_t ranks) {
+    return MAX(MB, share->for_rings_bytes / ranks - TABLES_BYTES);
+}
+
+void hr_start_share(Share *share, const Settings *settings, const Handover *handover) {
     static const char *const nodes[] = {"HEADRACE_LOCAL_NODES", NULL};
     static const char *const ranks[] = {"HEADRACE_LOCAL_RANKS", "OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS",
                                         "PALS_LOCAL_SIZE",      "SLURM_STEP_TASKS_PER_NODE",  NULL};
     int64_t ram_bytes = sysconf(_SC_PAGESIZE) * sysconf(_SC_PHYS_PAGES), total = settings->memory_bytes;
     int64_t most = settings->has_ring_mb ? MIN(settings->ring_bytes, ram_bytes) : ram_bytes;
     most = within_address_space(most, settings);
-    if (settings->has_ring_mb && !total) return most;
-    if (!total) total = machine_bytes(ram_bytes) / count_in(nodes) / 4;
-    int64_t share = (total - MAX(FEEDER_BYTES, total / 8)) / count_in(ranks) - tables_bytes;
-    return MIN(MAX(share, MB), most);
+    *share = (Share){.handover = handover, .bytes = most, .mappable_bytes = most, .ranks = MAX(1, count_in(ranks))};
+    if (settings->has_ring_mb && !total) return;
+    if (!total) total = machine_bytes(ram_bytes) / MAX(1, count_in(nodes)) / 4;
+    share->for_rings_bytes = total - MAX(FEEDER_BYTES, total / 8);
+    share->counts_ranks = !count_in(ranks);
+    share->bytes = MIN(most, share_of(share, share->ranks));
+}
+
+static void look(Share *share, const Settings *settings) {
+    Neighbours others = hr_find_neighbours(share->handover, settings, LOOK_S);
+    /* One that came first may have filled more than is now its share. */
+    int64_t bytes = MIN(share_of(share, 1 + others.ranks), MAX(MB, share_of(share, 1) - others.bytes));
+    share->bytes = MIN(bytes, others.are_all ? share->mappable_bytes : share->bytes);
+    share->ranks = 1 + others.ranks;
+}
+
+int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer) {
+    int64_t top = writer->extents.top;
+    bool is_stale = !share->looked_at || now_s() - share->looked_at > LOOK_EVERY_S;
+    if (share->counts_ranks && (is_stale || top > share->top + MB)) {
+        share->looked_at = now_s();
+        share->top = MAX(top, share->top);
+        look(share, settings);
+    }
+    if (!settings->ranks_per_member || share->handover->socket < 0 || load(&writer->ring->header.feeder))
+        return share->bytes;
+    int64_t bytes = share->bytes - hr_bytes_left_behind(settings) / share->ranks;
+    return MAX(0, bytes);
 }

@@ -1,6 +1,19 @@
 /* A rank's share of its node's memory, as in core/memory_budget.py and transport/machine.py. */
 #pragma once
-#include "settings.h"
+#include "handover.h"
+#include "writer.h"
 
-/* The most data that this rank's ring may hold, beside its tables. */
-int64_t hr_ring_bytes(const Settings *settings, int64_t tables_bytes);
+typedef struct {
+    const Handover *handover;
+    int64_t bytes;                   /* the most data that this rank's ring may hold, beside its tables */
+    int64_t mappable_bytes, for_rings_bytes;
+    int64_t ranks;                   /* on the node, as far as is known */
+    bool counts_ranks;               /* since no launcher has said how many there are */
+    double looked_at;
+    int64_t top;                     /* the ring's highest at any look */
+} Share;
+
+void hr_start_share(Share *share, const Settings *settings, const Handover *handover);
+
+/* For the step that begins, as in producer/share.py. */
+int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer);

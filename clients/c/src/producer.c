@@ -17,9 +17,9 @@
 #ifndef MADV_POPULATE_WRITE
 #define MADV_POPULATE_WRITE 23 /* Linux 5.14 and later */
 #endif
-#define MIN_CAPACITY_BYTES (64 * MB)
 #define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
 #define RETRY_S 0.01
+#define ANSWER_S 0.04 /* that a close waits for its feeder */
 #define UNMAPPING_S 0.02 /* of an open, for the rings of closed producers */
 #define UNMAPPED_AT_ONCE_BYTES (32 * MB)
 #define LIMIT_US 500000
@@ -111,11 +111,10 @@ static headrace_status start(headrace *out, const char *run, int64_t member, int
     Rank *rank = &out->rank;
     TRY(hr_read_settings(&rank->settings, run, member, number, node));
     int64_t data_at = offsetof(Ring, data);
-    TRY(hr_create_ring(&out->handover, &rank->settings, data_at,
-                       data_at + hr_ring_bytes(&rank->settings, data_at)));
+    hr_start_share(&rank->share, &rank->settings, &out->handover);
+    TRY(hr_create_ring(&out->handover, &rank->settings, data_at, data_at + rank->share.bytes));
     TRY(hr_start_writer(&rank->writer, out->handover.memory, out->handover.bytes, rank->settings.rank));
     store(&rank->writer.ring->header.opened_ns, (int64_t)(now_s() * 1e9));
-    hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
     hr_reset_chains(&rank->chains, &rank->writer);
     rank->budget.deadline_s = rank->settings.deadline_s;
     rank->step = NO_STEP;
@@ -129,7 +128,8 @@ static bool unmap_closed(headrace *out, double stop_at) {
     Writer *writer = &out->rank.writer;
     int64_t data_at = offsetof(Ring, data);
     while (handover->bytes > data_at && now_s() < stop_at) {
-        int64_t touched = MIN(handover->bytes - data_at - 1, writer->extents.capacity); /* the rest is quick */
+        int64_t used = MAX(writer->extents.capacity, MAX(out->footprint.resident, out->footprint.reserved));
+        int64_t touched = MIN(handover->bytes - data_at - 1, used); /* the rest is quick */
         int64_t left = data_at + touched / UNMAPPED_AT_ONCE_BYTES * UNMAPPED_AT_ONCE_BYTES;
         munmap(handover->memory + left, (size_t)(handover->bytes - left));
         handover->bytes = left;
@@ -214,9 +214,10 @@ headrace_status headrace_reserve(headrace *out, int64_t bytes) {
     TRY(check_open(out));
     if (bytes < 0) return hr_fail(HEADRACE_BAD_ARGUMENT, "Reserve 0 bytes or more, not %ld.", bytes);
     Writer *writer = &out->rank.writer;
-    bytes = MIN(writer->data_bytes, bytes);
+    hr_heed_share(&out->rank);
+    bytes = MIN(writer->most_bytes, bytes);
     raise_to(&writer->ring->header.reserved, bytes);
-    bytes = MIN(writer->data_bytes, bytes + CHUNK_BYTES);
+    bytes = MIN(writer->most_bytes, bytes + CHUNK_BYTES);
     hr_grow(writer, bytes);
     out->footprint.reserved = MAX(out->footprint.reserved, bytes);
     if (madvise(writer->ring->data, (size_t)bytes, MADV_POPULATE_WRITE))
@@ -282,12 +283,17 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     if (out && out->refusal) return HEADRACE_OK;
     headrace_status status = check_open(out); /* a refused ring is closed all the same */
     if (!out) return status;
-    double give_up_at = hr_start(&out->rank.stopwatch) + hr_left_s(out) - 2 * RETRY_S;
+    double began = hr_start(&out->rank.stopwatch), give_up_at = began + hr_left_s(out) - 2 * RETRY_S;
     Header *header = &out->rank.writer.ring->header;
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);
+    bool has_feeder = hr_ring_doorbell(&out->handover);
+    hr_may_sleep(true);
     /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
-    if (!hr_ring_doorbell(&out->handover) && !status) hr_leave_ending(&out->rank.settings, header);
+    if (!hr_is_answered(&out->handover, MIN(give_up_at, began + ANSWER_S)) && !load(&header->refused)) {
+        hr_leave_ending(&out->rank.settings, header);
+        if (has_feeder && out->rank.settings.ranks_per_member) hr_leave_bytes(&out->rank.settings, &out->handover);
+    }
     while (!(out->has_feeder = hr_ring_doorbell(&out->handover)) && now_s() < give_up_at) {
         hr_may_sleep(false); /* so short a nap is never taken for a freeze */
         nanosleep(&(struct timespec){.tv_nsec = (long)(RETRY_S * 1e9)}, NULL);

@@ -8,7 +8,7 @@
 #include "status.h"
 #include "whole.h"
 
-enum { STEPS_OF_ROOM = 3 };
+enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB };
 
 typedef struct {
     Kind *kind;
@@ -80,12 +80,22 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     return HEADRACE_OK;
 }
 
+void hr_heed_share(Rank *rank) {
+    hr_limit(&rank->writer, hr_most_bytes(&rank->share, &rank->settings, &rank->writer));
+    hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
+}
+
 static headrace_status move_to_step(Rank *rank, Put *put) {
+    if (put->is_first) {
+        hr_may_sleep(true);
+        hr_heed_share(rank);
+        hr_may_sleep(false);
+    }
     if (put->entry.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
         hr_reset_chains(&rank->chains, &rank->writer);
     }
-    if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step);
+    if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step, rank->writer.most_bytes);
     rank->step_bytes = MIN(MAX_PUT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
     rank->step = put->entry.step;
     if (put->budget != &rank->budget) hr_adopt_budget(&rank->budget, put->budget, rank->kinds.series);

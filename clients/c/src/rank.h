@@ -3,6 +3,7 @@
 #include "budget.h"
 #include "chains.h"
 #include "gathered.h"
+#include "memory.h"
 #include "room.h"
 #include "settings.h"
 #include "stopwatch.h"
@@ -12,6 +13,7 @@
 typedef struct {
     Settings settings;
     Writer writer;
+    Share share;
     Kinds kinds;
     Budget budget, next_budget;
     Room room;
@@ -21,6 +23,9 @@ typedef struct {
     Stopwatch stopwatch; /* a put leaves its last lap for the caller to count */
     Gathering gathering; /* for the next put */
 } Rank;
+
+/* Sets how much of the ring may be used from now on. It may wait for a file system. */
+void hr_heed_share(Rank *rank);
 
 /* Nothing is published until the end, and nothing at all if it fails. */
 headrace_status hr_put(Rank *rank, int64_t step, const char *kind, const int64_t *origin, int origin_axes,

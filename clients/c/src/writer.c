@@ -84,7 +84,7 @@ static TallyEntry pop_unopened(Writer *writer) {
 
 headrace_status hr_start_writer(Writer *writer, char *memory, int64_t bytes, int64_t rank) {
     writer->ring = (Ring *)(void *)memory;
-    writer->data_bytes = bytes - (int64_t)offsetof(Ring, data);
+    writer->most_bytes = writer->data_bytes = bytes - (int64_t)offsetof(Ring, data);
     Header *header = &writer->ring->header;
     memcpy(header->magic, RING_MAGIC, sizeof header->magic);
     store(&header->rank, rank);
@@ -132,7 +132,14 @@ headrace_status hr_add_name(Writer *writer, const char *kind, const char *schema
 }
 
 void hr_grow(Writer *writer, int64_t capacity) {
-    writer->extents.capacity = MAX(writer->extents.capacity, MIN(capacity, writer->data_bytes));
+    writer->extents.capacity = MAX(writer->extents.capacity, MIN(capacity, writer->most_bytes));
+}
+
+void hr_limit(Writer *writer, int64_t bytes) {
+    Extents *extents = &writer->extents;
+    writer->most_bytes = MIN(bytes, writer->data_bytes);
+    if (extents->capacity > writer->most_bytes) hr_reclaim(writer);
+    extents->capacity = MIN(extents->capacity, MAX(extents->top, writer->most_bytes));
 }
 
 double hr_keep_rate(const Writer *writer) {
@@ -204,7 +211,7 @@ void hr_tally(Writer *writer, int64_t step, int64_t samples) {
 }
 
 bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes) {
-    return held_bytes + 2 * bytes <= writer->data_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
+    return held_bytes + 2 * bytes <= writer->most_bytes && slots_left(writer) - SPARE_SLOTS >= 4;
 }
 
 static bool find_room(Writer *writer, int64_t bytes, int64_t *offset) {

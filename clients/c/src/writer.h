@@ -31,7 +31,7 @@ typedef struct {
 
 typedef struct {
     Ring *ring; /* NULL once a closed one is unmapped */
-    int64_t data_bytes;
+    int64_t data_bytes, most_bytes; /* the second is less if its node turns out to have other rings */
     int64_t incarnation, recorded_incarnation;
     int64_t serial, releases, names_used;
     int64_t reclaimed_bytes; /* ever */
@@ -54,6 +54,8 @@ void hr_free_writer(Writer *writer);
 headrace_status hr_new_incarnation(Writer *writer);
 headrace_status hr_add_name(Writer *writer, const char *kind, const char *schema, int64_t *name_at);
 void hr_grow(Writer *writer, int64_t capacity);
+/* What is in use beyond the limit stays, so call it again as that comes back. */
+void hr_limit(Writer *writer, int64_t bytes);
 double hr_keep_rate(const Writer *writer);
 
 /* Takes back what the feeder has finished with. */

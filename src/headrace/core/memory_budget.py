@@ -90,10 +90,15 @@ def ring_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int 
     simulation = config.simulation
     if simulation.ring_mb and not simulation.memory_mb:
         return int(simulation.ring_mb * MB)
-    total = int(simulation.memory_mb * MB or SIMULATION_NODE_SHARE * node_bytes)
-    for_feeder = max(PROCESS_BYTES, total // 8)  # it cuts tiles out of the rings into memory of its own
-    share = max(LEAST_RING_BYTES, (total - for_feeder) // ranks - tables_bytes)
+    share = share_bytes(config, node_bytes, ranks, tables_bytes)
     return min(share, int(simulation.ring_mb * MB) or share)
+
+
+def share_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int) -> int:
+    """As `ring_bytes`, but by the node's memory alone."""
+    total = int(config.simulation.memory_mb * MB or SIMULATION_NODE_SHARE * node_bytes)
+    for_feeder = max(PROCESS_BYTES, total // 8)  # it cuts tiles out of the rings into memory of its own
+    return max(LEAST_RING_BYTES, (total - for_feeder) // ranks - tables_bytes)
 
 
 def mappable_ring_bytes(config: Config, address_space_left: int) -> int:

@@ -45,6 +45,7 @@ class Feeder:
         self._endings: list[tuple[LastWords, bool]] = []  # that wait for news of the run
         self._endings_in = 0  # their event batch, until that is durable
         self._on_endings_filed: Callable[[], None] = lambda: None
+        self._noted: set[RingSource] = set()  # those whose endings are in the notes, and not yet durable
         self._backlog = Backlog()
         self._sender = Sender(host, self.id, self._backlog, config.staging.feeder_links)
         self.uplink = FeederUplink(host, config.run.keepers, self._event_buffer, self._report, self._hear)
@@ -71,6 +72,13 @@ class Feeder:
     def report_endings(self, endings: list[tuple[LastWords, bool]], on_filed: Callable[[], None]) -> None:
         """Those of ranks that closed before this feeder came, as `endings_of_node` gives them."""
         self._endings, self._on_endings_filed = endings, on_filed
+
+    def note_ending(self, source: RingSource) -> bool:
+        """Whether its rank has closed, and the caller must now add that to the node's notes."""
+        if not source.reader.ending or source.has_filed_ending or source in self._noted:
+            return False
+        self._noted.add(source)
+        return True
 
     def _write_endings(self, news: FeederAssignment) -> None:
         attached = {(source.reader.rank, source.reader.opened_ns) for source in self._sources}
@@ -163,9 +171,11 @@ class Feeder:
                 source.meet_leader()
         if self._endings and not self._event_buffer.signed_off:
             self._write_endings(news)
-        elif 0 < self._endings_in <= self._event_buffer.durable:
-            self._endings_in = 0
-            self._on_endings_filed()
+        elif (self._endings_in or self._noted) and self._endings_in <= self._event_buffer.durable:
+            self._noted = {source for source in self._noted if not source.has_filed_ending}
+            if not self._noted and not self._endings:
+                self._endings_in = 0
+                self._on_endings_filed()
         if news.phase in (Phase.CLOSING, Phase.CLOSED) and not self._event_buffer.signed_off:
             self._sign_off()
         if news.phase == Phase.CLOSED:

@@ -21,7 +21,7 @@ from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.endings import endings_of_node, forget_endings
+from headrace.ring.endings import endings_of_node, forget_bytes, forget_endings, leave_ending
 from headrace.ring.handover import OtherSettings, find_rings, receive_ring, socket_address
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
@@ -91,6 +91,7 @@ class FeederService:
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
         self.feeder.report_endings(endings_of_node(run, node), partial(forget_endings, run, node))
+        forget_bytes(run, node)  # those rings went with its predecessor
         self._is_shut = self._has_missed = False
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:
@@ -183,10 +184,13 @@ class FeederService:
             return
         except OSError:
             alive = False
+        # Before the next read, which the rank takes for an answer. This may die before the ledger has it.
+        if self.feeder.note_ending(source := self._ranks[peer]):
+            leave_ending(self._run, self._node, source.reader.last_words)
         if alive:
             self.feeder.wake()
         else:
-            self.feeder.hung_up(self._ranks[peer])
+            self.feeder.hung_up(source)
             self._hang_up(peer)
 
     def _take_offer(self, peer: socket.socket) -> None:
@@ -211,6 +215,8 @@ class FeederService:
 
     def _attach(self, memory: mmap.mmap) -> RingSource:
         self._idle = False
+        if self._run.config.simulation.ranks_per_member:
+            forget_bytes(self._run, self._node)  # it is awake, and bounds those rings itself
         try:
             reader = RingReader(memory)
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then

@@ -98,6 +98,10 @@ class RingSource:
         return self.ended and self.hung_up and not self._held_puts and not self._once_durable
 
     @property
+    def has_filed_ending(self) -> bool:
+        return self.ended and self._sighted_in <= self._event_buffer.durable
+
+    @property
     def holds_samples(self) -> bool:
         return self._held_puts > 0
 

@@ -153,12 +153,12 @@ class TimeBudget:
 
     Whole arrays cannot be cut short, so a fair part of their time would be none. Nor can the small puts of a
     step that has hundreds. Where such a step is too much, the kinds take turns instead: each step draws the
-    order in which their needs are met. What each may take is settled as the step begins. If time that was left
+    order in which their needs are met. What each may take is settled as the step begins. If what was left
     over went to those still to come, the last would be kept more often than the first.
 
-    A put that copies nothing takes time too, which is held back: for each kind that is due, or if that is more,
-    for as many again as have come unexpectedly. So is thrice what a small put has lately taken, since one that has
-    begun cannot be stopped. Beside busy threads that is tens of milliseconds.
+    A put that copies nothing takes time too. That is held back for each kind that is due or, if they are
+    more, for as many again as have come unexpectedly. So is thrice what a small put has lately taken, since
+    one that has begun cannot be stopped. Beside busy threads that is tens of milliseconds.
 
     A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
     guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.

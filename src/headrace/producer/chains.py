@@ -35,7 +35,7 @@ class Chains:
     """One incarnation's."""
 
     def __init__(self, ring_bytes: int, ring_puts: int, random: Random) -> None:
-        self._ring_bytes, self._random = ring_bytes, random
+        self._ring_bytes, self._ring_puts, self._random = ring_bytes, ring_puts, random
         self._least_cost = ring_bytes // ring_puts  # so that counting bytes also counts the ring's slots
         self._by_step: defaultdict[int, dict[Box, Chain]] = defaultdict(dict)  # that they wait for
         self._step = 0
@@ -48,7 +48,13 @@ class Chains:
         self._refused: set[Box] = set()  # the boxes that were refused in this step
         self._crowded_out: set[Box] = set()  # and in the last
 
-    def begin_step(self, step: int) -> None:
+    def begin_step(self, step: int, ring_bytes: int) -> None:
+        if ring_bytes != self._ring_bytes:
+            self._ring_bytes, self._least_cost = ring_bytes, ring_bytes // self._ring_puts
+            self.nbytes = self._cost_held = self._arriving = self._most_arriving = 0
+            for chains in self._by_step.values():
+                for chain in chains.values():
+                    self._count(chain, +1)
         for missed in [due for due in self._by_step if due < step]:
             for chain in self._by_step.pop(missed).values():
                 self._count(chain, -1)

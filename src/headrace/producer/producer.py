@@ -1,4 +1,4 @@
-"""The library in a simulation's rank. It starts no thread, uses no network and waits for nobody."""
+"""The library in a simulation's rank. It starts no thread and uses no network. No put waits for anybody."""
 
 import mmap
 import operator
@@ -25,7 +25,8 @@ from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
-from headrace.ring.endings import leave_ending
+from headrace.producer.share import Share
+from headrace.ring.endings import leave_bytes, leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (
     CLOSED_NS,
@@ -46,6 +47,7 @@ from headrace.transport.memory import MADV_POPULATE_WRITE
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
+ANSWER_S = 0.04  # that a close waits for its feeder.
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
@@ -131,10 +133,13 @@ class Producer:
                 finally:
                     lock.release()
 
+        share = Share(opened, node, doorbell, self._data_at).most_bytes
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
-        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind)
+        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share)
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._leave_ending = partial(leave_ending, opened, node)
+        is_member = opened.config.simulation.ranks_per_member > 0
+        self._leave_bytes = partial(leave_bytes, opened, node) if is_member else None
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
@@ -168,8 +173,9 @@ class Producer:
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
         writer = self._rank.writer
-        writer.note_reserved(min(len(writer.data), operator.index(nbytes)))
-        nbytes = min(len(writer.data), operator.index(nbytes) + CHUNK_BYTES)
+        self._rank.heed_share()
+        writer.note_reserved(min(writer.most_bytes, operator.index(nbytes)))
+        nbytes = min(writer.most_bytes, operator.index(nbytes) + CHUNK_BYTES)
         writer.grow(nbytes)
         self._footprint.reserve(nbytes)
         try:
@@ -301,9 +307,13 @@ class Producer:
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+            has_feeder = self._doorbell.ring(self._stopwatch.may_sleep)
+            self._stopwatch.may_sleep()
             # The note comes before the last offer, so that a feeder that starts now gets one or the other.
-            if not self._doorbell.ring(self._stopwatch.may_sleep) and not writer.refused:
+            if not self._doorbell.is_answered(min(give_up_at, began + ANSWER_S)) and not writer.refused:
                 self._leave_ending(writer.last_words)
+                if has_feeder and self._leave_bytes:
+                    self._leave_bytes(self._doorbell.resident_bytes)
             while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
                 self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)

@@ -48,8 +48,8 @@ PLAIN = (np.ndarray, np.generic, int, float, complex)
 MOST_INSPECTED = 1 << 16  # values of a list
 
 
-# What a put leaves behind is hidden from Python's garbage collector. Thousands of objects would set off a full
-# collection within the step, and that takes as long as the simulation's own lists make it.
+# What a put leaves behind is hidden from Python's garbage collector. Thousands of objects would set off a
+# full collection within the step, and that takes as long as the simulation's own lists make it.
 
 
 class Known(Struct, gc=False):
@@ -145,8 +145,13 @@ class Rank:
         stopwatch: Stopwatch,
         random: Random,
         remind: Callable[[], object] = lambda: None,
+        share: Callable[[RingWriter], int] | None = None,
     ) -> None:
-        """`remind` is called whenever a receipt is found not to be staged yet."""
+        """`remind` is called whenever a receipt is found not to be staged yet.
+
+        `share` is asked, as each step begins, how much of the ring it may use.
+        """
+        self._share = share
         self._config, self._random, self._remind = config, random, remind
         self._stopwatch, self._now = stopwatch, stopwatch.own_now
         self.rank, self.incarnation = rank, new_id(random)
@@ -226,9 +231,12 @@ class Rank:
         known = self._learn(kind, fields.schema)
 
         # The arguments are good. Nothing above has changed what a later put may do.
-        self._stopwatch.may_sleep(False)
         writer = self.writer
         writer.begin()
+        if step != self.step and self._share:
+            self._stopwatch.may_sleep()
+            self.heed_share()
+        self._stopwatch.may_sleep(False)
         if self.step is not None and step < self.step:
             self.incarnation = new_id(self._random)
             self._chains = self._new_chains()
@@ -237,7 +245,7 @@ class Rank:
         self.step, self.budget = step, budget
         if is_first:
             self._earlier, self._boxes = {}, set()
-            self._chains.begin_step(step)
+            self._chains.begin_step(step, writer.most_bytes)
         put = PutId(self.rank, self.incarnation, step, kind, fields.count, earlier.samples)
         self._earlier[kind] = earlier
         earlier.puts, earlier.samples = earlier_puts + 1, put.first + put.count
@@ -307,6 +315,11 @@ class Rank:
         was_tried = done or stop_at > began
         budget.note_need(series, copied_s + afterwards(), done if was_tried else None, fields.nbytes)
         return self._receipt(put, kept, wanted, cut, published)
+
+    def heed_share(self) -> None:
+        if self._share:
+            self.writer.limit(self._share(self.writer))
+            self.writer.grow(MIN_CAPACITY_BYTES)
 
     def is_out_of_time(self, step: Any) -> bool:
         """Whether this is the present step, beyond its first few puts, and without time for all the rest."""
@@ -509,11 +522,11 @@ class Rank:
         writer, nbytes = self.writer, whole.room_bytes
         if not whole.cut.target_after:
             return allowed
-        if allowed and writer.extents.in_use + 2 * nbytes > len(writer.data):
+        if allowed and writer.extents.in_use + 2 * nbytes > writer.most_bytes:
             self._reclaim()
         # Not this step's other kinds, or a window that is put after them would never start.
         held = writer.extents.in_use - self._passing_bytes
-        fits_now = allowed and held + 2 * nbytes <= len(writer.data) and writer.slots_for_puts >= 4
+        fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
         return self._chains.admit(box, whole.cut, nbytes, fits_now)
 
     def _take(self, nbytes: int, chunks: list[WrittenChunk]) -> int | None:

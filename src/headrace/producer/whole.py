@@ -114,7 +114,7 @@ def _count_samples(cut: Cut, sizes: tuple[int, ...]) -> int:
 def split_origin(
     cut: Cut, declared: tuple[int, ...], values: Mapping[str, Any]
 ) -> tuple[tuple[int, ...], Mapping[str, Any]]:
-    """A put's origin, and its fields. An array that could be cut is a field, even if it is called `origin`."""
+    """A put's origin, and its fields. An array that could be cut is a field, even one named `origin`."""
     if (given := values.get("origin")) is None or getattr(given, "ndim", 0) >= cut.axes:
         return declared, values
     fields = dict(values)

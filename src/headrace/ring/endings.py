@@ -1,9 +1,12 @@
-"""The note that a rank leaves in the run directory if it closes while no feeder is there.
+"""The notes that a rank leaves in the run directory if no feeder answers as it closes.
 
-How it ended is written in its ring, which goes with the rank. Without the note the run would wait for that
-rank for ever. The node's next feeder reports the notes, and removes them once they are in the ledger.
+How it ended is written in its ring, which goes with the rank and its feeder. Without a note the run would
+wait for that rank for ever. A feeder that does answer writes the note itself. The node's next feeder reports
+the notes, and whichever gets them into the ledger removes them.
 
-A node's notes are one file, with a line for each. As in notes.py, it is never synced.
+In an ensemble the rank also notes its ring's size, as a paused feeder keeps that memory from later members.
+
+Each kind of note is one file for a node, with a line for each. As in notes.py, it is never synced.
 """
 
 import os
@@ -12,12 +15,15 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from headrace.core.atomics import Words
 from headrace.core.run import Run
 from headrace.core.samples import MAX_COUNT
+from headrace.ring import layout as ring
 from headrace.ring.layout import ENDINGS, Ending
 from headrace.ring.notes import MOST_BYTES, append_line, notes_path
 
 _LINE = re.compile(rb"^" + rb"(\d{1,19}) " * 7 + rb"(\S*) \.$", re.MULTILINE)
+_BYTES = re.compile(rb"^(\d{1,15}) \.$", re.MULTILINE)
 
 
 class LastWords(NamedTuple):
@@ -31,6 +37,11 @@ class LastWords(NamedTuple):
     opened_ns: int
     closed_ns: int
 
+    @classmethod
+    def of(cls, header: Words[int]) -> "LastWords":
+        words = ring.RANK, ring.INCARNATION, ring.CLOSED, ring.STOPPED, ring.OPENING
+        return cls(*(header[word] for word in (*words, ring.OPENED_NS, ring.CLOSED_NS)))
+
     @property
     def how(self) -> Ending:
         return ENDINGS[self.closed]
@@ -42,12 +53,8 @@ def leave_ending(run: Run, node: str | None, words: LastWords) -> None:
 
 def endings_of_node(run: Run, node: str | None) -> list[tuple[LastWords, bool]]:
     """Each with whether its times are by the node's present clock, which starts afresh with the machine."""
-    try:
-        with open(os.open(_path(run, node), os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
-            lines = _LINE.findall(file.read(2 * MOST_BYTES) or b"")
-    except OSError:
-        return []
-    boot = _boot()
+    lines = _LINE.findall(_read(_path(run, node)))
+    boot = _boot() if lines else b""
     notes = [(LastWords(*map(int, line[:-1])), line[-1] == boot != b"") for line in lines]
     return [note for note in notes if _is_sensible(note[0])]
 
@@ -57,13 +64,35 @@ def forget_endings(run: Run, node: str | None) -> None:
         _path(run, node).unlink()
 
 
+def leave_bytes(run: Run, node: str | None, nbytes: int) -> None:
+    append_line(_path(run, node, ".left"), b"%d ." % nbytes)
+
+
+def bytes_left_behind(run: Run, node: str | None) -> int:
+    """In the rings of members that have closed since the node's feeder last took a ring."""
+    return sum(map(int, _BYTES.findall(_read(_path(run, node, ".left")))))
+
+
+def forget_bytes(run: Run, node: str | None) -> None:
+    with suppress(OSError):
+        _path(run, node, ".left").unlink()
+
+
+def _read(path: Path) -> bytes:
+    try:
+        with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as file:
+            return file.read(2 * MOST_BYTES) or b""
+    except OSError:
+        return b""
+
+
 def _is_sensible(words: LastWords) -> bool:
     in_range = words.rank <= MAX_COUNT and max(words) <= 1 << 62
     return in_range and words.incarnation > 0 and words.closed in ENDINGS
 
 
-def _path(run: Run, node: str | None) -> Path:
-    return notes_path(run, node).with_suffix(".ends")
+def _path(run: Run, node: str | None, suffix: str = ".ends") -> Path:
+    return notes_path(run, node).with_suffix(suffix)
 
 
 def _boot() -> bytes:

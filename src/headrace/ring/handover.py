@@ -1,8 +1,8 @@
 """Passes a ring from a rank to its feeder, as a sealed memfd over an abstract Unix socket.
 
-Neither has a name in any file system, so whoever dies leaves nothing behind. The rank never waits for an
-answer. After the offer, each byte that it sends says "look at the ring", and the end of the stream says
-that the rank is gone.
+Neither has a name in any file system, so whoever dies leaves nothing behind. After the offer, each byte
+that the rank sends says "look at the ring", and the end of the stream says that the rank is gone. Only as it
+closes does the rank wait, briefly, for the feeder to read.
 
 A feeder that starts later would get the offer only at the rank's next call, which may be a long step away.
 So the rank also puts up a sign: a socket whose name says which of its descriptors the ring is, and which is a
@@ -13,15 +13,19 @@ Nothing can be sent to a rank, since closing it unread could block: see transpor
 
 import array
 import contextlib
+import ctypes
 import errno
 import fcntl
 import hmac
 import io
+import math
 import mmap
 import os
 import re
 import socket
 import struct
+import termios
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -30,7 +34,10 @@ from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, REFUSED
 from headrace.transport.local import same_user
 
 TOKEN_BYTES = 32
+NAP_S = 0.001
 UNPROVED = "it did not prove that it knows the secret, the seed and ranks_per_member"
+
+_libc = ctypes.PyDLL(None)  # its calls keep the interpreter lock, which a busy thread would keep for 5 ms
 
 
 class OtherSettings(ValueError):
@@ -63,38 +70,68 @@ class Sign:
             os.close(reading)
             held.enter_context(io.FileIO(writing, "w"))
             place = f"{os.getpid()}-{ring_fd}-{writing}"
-            held.enter_context(socket.socket(socket.AF_UNIX)).bind(
-                f"{address}-{place}-{_proof(token, place)}"
-            )
+            self.text = f"{place}-{_proof(token, place)}"
+            held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"{address}-{self.text}")
             self.close = held.pop_all().close
 
 
 class Doorbell:
-    """The rank's end of the socket, which offers the ring and wakes the feeder. Nothing blocks or raises."""
+    """The rank's end of the socket, which offers the ring and wakes the feeder. Nothing raises."""
 
     def __init__(self, run: Run, node: str | None, ring_fd: int) -> None:
         self._address = socket_address(run, node)
-        self._token = _token(run, ring_fd)
+        self._token = _token(run, os.fstat(ring_fd))
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
         self._socket: socket.socket | None = None
         self._sign: Sign | None = None
+
+    @property
+    def is_connected(self) -> bool:
+        return self._socket is not None
+
+    @property
+    def sign(self) -> str:
+        return self._sign.text if self._sign else ""
+
+    @property
+    def resident_bytes(self) -> int:
+        return 512 * os.fstat(self._file.fileno()).st_blocks
 
     def ring(self, may_sleep: Callable[[], None] = lambda: None) -> bool:
         """Wake the feeder, first offering it the ring if none has it. Returns whether one has it now.
 
         It calls `may_sleep` before it does more than send a byte, so that the audit would see it block.
         """
-        if self._socket is not None:
-            try:
-                self._socket.send(b"\0", socket.MSG_NOSIGNAL)
-                return True
-            except BlockingIOError:
-                return True  # it is paused, and has been rung enough
-            except OSError:
-                pass
+        if self._send_byte():
+            return True
         may_sleep()
         self._hang_up()
         return not self._file.closed and self._offer()
+
+    def is_answered(self, give_up_at: float) -> bool:
+        """Whether a feeder has looked at the ring since this call began. It is the one call that waits.
+
+        A feeder looks after it reads a byte, so it has looked once it has read a second.
+        """
+        for _ in range(2):
+            if not self._send_byte():
+                return False
+            while self._socket and any(fcntl.ioctl(self._socket, termios.TIOCOUTQ, bytes(4))):
+                if time.monotonic() >= give_up_at:
+                    return False
+                time.sleep(NAP_S)
+        return self._send_byte()  # a feeder's death empties the socket too
+
+    def _send_byte(self) -> bool:
+        if self._socket is None:
+            return False
+        try:
+            self._socket.send(b"\0", socket.MSG_NOSIGNAL)
+        except BlockingIOError:
+            pass  # it is paused, and has been rung enough
+        except OSError:
+            return False
+        return True
 
     def close(self) -> None:
         if self._sign is not None:
@@ -132,7 +169,7 @@ def receive_ring(run: Run, peer: socket.socket) -> tuple[int, mmap.mmap]:
     try:
         if not fds and flags & socket.MSG_CTRUNC:
             raise OSError(errno.EMFILE, "no descriptor is free (see ulimit -n)")
-        if len(fds) != 1 or not hmac.compare_digest(token, _token(run, fds[0])):
+        if len(fds) != 1 or not hmac.compare_digest(token, _token(run, os.fstat(fds[0]))):
             is_a_ring = len(fds) == 1 and _turn_down(fds[0])
             raise (OtherSettings if is_a_ring else ValueError)(UNPROVED)
         return _map(fds[0])
@@ -146,14 +183,39 @@ def find_rings(run: Run, node: str | None) -> Iterator[tuple[io.FileIO, int, mma
 
     A rank that /proc hides, as in a container of its own, is passed over.
     """
-    address = socket_address(run, node)
-    try:
-        listing = Path("/proc/net/unix").read_text(errors="replace")
-    except OSError:
-        return
-    for place, proof in set(re.findall(rf"@{address[1:]}-(\d+-\d+-\d+)-([0-9a-f]+)$", listing, re.MULTILINE)):
+    for sign in list_signs(run, node, math.inf)[0]:
+        place, _, proof = sign.rpartition("-")
         with contextlib.suppress(OSError, ValueError):
             yield _open_ring(run, place, proof)
+
+
+def list_signs(run: Run, node: str | None, most_s: float) -> tuple[set[str], bool]:
+    """Those that are found in so much processor time, and whether that is all. Anybody can put one up."""
+    parts, part, nbytes, give_up_at = [], ctypes.create_string_buffer(1 << 16), 1, time.thread_time() + most_s
+    if (fd := _libc.open(b"/proc/net/unix", os.O_RDONLY | os.O_CLOEXEC)) < 0:
+        return set(), False
+    try:
+        while (
+            time.thread_time() < give_up_at
+            and (nbytes := _libc.read(fd, part, ctypes.c_size_t(len(part)))) > 0
+        ):
+            parts.append(ctypes.string_at(part, nbytes))
+    finally:
+        _libc.close(fd)
+    pattern = rf"@{socket_address(run, node)[1:]}-(\d+-\d+-\d+-[0-9a-f]+)\n"
+    return {sign.decode() for sign in re.findall(pattern.encode(), b"".join(parts))}, nbytes == 0
+
+
+def signed_ring_bytes(run: Run, sign: str) -> int | None:
+    """The memory that a rank's ring takes. None if the sign is forged, or /proc hides the rank."""
+    pid, ring_fd, pipe_fd, proof = sign.split("-")
+    path = Path("/proc", pid, "fd", ring_fd)
+    with contextlib.suppress(OSError):
+        if os.readlink(path).startswith("/memfd:"):  # to look at any other file might block
+            file = path.stat()
+            if hmac.compare_digest(proof, _proof(_token(run, file), f"{pid}-{ring_fd}-{pipe_fd}")):
+                return 512 * file.st_blocks
+    return None
 
 
 def _open_ring(run: Run, place: str, proof: str) -> tuple[io.FileIO, int, mmap.mmap]:
@@ -162,7 +224,7 @@ def _open_ring(run: Run, place: str, proof: str) -> tuple[io.FileIO, int, mmap.m
     if path.lstat().st_uid != os.geteuid() or not os.readlink(path).startswith("/memfd:"):
         raise ValueError("it is no rank of ours")
     with open(path, "r+b", buffering=0) as file, contextlib.ExitStack() as held:
-        if not hmac.compare_digest(proof, _proof(_token(run, file.fileno()), place)):
+        if not hmac.compare_digest(proof, _proof(_token(run, os.fstat(file.fileno())), place)):
             raise ValueError(UNPROVED)
         pipe = held.enter_context(io.FileIO(os.open(path.with_name(pipe_fd), os.O_RDONLY | os.O_NONBLOCK)))
         if not os.path.samestat(path.stat(), os.fstat(file.fileno())):
@@ -211,7 +273,7 @@ def _proof(token: bytes, place: str) -> str:
     return hmac.digest(token, place.encode(), "sha256")[: TOKEN_BYTES // 2].hex()
 
 
-def _token(run: Run, ring_fd: int) -> bytes:
+def _token(run: Run, ring_file: os.stat_result) -> bytes:
     """Authenticates one ring file.
 
     With another seed the samples would get the wrong indices, and with another ranks_per_member they would
@@ -219,4 +281,4 @@ def _token(run: Run, ring_fd: int) -> bytes:
     """
     size = run.config.simulation.ranks_per_member
     key = run.key(f"ring/{run.config.run.seed}" + (f"/{size}" if size else ""))
-    return hmac.digest(key, struct.pack("<Q", os.fstat(ring_fd).st_ino), "sha256")
+    return hmac.digest(key, struct.pack("<Q", ring_file.st_ino), "sha256")

@@ -11,6 +11,7 @@ from headrace.core import atomics
 from headrace.core.columns import Bytes, checksum
 from headrace.core.samples import MAX_COUNT
 from headrace.ring import layout as ring
+from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_SLOTS = 1 << 16
@@ -190,6 +191,10 @@ class RingReader:
     @property
     def ending(self) -> Ending | None:
         return ring.ENDINGS.get(self._header[ring.CLOSED])
+
+    @property
+    def last_words(self) -> LastWords:
+        return LastWords.of(self._header)
 
     @property
     def opened_ns(self) -> int:

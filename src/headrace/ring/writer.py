@@ -48,6 +48,7 @@ class RingWriter:
         header[ring.SLOTS], header[ring.NAMES_BYTES] = geometry
         self._ring.header_floats[ring.KEEP_RATE] = 1.0
         self.data = self._ring.data
+        self.most_bytes = len(self.data)  # less, if its node turns out to have other rings
         self.extents = Extents(0)
         self._free_slots: list[int] = []
         self._slots_used = self._names_used = self._serial = self._releases = 0
@@ -68,6 +69,11 @@ class RingWriter:
     @property
     def stopped(self) -> bool:
         return bool(self._header[ring.STOPPED])
+
+    @property
+    def is_taken(self) -> bool:
+        """By any feeder."""
+        return bool(self._header[ring.FEEDER])
 
     @property
     def refused(self) -> int:
@@ -92,7 +98,14 @@ class RingWriter:
         self._midway = False
 
     def grow(self, capacity: int) -> None:
-        self.extents.capacity = max(self.extents.capacity, min(capacity, len(self.data)))
+        self.extents.capacity = max(self.extents.capacity, min(capacity, self.most_bytes))
+
+    def limit(self, nbytes: int) -> None:
+        """What is in use beyond the limit stays, so call it again as that comes back."""
+        self.most_bytes, extents = min(nbytes, len(self.data)), self.extents
+        if extents.capacity > self.most_bytes:
+            self.reclaim()
+        extents.capacity = min(extents.capacity, max(extents.top, self.most_bytes))
 
     def add_name(self, kind: str, schema: bytes) -> int:
         name = kind.encode()
@@ -137,7 +150,7 @@ class RingWriter:
         header = self._header
         # The serial first: the feeder stores it first.
         self._counted = max(self._counted, (header[ring.COUNTED_SERIAL], header[ring.COUNTED_SAMPLES]))
-        return self._counted >= (serial, samples) if samples else bool(header[ring.FEEDER])
+        return self._counted >= (serial, samples) if samples else self.is_taken
 
     def catch_up(self, incarnation: int, wants_slot: bool = True) -> bool:
         """Publish the tally and new incarnations, if there is room. Returns whether a put may follow."""
@@ -222,9 +235,7 @@ class RingWriter:
 
     @property
     def last_words(self) -> LastWords:
-        words = ring.CLOSED, ring.STOPPED, ring.OPENING, ring.OPENED_NS, ring.CLOSED_NS
-        header = self._header
-        return LastWords(header[ring.RANK], header[ring.INCARNATION], *(header[word] for word in words))
+        return LastWords.of(self._header)
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)

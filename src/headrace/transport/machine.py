@@ -32,6 +32,10 @@ def local_ranks() -> int:
     return _count_in(*RANKS_VARIABLES)
 
 
+def knows_local_ranks() -> bool:
+    return _count_in(*RANKS_VARIABLES, otherwise=0) > 0
+
+
 def address_space_left() -> int | None:
     """What this process may still map under `ulimit -v`. None if there is no such limit."""
     limit, used = resource.getrlimit(resource.RLIMIT_AS)[0], 0
@@ -68,8 +72,8 @@ def _cgroup_limits(root: Path) -> Iterator[int]:
                     yield int((root / "sys/fs/cgroup" / controllers / group / name).read_text())
 
 
-def _count_in(*variables: str) -> int:
+def _count_in(*variables: str, otherwise: int = 1) -> int:
     for variable in variables:
         if number := re.match(r"[1-9][0-9]{0,8}", os.environ.get(variable, "")):
             return int(number[0])
-    return 1
+    return otherwise

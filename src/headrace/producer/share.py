@@ -1,0 +1,69 @@
+"""Lowers a ring's limit when its node has more rings than the rank's launcher told of.
+
+A node has one memory setting, and no process that is sure to be awake to divide it. So each rank looks for
+the others by itself. Those that run show by their signs (ring/handover.py), which matters if no launcher has
+said how many there are. An ensemble's members that have gone show by their notes (ring/endings.py), for as
+long as their rings wait for a paused feeder.
+
+clients/c/src/memory.c does the same.
+"""
+
+import math
+import time
+
+from headrace.core.config import MB
+from headrace.core.memory_budget import LEAST_RING_BYTES, ring_bytes, share_bytes
+from headrace.core.run import Run
+from headrace.ring.endings import bytes_left_behind
+from headrace.ring.handover import Doorbell, list_signs, signed_ring_bytes
+from headrace.ring.writer import RingWriter
+from headrace.transport.machine import knows_local_ranks, local_ranks, node_bytes
+
+LOOK_EVERY_S = 1.0  # and whenever the ring has grown
+LOOK_S = 0.02  # the most for finding the signs, and again for reading them
+
+
+class Share:
+    def __init__(self, run: Run, node: str | None, doorbell: Doorbell, tables_bytes: int) -> None:
+        self._run, self._node, self._doorbell, self._tables_bytes = run, node, doorbell, tables_bytes
+        self._node_bytes, self._told_ranks = node_bytes(), local_ranks()
+        settings = run.config.simulation
+        self._counts_ranks = not knows_local_ranks() and bool(settings.memory_mb or not settings.ring_mb)
+        self._others: dict[str, int] = {}  # the bytes that each running rank's ring takes, by its sign
+        self._looked_at, self._top = -math.inf, 0
+        self._share_bytes = self._share_of(self._told_ranks)
+
+    def most_bytes(self, writer: RingWriter) -> int:
+        """For the step that begins. It may wait for a file system."""
+        now, top = time.monotonic(), writer.extents.top
+        if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
+            self._looked_at, self._top = now, max(top, self._top)
+            self._look()
+        if (
+            self._run.config.simulation.ranks_per_member
+            and self._doorbell.is_connected
+            and not writer.is_taken
+        ):
+            ranks = max(self._told_ranks, 1 + len(self._others))
+            return max(0, self._share_bytes - bytes_left_behind(self._run, self._node) // ranks)
+        return self._share_bytes
+
+    def _look(self) -> None:
+        signs, are_all = list_signs(self._run, self._node, LOOK_S)
+        signs.discard(self._doorbell.sign)
+        if are_all:
+            self._others = {sign: nbytes for sign, nbytes in self._others.items() if sign in signs}
+        give_up_at = time.monotonic() + LOOK_S
+        for sign in sorted(signs, key=self._others.__contains__):  # the new ones first
+            if (nbytes := signed_ring_bytes(self._run, sign)) is not None:
+                self._others[sign] = nbytes
+            if time.monotonic() > give_up_at:
+                break
+        # One that came first may have filled more than is now its share.
+        untaken = share_bytes(self._run.config, self._node_bytes, 1, self._tables_bytes) - sum(
+            self._others.values()
+        )
+        self._share_bytes = min(self._share_of(1 + len(self._others)), max(LEAST_RING_BYTES, untaken))
+
+    def _share_of(self, ranks: int) -> int:
+        return ring_bytes(self._run.config, self._node_bytes, ranks, self._tables_bytes)

@@ -1,0 +1,81 @@
+"""A node's rings together stay within its memory setting, with no help from a feeder (bugs 805 and 820)."""
+
+import socket
+
+import numpy as np
+import pytest
+
+from headrace.ring.handover import list_signs, socket_address
+from headrace.transport.machine import RANKS_VARIABLES
+from tests.producer.rig import _rings, each_client
+
+pytestmark = each_client
+MB = 1 << 20
+SETTING = "[simulation]\nmemory_mb = 128\n"  # of which the rings have 64
+FOUR_MB = np.ones((64, 1 << 16), "u1")
+
+
+@pytest.fixture(autouse=True)
+def no_launcher(monkeypatch):
+    for name in RANKS_VARIABLES:
+        monkeypatch.delenv(name, raising=False)
+
+
+def fill(out, steps=range(20)):
+    """Returns the megabytes that were kept."""
+    return sum(out.put(step, x=FOUR_MB).kept for step in steps) / 16
+
+
+def test_ranks_that_no_launcher_counts_take_equal_shares(make_world):
+    world, others = make_world(SETTING), _rings()
+    ranks = [world.producer(rank) for rank in range(4)]
+    assert all(12 < fill(out) <= 16 for out in ranks)
+    assert (
+        sum(512 * path.stat().st_blocks for inode, path in _rings().items() if inode not in others) <= 64 * MB
+    )
+
+
+def test_a_rank_that_began_alone_makes_way_and_a_later_one_takes_only_what_is_left(make_world):
+    world = make_world(SETTING)
+    first = world.producer(0)
+    assert fill(first, range(10)) == 40
+    second = world.producer(1)
+    assert fill(first, range(10, 20)) == 0 and 16 < fill(second) <= 24
+
+
+def test_a_ring_that_is_filled_in_every_step_still_shrinks_to_its_share(make_world):
+    world = make_world(SETTING, groups=1, members=1, every_s=0.002)
+    world.feeder()
+    first, others, kept = world.producer(0), [], []
+    for step in range(3):
+        receipt = first.put(step, x=np.ones((60, MB), "u1"))
+        if step == 0:
+            others.append(world.producer(1))
+        kept.append(receipt.kept)
+        world.until(lambda receipt=receipt: receipt.staged)
+    assert max(kept[1:]) <= 32
+
+
+def test_a_forged_sign_takes_nothing_from_a_rank(make_world):
+    world = make_world(SETTING)
+    out = world.producer()
+    ((sign,), _), address = list_signs(world.run, "node", 60), socket_address(world.run, "node")
+    pid, ring_fd, _, proof = sign.split("-")
+    with socket.socket(socket.AF_UNIX) as one, socket.socket(socket.AF_UNIX) as other:
+        one.bind(f"{address}-{pid}-{ring_fd}-0-{proof}")
+        other.bind(f"{address}-1-0-0-{proof}")
+        assert fill(out) > 60
+
+
+def test_members_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make_world):
+    world = make_world(SETTING + "ranks_per_member = 1\n")
+    world.feeder()  # which runs only when the world does
+    kept = []
+    for member in range(6):
+        with world.producer(member=member) as out:
+            kept.append(fill(out, range(5)))
+    assert kept[:2] == [20, 20] and 56 < sum(kept) <= 64
+    out = world.producer(member=6)
+    assert out.put(0, x=FOUR_MB).dropped == {"ring_full": 64}
+    world.until(lambda: world.keeper.counts["offered"] == 31 * 64)
+    assert fill(out, range(1, 6)) == 20
