@@ -238,3 +238,12 @@ def test_the_last_targets_are_not_always_those_that_find_no_slot(world):
         if last_kept[-1]:
             break
     assert last_kept[-1]
+
+
+def test_the_first_kind_does_not_take_every_slot(world):
+    out, x = world.producer(), np.zeros(1)
+    for step in range(3700):  # with no feeder, these and two steps of boxes leave slots for about 60 puts
+        out.put(step, kind="old", x=x)
+    for step in (3700, 3701, 3702):
+        kept = [sum(out.put(step, kind=kind, x=x).kept for _ in range(50)) for kind in "ab"]
+    assert 25 < min(kept) <= max(kept) < 40

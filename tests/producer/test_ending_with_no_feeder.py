@@ -10,13 +10,12 @@ from headrace.core.records import Ended, Offered, RankClosed
 from headrace.ring.endings import endings_of_node
 from tests.producer.rig import each_client
 
-pytestmark = each_client
-
 
 def notes(world):
     return endings_of_node(world.run, "node")
 
 
+@each_client
 @pytest.mark.parametrize("how, news", [("finished", "finished"), ("aborted", "failed")])
 def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_filed(world, how, news):
     feeder = world.spawn()
@@ -38,6 +37,7 @@ def test_the_next_feeder_tells_how_it_ended_and_keeps_the_note_until_that_is_fil
     world.until(lambda: not notes(world))
 
 
+@each_client
 def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
     world.producer().close()
     assert notes(world)
@@ -49,6 +49,7 @@ def test_an_ending_from_before_a_resume_does_not_end_the_new_stream(world):
     assert not world.keeper.of(Ended)
 
 
+@each_client
 def test_a_start_that_no_feeder_ever_read_is_counted(world):
     with world.producer() as out:
         out.put(0, x=np.ones(3))
@@ -57,6 +58,7 @@ def test_a_start_that_no_feeder_ever_read_is_counted(world):
     assert world.keeper.counts["unread_starts"] == 1
 
 
+@each_client
 @pytest.mark.parametrize("is_paused", [True, False])
 def test_a_feeder_that_dies_before_an_ending_is_filed_does_not_take_it_along(world, is_paused):
     feeder = world.spawn()
@@ -75,6 +77,7 @@ def test_a_feeder_that_dies_before_an_ending_is_filed_does_not_take_it_along(wor
     world.until(lambda: not notes(world))
 
 
+@each_client
 def test_a_rank_with_a_feeder_leaves_no_note_once_its_ending_is_filed(world):
     world.keeper.confirming = False
     world.feeder()
@@ -86,14 +89,11 @@ def test_a_rank_with_a_feeder_leaves_no_note_once_its_ending_is_filed(world):
     assert not world.keeper.of(Ended) and not world.keeper.counts["unread_starts"]
 
 
-def test_a_rank_whose_feeder_answers_does_not_write_to_the_run_directory(world, monkeypatch):
-    if world.library:
-        pytest.skip("the C library's wait cannot be lengthened for a busy machine")
-    monkeypatch.setattr("headrace.producer.producer.ANSWER_S", 60)
-    monkeypatch.setattr("headrace.producer.budget.TimeBudget.left_s", 60)
-    monkeypatch.setattr("headrace.producer.producer.leave_ending", lambda *_: pytest.fail("it left a note"))
+def test_a_rank_whose_feeder_answers_does_not_wait_for_the_run_directory(world, monkeypatch):
     world.spawn()
     with world.producer() as out:
         receipt = out.put(0, x=np.ones(3))
         world.until(lambda: receipt.staged)
+        monkeypatch.setattr("headrace.producer.producer.ANSWER_S", 60)  # however busy the machine is
+        out._rank.budget.spent_s, out._leave_ending = -60.0, lambda _: pytest.fail("it left a note")
     assert [words.rank for words, _ in notes(world)] == [0]  # its feeder's

@@ -97,3 +97,21 @@ def test_rounding_by_chance_never_takes_the_room_that_a_whole_kind_was_granted(m
         receipts = [out.put(step, kind, x=np.ones((10, 10 * KB), "u1")) for kind in "ab"]
         assert 10 in [receipt.kept for receipt in receipts]
         world.until(lambda receipts=receipts: all(receipt.staged for receipt in receipts if receipt.kept))
+
+
+@pytest.mark.parametrize("order", [("plain", "paired"), ("paired", "plain")])
+def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(make_world, order):
+    world = make_world("[simulation]\nring_mb = 0.1171875", groups=1, members=1, every_s=0.002)
+    world.feeder()
+    out, receipts = world.producer(), {kind: [] for kind in order}
+    out.declare("paired", bunch=1, target_after=1, match="@row")
+    for step in range(STEPS):
+        for kind in order:
+            receipts[kind].append(out.put(step, kind, x=np.ones((100, 540), "u1")))
+        marker = out.put(
+            step, "nothing", x=np.ones(0)
+        )  # it is staged once all that is before it has been read
+        due = [marker, receipts["plain"][-1], *receipts["paired"][-2:-1]]
+        world.until(lambda due=due: all(r.staged for r in due if r.kept or r is due[0]), 10)
+    parts = [np.mean([len(world.delivered(r)) for r in own[10:-1]]) / 100 for own in receipts.values()]
+    assert 0.4 < min(parts) <= max(parts) < 0.75

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -28,8 +29,7 @@ def test_training_starts_from_the_model_as_it_is_when_the_loop_begins(tmp_path):
         plain = copy.deepcopy(model)
         model(torch.ones(5, 2)).sum().backward()  # a warm-up
         with headrace.Producer(tmp_path, rank=one - 1, node="feeder-0") as out:
-            receipt = out.put(one, kind, **{field: np.random.default_rng(0).random((4, 2), np.float32)})
-            until(lambda: receipt.staged, "for the feeder, which may not be listening yet")
+            out.put(one, kind, **{field: np.random.default_rng(0).random((4, 2), np.float32)})
         for batch in trainer.batches(4 * one):
             for each in (model, plain):
                 (loss := each(batch["x"]).mean()).backward()
@@ -40,6 +40,14 @@ def test_training_starts_from_the_model_as_it_is_when_the_loop_begins(tmp_path):
     torch.testing.assert_close(first["state"], plain.state_dict())
     torch.optim.SGD(plain.parameters(), 0.1).step()
     torch.testing.assert_close(headrace.Ledger.open(tmp_path).state_dict(), dict(plain.state_dict()))
+
+
+def test_a_rank_that_closes_as_soon_as_a_run_has_begun_loses_nothing(tmp_path):
+    with headrace.LocalRun(tmp_path, settings={"simulation": {"deadline_ms": 100}}) as run:
+        assert f"{run.opened.local_address('feeder', 'feeder-0')}\n" in Path("/proc/net/unix").read_text()
+        with headrace.Producer(tmp_path, rank=0, node="feeder-0") as out:
+            receipt = out.put(0, x=np.ones((4, 2), np.float32))
+        until(lambda: receipt.staged, "for the samples of a rank that has closed")
 
 
 def test_a_second_thread_is_refused_but_may_close_the_trainer(tmp_path):

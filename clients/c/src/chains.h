@@ -13,6 +13,7 @@ typedef struct {
 
 typedef struct {
     Box box;
+    struct Series *series; /* as which its last step was put */
     int64_t due; /* the step that it waits for */
     int64_t targets, bytes;
     int64_t steps_left; /* that its windows still need; 0 if there is no chain */

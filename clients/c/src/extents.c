@@ -35,6 +35,16 @@ bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset) {
     return true;
 }
 
+bool hr_take_last_extent(Extents *extents, int64_t bytes, int64_t *offset) {
+    int64_t size = hr_aligned(bytes), end = extents->capacity / ALIGNMENT * ALIGNMENT;
+    if (extents->top >= end - size) return hr_take_extent(extents, bytes, offset);
+    extents->holes[extents->hole_count++] = (Extent){extents->top, end - size - extents->top};
+    extents->top = end;
+    extents->in_use += size;
+    *offset = end - size;
+    return true;
+}
+
 void hr_give_back(Extents *extents, Extent extent) {
     Extent *holes = extents->holes;
     int64_t start = extent.offset, end = start + hr_aligned(extent.bytes);

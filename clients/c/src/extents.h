@@ -24,6 +24,8 @@ typedef struct {
 int64_t hr_aligned(int64_t bytes);
 int64_t hr_largest_free(const Extents *extents);
 bool hr_take_extent(Extents *extents, int64_t bytes, int64_t *offset);
+/* The same, but at the very end if that is free, so that what is left stays in one piece. */
+bool hr_take_last_extent(Extents *extents, int64_t bytes, int64_t *offset);
 void hr_give_back(Extents *extents, Extent extent);
 
 typedef struct {

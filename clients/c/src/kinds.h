@@ -5,11 +5,13 @@
 
 typedef struct {
     int64_t pieces, bytes;
+    bool is_paired;
 } Need;
 
 /* A series' place in the plan of room.h. `part` and `granted` hold in the turn in which it is due. */
 typedef struct {
     int64_t last_turn, due_turn, granted;
+    int64_t target_turn; /* in which a chain waits for it */
     Need need;
     double part;
 } Claim;

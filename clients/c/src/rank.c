@@ -112,7 +112,7 @@ static void make_room(Rank *rank, const Put *put) {
     hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.bytes);
     hr_reclaim(&rank->writer);
     if (!put->is_first) return;
-    hr_plan_room(&rank->room, rank->kinds.series, &rank->writer);
+    hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->writer);
     rank->passing_bytes = 0;
 }
 
@@ -121,8 +121,8 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
     const Writer *writer = &rank->writer;
     Turns *turns = &put->kind->turns;
     if (!put->earlier_puts) {
-        int64_t slots = hr_slots_for_puts(writer);
-        if (turns->puts < 2 || 2 * turns->puts <= slots) turns->puts = 0;
+        int64_t slots = hr_slots_for_puts(writer), all_puts = MAX(turns->puts, rank->room.due + 1);
+        if (turns->puts < 2 || 2 * all_puts <= slots) turns->puts = 0;
         if (!turns->puts) return true;
         uint64_t seed = (uint64_t)(writer->incarnation ^ put->entry.step);
         uint64_t draw = XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
@@ -130,6 +130,7 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
         turns->granted = (slots - 2) / 2;
         int64_t targets = rank->chains.due + is_target; /* this put has taken its chain */
         if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;
+        turns->granted = (turns->granted * turns->puts + all_puts - 1) / all_puts; /* its part, by kind */
     }
     if (put->earlier_puts >= turns->puts || (is_target && turns->spares_targets)) return true;
     return (put->earlier_puts + turns->puts - turns->first) % turns->puts < turns->granted;
@@ -137,9 +138,10 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
 
 static Need need_of(const Put *put, int64_t wanted, bool is_target) {
     const headrace_declaration *declared = &put->kind->declared;
-    if (!wanted && !(is_target && put->entry.samples)) return (Need){0, 0};
-    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared)};
-    return (Need){wanted, hr_aligned((int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples))};
+    if (!wanted && !(is_target && put->entry.samples)) return (Need){0};
+    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared), declared->target_after > 0};
+    int64_t bytes = (int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples);
+    return (Need){wanted, hr_aligned(bytes), false};
 }
 
 /* For a put that is nobody's target. The next step must fit now, and all of its chain in the end. */
@@ -167,9 +169,13 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
         return 1;
     }
     put->series->is_whole = true;
-    int64_t keep = put->chain.ending ? 0 : entry->wanted;
+    int64_t keep = put->chain.ending || (is_target && !hr_may_renew(&rank->room)) ? 0 : entry->wanted;
+    /* In the middle of a small ring, it could leave no gap for its target on either side. */
+    rank->writer.takes_last = declared->target_after && !is_target && bytes > rank->writer.most_bytes / FEW_PIECES;
     double done =
         hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
+    rank->writer.takes_last = false;
+    put->chain.series = put->series;
     if (rank->writer.chunk_count && declared->target_after)
         hr_extend_chain(&rank->chains, put->chain, declared, bytes, entry->kept > 0);
     return done;

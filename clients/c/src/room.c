@@ -3,8 +3,6 @@
 #include <stdlib.h>
 #include <xxhash.h>
 
-enum { FEW_PIECES = 8 }; /* such kinds are granted first, since finer ones can fill what they leave */
-
 typedef struct {
     double place;
     Claim *claim;
@@ -40,17 +38,29 @@ static int by_place(const void *one, const void *other) {
 
 static void ration(Room *room, Series *all, size_t due, int64_t left) {
     InLine *line = malloc(due * sizeof *line), *end = line;
-    double asked = 0;
-    for (room->granted = 0; all; all = all->next) {
-        Claim *claim = &all->claim;
+    if (!line) return;
+    double asked = 0, all_asked = 0;
+    bool has_unpaired = false;
+    room->granted = 0;
+    for (Series *series = all; series; series = series->next) {
+        Claim *claim = &series->claim;
         if (claim->due_turn != room->turn) continue;
-        claim->part = line ? 0 : 1;
-        claim->granted = 0;
-        if (!line || !scaled(claim->need.pieces, left, claim->need.bytes)) continue;
+        bool is_served = claim->target_turn == room->turn && claim->need.bytes <= left;
+        claim->part = is_served;
+        claim->granted = is_served ? claim->need.bytes : 0;
+        room->granted += claim->granted;
+        left -= claim->granted;
+    }
+    for (; all; all = all->next) {
+        Claim *claim = &all->claim;
+        if (claim->due_turn != room->turn || claim->granted) continue;
+        has_unpaired |= !claim->need.is_paired;
+        all_asked += (double)claim->need.bytes;
+        if (!scaled(claim->need.pieces, left, claim->need.bytes)) continue;
         *end++ = (InLine){(claim->need.pieces > FEW_PIECES) + draw(room), claim};
         asked += (double)claim->need.bytes;
     }
-    if (!line) return;
+    if (has_unpaired) room->chance = (double)left / MAX(1, all_asked);
     qsort(line, (size_t)(end - line), sizeof *line, by_place);
     for (InLine *next = line; next < end; next++) {
         Need need = next->claim->need;
@@ -65,12 +75,17 @@ static void ration(Room *room, Series *all, size_t due, int64_t left) {
     free(line);
 }
 
-void hr_plan_room(Room *room, Series *all, const Writer *writer) {
+bool hr_may_renew(Room *room) { return room->chance >= 1 || draw(room) < room->chance; }
+
+void hr_plan_room(Room *room, Series *all, const Chains *chains, const Writer *writer) {
     *room = (Room){.turn = room->turn + 1,
                    .most_asked = MAX(room->asked, room->most_asked),
                    .expected = room->came_in_time,
                    .reclaimed_before = writer->reclaimed_bytes,
-                   .random = (uint64_t)writer->incarnation};
+                   .random = (uint64_t)writer->incarnation,
+                   .chance = 1};
+    for (const Chain *chain = chains->list; chain < chains->list + chains->count; chain++)
+        if (chain->due == chains->step) chain->series->claim.target_turn = room->turn;
     size_t due = 0;
     int64_t all_free = free_bytes(room, &writer->extents);
     for (Series *series = all; series; series = series->next) {
@@ -82,6 +97,7 @@ void hr_plan_room(Room *room, Series *all, const Writer *writer) {
         if (FEW_PIECES * piece > all_free) room->large_piece = MAX(room->large_piece, piece);
         due++;
     }
+    room->due = (int64_t)due;
     int64_t left = free_bytes(room, &writer->extents) + room->expected;
     if (room->granted > left) ration(room, all, due, left);
 }
@@ -90,7 +106,7 @@ int64_t hr_allowed_pieces(Room *room, Series *series, Need need, const Writer *w
     Claim planned = series->claim;
     bool is_due = planned.due_turn == room->turn;
     int64_t came_back = writer->reclaimed_bytes - room->reclaimed_before;
-    if (is_due) room->granted -= planned.granted;
+    if (is_due) room->granted -= planned.granted, room->due--;
     room->asked = MIN(MAX_PUT_BYTES, room->asked + need.bytes);
     series->claim = (Claim){.last_turn = room->turn, .need = need};
     if (need.pieces && planned.last_turn) series->claim.due_turn = 2 * room->turn - planned.last_turn;

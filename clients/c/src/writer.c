@@ -216,7 +216,7 @@ bool hr_has_room_for_two(const Writer *writer, int64_t held_bytes, int64_t bytes
 
 static bool find_room(Writer *writer, int64_t bytes, int64_t *offset) {
     return writer->chunk_count + 2 <= slots_left(writer) - SPARE_SLOTS &&
-           hr_take_extent(&writer->extents, bytes, offset);
+           (writer->takes_last ? hr_take_last_extent : hr_take_extent)(&writer->extents, bytes, offset);
 }
 
 char *hr_add_chunk(Writer *writer, int64_t lo, int64_t hi, int64_t bytes) {

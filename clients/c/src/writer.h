@@ -43,6 +43,7 @@ typedef struct {
     int free_slots[SLOTS], live[SLOTS];
     Loan loans[SLOTS];
     uint8_t staged[REMEMBERED_SERIALS / 8]; /* marks, copied before their slots are reused */
+    bool takes_last; /* the next chunk goes at the ring's very end, if that is free */
     int chunk_count;
     ChunkEntry chunks[SLOTS]; /* of the put that is being copied */
 } Writer;

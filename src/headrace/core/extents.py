@@ -72,6 +72,15 @@ class Extents:
         self.in_use += size
         return offset
 
+    def take_last(self, nbytes: int) -> int | None:
+        """As `take`, but at the very end if that is free, so that what is left stays in one piece."""
+        size, end = aligned(nbytes), self.capacity // ALIGNMENT * ALIGNMENT
+        if self.top >= end - size:
+            return self.take(nbytes)
+        self._add_hole(self.top, end - size - self.top)
+        self.top, self.in_use = end, self.in_use + size
+        return end - size
+
     def give_back(self, offset: int, nbytes: int) -> None:
         end = offset + aligned(nbytes)
         self.in_use -= end - offset

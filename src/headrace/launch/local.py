@@ -180,6 +180,8 @@ class LocalRun:
                     self._tend_members(opened, self._queue)
                 else:
                     self._supervisor.add(*self._ranks_in(slot=0))
+            else:  # the caller may open a Producer next, and close it at once
+                self._await_feeders(opened, time.monotonic() + ROLES_START_S)
             follower = threading.Thread(
                 target=self._follow, args=(opened,), name="headrace-follower", daemon=True
             )

@@ -16,6 +16,7 @@ from collections import defaultdict
 from random import Random
 from typing import NamedTuple
 
+from headrace.producer.budget import Series
 from headrace.producer.declaration import Cut
 
 TURN_WINDOWS = 8  # a turn lasts for this many times K steps. Ending it costs the samples of K steps.
@@ -28,6 +29,7 @@ class Chain(NamedTuple):
     nbytes: int  # of one step
     steps_left: int  # that its windows still need, counting the one that it waits for
     length: int  # its steps so far
+    series: Series  # as which its last step was put
     ending: bool  # its turn is over, so its steps are copied only as targets
 
 
@@ -70,6 +72,10 @@ class Chains:
         """How many still wait for a put of this step."""
         return len(self._by_step.get(self._step, ()))
 
+    @property
+    def due_series(self) -> set[Series]:
+        return {chain.series for chain in self._by_step.get(self._step, {}).values()}
+
     def take(self, box: Box) -> Chain | None:
         """The chain that waits for this put, if there is one. It ends unless it is passed to `extend`."""
         chain = self._by_step.get(self._step, {}).pop(box, None)
@@ -101,11 +107,13 @@ class Chains:
         self._refused.add(box)
         return False
 
-    def extend(self, box: Box, cut: Cut, chain: Chain | None, nbytes: int, kept: bool) -> None:
+    def extend(
+        self, box: Box, series: Series, cut: Cut, chain: Chain | None, nbytes: int, kept: bool
+    ) -> None:
         """A put has been copied. `kept` says whether any of its own samples was, which begins a window."""
-        chain = chain or Chain(cut.later_steps, nbytes, steps_left=1, length=0, ending=False)
+        chain = chain or Chain(cut.later_steps, nbytes, steps_left=1, length=0, series=series, ending=False)
         if steps_left := (chain.targets if kept else chain.steps_left - 1):
-            chain = Chain(chain.targets, nbytes, steps_left, chain.length + 1, chain.ending)
+            chain = Chain(chain.targets, nbytes, steps_left, chain.length + 1, series, chain.ending)
             self._by_step[self._step + cut.target_after][box] = chain
             self._count(chain, +1)
 

@@ -28,7 +28,7 @@ from headrace.producer.chains import Box, Chains
 from headrace.producer.declaration import Cut, Declaration
 from headrace.producer.gather import CHUNK_BYTES, LIST_BATCH, SEQUENCES, Fields
 from headrace.producer.outline import Outlines, has_plain_origin
-from headrace.producer.room import Need, Room
+from headrace.producer.room import FEW_PIECES, Need, Room
 from headrace.producer.whole import Whole, split_origin
 from headrace.ring import layout as ring
 from headrace.ring.layout import Ending, Geometry, PutEntry
@@ -249,9 +249,6 @@ class Rank:
         put = PutId(self.rank, self.incarnation, step, kind, fields.count, earlier.samples)
         self._earlier[kind] = earlier
         earlier.puts, earlier.samples = earlier_puts + 1, put.first + put.count
-        if not earlier_puts and kind in self._last_puts and (puts := self._last_puts[kind]) > 1:
-            earlier.turns = self._draw_turns(puts)
-        self._last_puts[kind] = earlier_puts + 1
         target_after = cutting.target_after if cutting else 0
         if target_after:
             self._boxes.add(f"{box} {kind}")
@@ -263,8 +260,11 @@ class Rank:
         if budget.puts < RECLAIMING_PUTS or writer.slots_for_puts < 4:
             self._reclaim()
         if is_first:
-            self._room.begin_step()
+            self._room.begin_step(self._chains.due_series)
             self._passing_bytes = 0
+        if not earlier_puts:
+            earlier.turns = self._draw_turns(kind)
+        self._last_puts[kind] = earlier_puts + 1
 
         permutation = self.draw(put)
         share = min(1.0, writer.keep_rate * known.weight)
@@ -295,13 +295,17 @@ class Rank:
             cut = Reason.RING_FULL  # it would take the room that other kinds or the targets need
         else:
             budget.note_whole(series)
-            ending = chain is not None and chain.ending
-            cut, done = self._copy_whole(fields, 0 if ending else wanted, stop_at, chunks)
+            ending = chain is not None and (chain.ending or not self._room.may_renew())
+            # In the middle of a small ring, it could leave no gap for its target on either side.
+            is_last = (
+                bool(target_after) and not is_target and FEW_PIECES * fields.room_bytes > writer.most_bytes
+            )
+            cut, done = self._copy_whole(fields, 0 if ending else wanted, stop_at, chunks, is_last)
             if ending and chunks:
-                cut = Reason.RING_FULL  # of its own samples: it is another chain's turn
+                cut = Reason.RING_FULL  # of its own samples: it is another chain's or kind's turn
         kept = chunks[-1].hi if chunks else 0
         if chunks and cutting and target_after:
-            self._chains.extend((kind, box), cutting, chain, chunks[0].nbytes, kept > 0)
+            self._chains.extend((kind, box), series, cutting, chain, chunks[0].nbytes, kept > 0)
         elif not target_after:
             self._passing_bytes += sum(chunk.nbytes for chunk in chunks)
         copied_s = self.spend()  # now, so that the entry has it
@@ -359,6 +363,8 @@ class Rank:
 
         writer.begin()
         put = PutId(self.rank, self.incarnation, step, kind, samples, earlier.samples)
+        if not earlier_puts:
+            earlier.turns = self._draw_turns(kind)
         self._earlier[kind], self._last_puts[kind] = earlier, earlier_puts + 1
         earlier.puts, earlier.samples = earlier_puts + 1, put.first + samples
         self._room.pass_over(series)
@@ -453,15 +459,21 @@ class Rank:
             self._looks_left -= 0 if budget.puts < RECLAIMING_PUTS else looks
             self._room.note_came_back(in_use - writer.extents.in_use)
 
-    def _draw_turns(self, puts: int) -> Turns | None:
-        """A put takes two slots, for itself and its first chunk, and each of the two tallies takes one."""
-        if 2 * puts > self.writer.slots_for_puts:
+    def _draw_turns(self, kind: str) -> Turns | None:
+        """A put takes two slots, for itself and its first chunk, and each of the two tallies takes one.
+
+        The kind gets its part of them, by how many puts of any kind are still due.
+        """
+        if (puts := self._last_puts.get(kind, 0)) < 2:
+            return None
+        if 2 * (all_puts := max(puts, self._room.due)) > self.writer.slots_for_puts:
             self._reclaim()
-        if 2 * puts <= (slots := self.writer.slots_for_puts):
+        if 2 * all_puts <= (slots := self.writer.slots_for_puts):
             return None
         granted, targets = (slots - 2) // 2, self._chains.due
         spares_targets = targets <= granted
-        return Turns(puts, self._random.randrange(puts), granted - targets * spares_targets, spares_targets)
+        granted = -(-(granted - targets * spares_targets) * puts // all_puts)
+        return Turns(puts, self._random.randrange(puts), granted, spares_targets)
 
     def _allowance(self, series: Series, need: Need) -> int:
         if self._room.is_tight(need.nbytes):
@@ -503,11 +515,11 @@ class Rank:
         return Reason.RING_FULL
 
     def _copy_whole(
-        self, whole: Whole, wanted: int, stop_at: float, chunks: list[WrittenChunk]
+        self, whole: Whole, wanted: int, stop_at: float, chunks: list[WrittenChunk], is_last: bool
     ) -> tuple[Reason, float]:
         """Append one chunk, or none. Returns why not, and the share of the copy that there was time for."""
         nbytes = whole.room_bytes
-        offset = self._take(nbytes, chunks)
+        offset = self._take(nbytes, chunks, is_last)
         if offset is None:
             return Reason.RING_FULL, 1.0
         chunks.append(WrittenChunk(0, wanted, offset, nbytes))
@@ -529,13 +541,14 @@ class Rank:
         fits_now = allowed and held + 2 * nbytes <= writer.most_bytes and writer.slots_for_puts >= 4
         return self._chains.admit(box, whole.cut, nbytes, fits_now)
 
-    def _take(self, nbytes: int, chunks: list[WrittenChunk]) -> int | None:
+    def _take(self, nbytes: int, chunks: list[WrittenChunk], is_last: bool = False) -> int | None:
         """Room for one more chunk, if there are also slots for it and its put."""
         writer = self.writer
-        offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
+        take = writer.extents.take_last if is_last else writer.extents.take
+        offset = take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
         if offset is None:
             self._reclaim()
-            offset = writer.extents.take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
+            offset = take(nbytes) if len(chunks) + 2 <= writer.slots_for_puts else None
         return offset
 
     def draw(self, put: PutId) -> Permutation:
@@ -585,7 +598,9 @@ def _may_be_meant(cut: Cut | None, schema: bytes, values: Mapping[str, Any]) -> 
 def _need(fields: Fields | Whole, wanted: int, is_target: bool) -> Need:
     if isinstance(fields, Fields):
         return Need(wanted, aligned(fields.nbytes * wanted // fields.count)) if wanted else Need(0, 0)
-    return Need(1, fields.room_bytes) if wanted or (is_target and fields.count) else Need(0, 0)
+    if not (wanted or (is_target and fields.count)):
+        return Need(0, 0)
+    return Need(1, fields.room_bytes, fields.cut.target_after > 0)
 
 
 def _check_kind(kind: Any) -> None:

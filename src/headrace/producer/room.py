@@ -18,6 +18,7 @@ IDLE_STEPS, IDLE_S = 8, 5.0
 class Need(Struct, gc=False):
     pieces: int
     nbytes: int
+    is_paired: bool = False
 
 
 class Room:
@@ -29,6 +30,9 @@ class Room:
     by chance, and granted in a drawn order, so that the order of the puts favours nobody. A put may take its
     own part, and whatever has not been granted to those still to come. Periods are guesses, so no more is
     held for those than would make this step the largest yet.
+
+    A target comes before all that, or the room that its earlier steps have held would be wasted. In return it
+    begins another window only with the chance that the kinds without targets have of room.
 
     Room also comes back between the puts of a step. As much is expected as came in time in the step before.
     """
@@ -42,10 +46,12 @@ class Room:
         self._grants: dict[Series, tuple[float, int]] = {}  # part and bytes, until the kind is put
         self._needs: dict[Series, Need] = {}  # of those that are due in this step
         self._granted = 0
+        self._chance = 1.0  # that a target begins another window
         self._asked = self._most_asked = 0  # by this step so far, and by any before it
         self._expected = self._came_back = self._came_in_time = 0
 
-    def begin_step(self) -> None:
+    def begin_step(self, targets: set[Series]) -> None:
+        self._chance = 1.0
         self._turn += 1
         self._expected, self._came_back, self._came_in_time = self._came_in_time, 0, 0
         self._asked, self._most_asked = 0, max(self._asked, self._most_asked)
@@ -56,8 +62,13 @@ class Room:
         self._large_piece = piece if FEW_PIECES * piece > extents.capacity - extents.in_use else 0
         self._grants = {series: (1.0, need.nbytes) for series, need in needs.items()}
         if sum(need.nbytes for need in needs.values()) > self._free() + self._expected:
-            self._ration(needs, self._free() + self._expected)
+            self._ration(needs, targets, self._free() + self._expected)
         self._granted = sum(nbytes for _, nbytes in self._grants.values())
+
+    @property
+    def due(self) -> int:
+        """How many puts are still expected in this step."""
+        return len(self._grants)
 
     def note_came_back(self, nbytes: int) -> None:
         self._came_back += nbytes
@@ -83,6 +94,10 @@ class Room:
         part *= min(1, left / (part * need.nbytes + held))  # in case it is larger than planned
         return max(need.pieces * (left - held) // need.nbytes, self._round(need.pieces, part))
 
+    def may_renew(self) -> bool:
+        """Whether a target may begin another window."""
+        return self._chance >= 1 or self._random.random() < self._chance
+
     def pass_over(self, series: Series) -> None:
         """In place of `allowance`, for a put that gets no time. If it was due, it will need as much again."""
         if series in self._grants:
@@ -96,9 +111,16 @@ class Room:
         gaps = [len(gap) for gap in extents.free(self._large_piece) if len(gap) >= self._large_piece]
         return sum(gaps) or extents.capacity - extents.in_use
 
-    def _ration(self, needs: dict[Series, Need], left: int) -> None:
-        self._grants = dict.fromkeys(needs, (0.0, 0))
-        fitting = [series for series, need in needs.items() if need.nbytes <= left * need.pieces]
+    def _ration(self, needs: dict[Series, Need], targets: set[Series], left: int) -> None:
+        self._grants, others = dict.fromkeys(needs, (0.0, 0)), {}
+        for series, need in needs.items():
+            if series in targets and need.nbytes <= left:
+                self._grants[series], left = (1.0, need.nbytes), left - need.nbytes
+            else:
+                others[series] = need
+        if not all(need.is_paired for need in others.values()):
+            self._chance = left / sum(need.nbytes for need in others.values())
+        fitting = [series for series, need in others.items() if need.nbytes <= left * need.pieces]
         asked = sum(needs[series].nbytes for series in fitting)
         for series in sorted(
             fitting, key=lambda series: (needs[series].pieces > FEW_PIECES) + self._random.random()
