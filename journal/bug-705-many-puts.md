@@ -1,4 +1,4 @@
-# Bugs 705 and 742: many puts, or a slow argument, blocked a step (partly fixed)
+# Bugs 705 and 742: many puts, or a slow argument, blocked a step
 
 **How it showed.** A step of 12,288 small puts took 840 ms, and one with a `deque` of 30 million floats 3 s (705). Beside two busy Python threads,
 1,000 ragged puts took seconds (742).
@@ -16,12 +16,20 @@ interpreter, to compare offsets and to ring the feeder, and getting it back take
   and keep the interpreter. Pairs and windows, and a step's first eight puts, still go the long way.
 - A receipt is one object for the garbage collector, not eight.
 
-**What is left.** A late put must still raise if it is wrong, and be recorded, which takes 0.01 to 0.03 ms in Python. Only 100 ms lie between the default deadline and the limit,
-and a first step cannot know how many puts will follow. On a machine with a load of 30, the step of 12,288 puts took 470 to 700 ms, of which up to 200 were the garbage collector's, and
-the case with busy threads took 530 to 610 ms. Stopping earlier in any step with thousands of puts would only move the count at which this happens, and would drop samples of steps that now fit.
-An object whose own `__array__` is slow cannot be interrupted.
+That was not enough: the step of 12,288 puts still took 470 to 700 ms, and the one with busy threads 530 to 610. A second look found four more causes.
 
-**Cost.** The refusals above. The feeder finds a late put's record at its next tick. Room is not planned for a put that went the short way, so it may get less in the next two steps.
+- **The garbage collector.** Each put left several objects behind, and a full collection, of 200 ms beside a long list, fell inside the step. A late put now leaves none that the
+  collector counts, and a kept one none that it goes on tracking.
+- **Random numbers came from the kernel,** and each draw let go of the interpreter. Drawing the turns of 1,000 puts took over a second beside busy threads. The generator is now seeded once.
+- **Nothing was held back in a first step.** Time is now held for as many puts again as have come unexpectedly, at the measured cost of a late put, and for the overrun of a small put that has begun.
+- **The short way was too rare and too long.** Pairs, windows and puts that have no turn take it too. It costs 0.007 to 0.016 ms, and a ragged put has only its offsets read.
 
-**Tests.** `tests/producer/test_late.py`, which also compares the two ways on puts drawn at random; `test_reading_one_heeds_the_deadline` and
+The step of 12,288 puts now takes 390 to 480 ms, and that of 8,000 kinds 400 to 450 ms. With busy threads, 14 steps of 15 took under 430 ms, and one 510 ms.
+
+**What is left.** A late put must still raise if it is wrong, and be recorded, so some count of puts will always pass the bound: now about 15,000 in a first step, and more in later ones.
+A full collection can still fall late in a step, and beside busy threads the interpreter gives no bound on the wait for it. An object whose own `__array__` is slow cannot be interrupted.
+
+**Cost.** The refusals above. The feeder finds a late put's record at its next tick. A first step of 3,000 small puts or more stops copying up to 100 ms sooner. A put that has never had time has no room planned for it.
+
+**Tests.** `tests/producer/test_late.py`, which also compares the two ways on puts drawn at random, and counts objects and calls; `test_reading_one_heeds_the_deadline` and
 `test_what_could_not_be_read_in_time_is_refused_at_once` in `tests/producer/test_lists.py`.

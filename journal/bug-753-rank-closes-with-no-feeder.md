@@ -10,14 +10,15 @@
 The node's next feeder writes `Ended`, and removes the notes once that is durable. It is not `RankClosed`, which would vouch for the rank's last records: the open range stays.
 The note is dated, so it [cannot overrule a later start](bug-331-late-records-of-a-rank.md). One from before a resume is passed over, or it would end the new stream.
 
-**What is left.** A feeder that is there as the rank closes, even paused, and dies before the ending is in the ledger, still takes it along. The run then waits, and `status` says to run the rank again or stop.
-To cover that, every rank would write to the run's directory in every run, where a slow file system would block it for over 500 ms ([as for 328](bug-327-328-ranges-that-cannot-be-known.md)).
-A feeder could write the note as it reads the ending, which would leave only the paused one. That was not built.
+**A feeder that is there, and dies before the ending is in the ledger,** at first still took it along. Now a feeder that reads an ending writes the note itself, and removes the notes once the endings are durable.
+The rank must know whether that has happened, though nothing can be sent to it and the ring's header has no free word. So it watches its own socket drain. The feeder looks at the ring after each read,
+so once it has read two bytes in turn, the note is written. If that takes over 40 ms, the rank writes the note. With a healthy feeder a rank still never waits for the run's file system.
 
 **Cost.** One unsynced append in the close of a rank that has no feeder, also if the run has closed before it. The ledger has a new row.
+Every close waits for its feeder: about 2 ms, and at most 40. The feeder appends to a file and removes it for each rank that closes.
 A simulation that ran to its end before any feeder was up now ends the run too, once a feeder comes; its samples are lost as before (816), and in an open range.
 
-**Test.** `tests/producer/test_ending_with_no_feeder.py` (both libraries), and `test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range` in `tests/ledger/test_unheard.py`.
+**Test.** `tests/producer/test_ending_with_no_feeder.py` (both libraries; its test that a rank with a feeder leaves no note had a feeder that did not run during the close, and now wants the note gone once the ending is filed), and `test_a_rank_that_closed_with_no_feeder_has_ended_and_keeps_its_range` in `tests/ledger/test_unheard.py`.
 
 **Tried by a second tester.** Two things broke.
 

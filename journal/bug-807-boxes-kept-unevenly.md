@@ -1,0 +1,26 @@
+# Bug 807: a rank's first boxes were kept far more often than its last
+
+**How it showed.** With 1,800 paired boxes a step and too little time, the first ninth was used nearly three times as often as the last.
+
+**Who found it.** The project's own developers.
+
+**Cause.** Five things, each of which favoured one end of a step.
+
+1. A box that got no time was guessed to need the whole deadline. The next step then went unused, so the plan was forgotten, and the step after that was first come, first served.
+2. In Python, a quarter of a put's time came after its need had been noted, and a put with no turn cost twice what was held for it.
+3. Time that was left over went to whichever boxes were still to come.
+4. Boxes that were not declared never took turns. Each got part of its time, which for a small put is none.
+5. A target always asked for a slot in the ring, so when slots were short the last targets had none. And the first kind could take every slot.
+
+**Fix.** In both libraries: a box that got no time is guessed to need what the others did, by its size. A plan that the timed boxes bear out is kept. What each box may take is settled as the step begins.
+Any step of over 256 puts takes turns. Targets take turns for slots too, unless all of them fit, and each kind has its part of the slots.
+In Python the whole call is timed, and a put with no turn goes [the short way](bug-705-many-puts.md).
+The ninths of that run now have 0.18 to 0.25 used.
+
+**Cost.** Time that a plan leaves over is no longer used, so an overloaded step keeps up to a fifth less than it could.
+
+**What is left.** A first step has no plan, and keeps its first boxes. A pair needs its turn in two steps, so when time is short it is kept less often than a plain box, though evenly.
+Thousands of kinds that are each put once do not take turns for slots.
+
+**Test.** `test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last` in `tests/producer/test_late.py`, on a clock that counts calls, which C does not have.
+For both libraries, `test_the_last_targets_are_not_always_those_that_find_no_slot` and `test_the_first_kind_does_not_take_every_slot` in `tests/producer/test_boxes.py`.
