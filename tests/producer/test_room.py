@@ -108,10 +108,9 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
     for step in range(STEPS):
         for kind in order:
             receipts[kind].append(out.put(step, kind, x=np.ones((100, 540), "u1")))
-        marker = out.put(
-            step, "nothing", x=np.ones(0)
-        )  # it is staged once all that is before it has been read
-        due = [marker, receipts["plain"][-1], *receipts["paired"][-2:-1]]
-        world.until(lambda due=due: all(r.staged for r in due if r.kept or r is due[0]), 10)
+        # The first steps have no plan, so their pairs may not find room.
+        due = [receipts["plain"][-1], *(receipts["paired"][-2:-1] if step > 5 else [])]
+        marker = out.put(step, "nothing", x=np.ones(0))
+        world.until(lambda due=due, last=marker: last.staged and all(r.staged for r in due if r.kept))
     parts = [np.mean([len(world.delivered(r)) for r in own[10:-1]]) / 100 for own in receipts.values()]
     assert 0.4 < min(parts) <= max(parts) < 0.75

@@ -84,14 +84,11 @@ class Doorbell:
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
         self._socket: socket.socket | None = None
         self._sign: Sign | None = None
+        self.sign = ""  # its text, as `list_signs` gives it
 
     @property
     def is_connected(self) -> bool:
         return self._socket is not None
-
-    @property
-    def sign(self) -> str:
-        return self._sign.text if self._sign else ""
 
     @property
     def resident_bytes(self) -> int:
@@ -143,6 +140,7 @@ class Doorbell:
         if self._sign is None:  # first, so that a feeder that starts just now gets one or the other
             with contextlib.suppress(OSError):  # then a late feeder waits for the next offer
                 self._sign = Sign(self._address, self._file.fileno(), self._token)
+                self.sign = self._sign.text
         rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [self._file.fileno()]))
         try:
             self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
