@@ -12,17 +12,18 @@ from headrace.core.messages import all_messages
 from headrace.core.records import CommitPointer, Row, Segment
 from headrace.core.run import FixedSettings
 from headrace.ledger.fold import Events, Summary
+from headrace.ledger.step_index import StepIndex
 from headrace.protocol.log_state import FinalAttendance, LogState
 from headrace.storage.identity import FORMAT, HighWaterMark, Identity
 from headrace.transport.handshake import PROTOCOL
 
 STORED = [
     *(CommitPointer, Segment, Row, LogState, FinalAttendance),
-    *(Manifest, Summary, Events, FixedSettings, Identity, HighWaterMark),
+    *(Manifest, StepIndex, Summary, Events, FixedSettings, Identity, HighWaterMark),
 ]
 # Add a line, and change none: each number that has been released stands for one form.
 MESSAGES = {4: "710419e1efd13d70"}
-RECORDS = {3: "bb916638e1921fd7"}
+RECORDS = {3: "bb916638e1921fd7", 4: "b12494a4849da489"}
 
 
 def form(node, within=()):

@@ -79,11 +79,7 @@ def parse_sample(sample: str) -> tuple[int, int, int]:
 def tell_fate(ledger: "headrace.Ledger", sample: str, kind: str | None, console: Console) -> None:
     """Print the fate of every sample named RANK:STEP:INDEX. There is one for each kind and incarnation."""
     rank, step, index = parse_sample(sample)
-    found = [
-        headrace.SampleId(rank, put.incarnation, step, put.kind, index)
-        for put in ledger.lots(at=(rank, step))
-        if kind in (None, put.kind) and any(index in indices for _, indices in ledger.fates(put))
-    ]
+    found = [each for each in ledger.samples_at(rank, step, index) if kind in (None, each.kind)]
     member = f"member {ledger.member_of(rank)}, " if ledger.is_ensemble else ""
     for identity in found:
         fate = ledger.fate(identity)

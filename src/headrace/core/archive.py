@@ -28,6 +28,10 @@ class ArchivePart(Struct, frozen=True, array_like=True):
     last_segment: int
     time: float  # of that segment
     shrunk: bool = False
+    index: FileRef | None = None  # each rank's steps, if ranks are not in step: see ledger/step_index.py
+
+    def files(self) -> list[FileRef]:
+        return [self.claims, *self.events, *([self.index] if self.index else [])]
 
 
 class Manifest(Struct, frozen=True):
@@ -38,7 +42,7 @@ class Manifest(Struct, frozen=True):
     parts: list[ArchivePart]  # oldest first
 
     def files(self) -> list[FileRef]:
-        return [self.summary, *(file for part in self.parts for file in (part.claims, *part.events))]
+        return [self.summary, *(file for part in self.parts for file in part.files())]
 
 
 class Generation(NamedTuple):

@@ -33,10 +33,11 @@ from headrace.core.run import Run
 from headrace.ledger import claims as says
 from headrace.ledger.claims import COLUMNS, Claims, Column
 from headrace.ledger.decoding import NATIVE
-from headrace.ledger.facts import Facts, Range, collect_garbage_rarely
+from headrace.ledger.facts import Facts, Range, collect_garbage_rarely, steps_by_rank
 from headrace.ledger.fates import Pieces, survives_in
 from headrace.ledger.history import Survivors
 from headrace.ledger.source import Source
+from headrace.ledger.step_index import StepsByRank, cover
 
 MOST_NEW_PARTS = 8  # of a backlog, the rest waits for the next generation
 PARTS_SHRUNK_TOGETHER = 16
@@ -118,7 +119,7 @@ def compact(
     if unsealed:
         facts.seal()
     while settings.shrink_after_s and (due := _due_to_shrink(facts, settings.shrink_after_s)):
-        facts.parts[due] = [_shrunk(facts, facts.parts[due])]
+        facts.parts[due] = [_shrunk(facts, facts.parts[due], facts.parts[: due.start])]
         if due.stop - due.start == PARTS_SHRUNK_TOGETHER:
             break  # new segments are waiting
 
@@ -142,15 +143,18 @@ def _due_to_shrink(facts: Facts, after_s: float) -> slice | None:
     return slice(start, stop) if overdue or stop - start == PARTS_SHRUNK_TOGETHER else None
 
 
-def _shrunk(facts: Facts, parts: list[ArchivePart]) -> ArchivePart:
+def _shrunk(facts: Facts, parts: list[ArchivePart], before: list[ArchivePart]) -> ArchivePart:
     surviving, weights = Survivors(facts.summary, facts.summary.committed), []
+    own: StepsByRank = {}
 
     def weighed(batch: Claims) -> Claims:
+        nonlocal own
+        own = cover([*own.items(), *steps_by_rank(batch).items()])
         weights.append(batch.weight)
         return batch
 
     file = facts.save_claims(map(weighed, facts.map(lambda claims: shrink(claims, surviving), parts=parts)))
-    return replace(
+    joined = replace(
         parts[-1],
         claims=file,
         events=tuple(events for part in parts for events in part.events),
@@ -159,6 +163,7 @@ def _shrunk(facts: Facts, parts: list[ArchivePart]) -> ArchivePart:
         weight=sum(weights),
         shrunk=True,
     )
+    return facts.indexed(joined, own, before)
 
 
 def _covering(ranges: Iterable[Range | None]) -> Range | None:

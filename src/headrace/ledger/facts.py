@@ -29,8 +29,10 @@ from headrace.core.columns import checksum
 from headrace.core.errors import HeadraceError
 from headrace.core.records import FileRef, Segment, inflate
 from headrace.core.samples import PutId
+from headrace.ledger import step_index
 from headrace.ledger.claims import PUT_WEIGHT, Claims
 from headrace.ledger.fold import Events, Fold, Summary
+from headrace.ledger.step_index import StepIndex, StepsByRank
 
 if TYPE_CHECKING:
     from headrace.ledger.parquet import Engine
@@ -94,8 +96,15 @@ class Facts:
             (int(own.min()), int(own.max())) if claims.puts else None for own in (claims.steps, claims.ranks)
         )
         last = self.summary.latest, self.summary.segment, self._time
-        self.parts.append(ArchivePart(written.result(), (events,), steps, ranks, claims.weight, *last))
+        part = ArchivePart(written.result(), (events,), steps, ranks, claims.weight, *last)
+        self.parts.append(self.indexed(part, steps_by_rank(claims), self.parts))
         self._fold = Fold(self.summary, self._only_rank)
+
+    def indexed(self, part: ArchivePart, own: StepsByRank, before: Sequence[ArchivePart]) -> ArchivePart:
+        """The part with an index, if it needs one in the place after those."""
+        needed = step_index.is_needed(part.steps, before)
+        index = self.save(step_index.build(own, before, self._load_index)) if needed else None
+        return msgspec.structs.replace(part, index=index)
 
     def preload(self) -> None:
         """Reads a small archive whole, so that later questions need neither its files nor its keepers."""
@@ -136,8 +145,15 @@ class Facts:
         }
         steps, since = {step for step, _ in began}, min((segment for _, segment in began), default=0)
         ends = min(steps, default=0), max(steps, default=0)
-        parts = [part for part in self.parts if part.last_segment >= since and _meets(part.steps, ends)]
-        parts = [part for part in parts if any(_meets(part.steps, (step, step)) for step in steps)]
+
+        def may_have(part: ArchivePart) -> bool:
+            is_near = part.last_segment >= since and _meets(part.steps, ends)
+            return is_near and any(_meets(part.steps, (step, step)) for step in steps)
+
+        def has(own: StepsByRank) -> bool:
+            return any(_meets(own.get(put.rank), (put.step, put.step)) for put in puts)
+
+        parts = step_index.search(self.parts, may_have, has, self._load_index)
         puts -= set(self._ask(parts, EVERY, lambda e, paths: e.offered_puts(paths, steps), list[PutId]()))
         return puts | set(self.summary.unoffered) - {put for put, offer in recent if offer}
 
@@ -145,7 +161,7 @@ class Facts:
         """All that is said of the puts in both ranges, or else all that the given parts say."""
         recent = self._recent
         chosen = _within(recent.steps, steps) & _within(recent.ranks, ranks) & (parts is None)
-        recent, parts = recent.of_puts(chosen), self.parts if parts is None else parts
+        recent, parts = recent.of_puts(chosen), self._having(steps, ranks) if parts is None else parts
         parts = [part for part in parts if _meets(part.ranks, ranks)]
         older = self._ask(parts, steps, lambda e, paths: e.claims(paths, steps, ranks), None)
         return recent if older is None else Claims.merged([older, recent])
@@ -205,11 +221,29 @@ class Facts:
         """The claims that are in no part."""
         return self._fold.claims.build(self.summary.arrivals)
 
+    def _having(self, steps: Range, ranks: Range) -> Sequence[ArchivePart]:
+        def may_have(part: ArchivePart) -> bool:
+            return _meets(part.steps, steps) and _meets(part.ranks, ranks)
+
+        def has(own: StepsByRank) -> bool:
+            return any(ranks[0] <= rank <= ranks[1] and _meets(its, steps) for rank, its in own.items())
+
+        if ranks == EVERY:  # as in a pass over the whole run, which reads every part anyway
+            return self.parts
+        return step_index.search(self.parts, may_have, has, self._load_index)
+
+    def _load_index(self, file: FileRef) -> StepIndex | None:
+        """An index only saves time, and shrinking removes it under an open reader: the part is then read."""
+        try:
+            return self._load(file, StepIndex)
+        except HeadraceError:
+            return None
+
     def _plan(
         self, wanted: Callable[[int], bool], parts: Sequence[ArchivePart] | None
     ) -> Iterator[tuple[Range, Range]]:
-        by_step = {step: n for step, n in self._weights("step", EVERY, parts).items() if wanted(step)}
-        for steps in _cut(by_step):
+        by_step = self._weights("step", EVERY, parts)
+        for steps in _cut(by_step, wanted):
             if by_step[steps[0]] <= BATCH_WEIGHT:
                 yield steps, EVERY
             else:
@@ -288,6 +322,10 @@ class Facts:
             return self._scratch
 
 
+def steps_by_rank(claims: Claims) -> StepsByRank:
+    return step_index.cover((put.rank, (put.step, put.step)) for put in claims.puts)
+
+
 def collect_garbage_rarely() -> None:
     """For a process that does nothing but read the ledger.
 
@@ -305,13 +343,16 @@ def _within(column: np.typing.NDArray[np.int64], ends: Range) -> np.typing.NDArr
     return (ends[0] <= column) & (column <= ends[1])
 
 
-def _cut(weights: dict[int, int]) -> Iterator[Range]:
-    """Ranges of keys that each weigh at most a batch, or else hold one key."""
-    keys, start, total = sorted(weights), 0, 0
-    for place, key in enumerate(keys):
-        if total and total + weights[key] > BATCH_WEIGHT:
-            yield keys[start], keys[place - 1]
-            start, total = place, 0
+def _cut(weights: dict[int, int], wanted: Callable[[int], bool] = lambda key: True) -> Iterator[Range]:
+    """Ranges that cover the wanted keys. Each is one key, or weighs at most a batch with all in it."""
+    ends: Range | None = None
+    total = 0
+    for key in sorted(weights):
         total += weights[key]
-    if keys:
-        yield keys[start], keys[-1]
+        if wanted(key):
+            if ends and total > BATCH_WEIGHT:
+                yield ends
+                ends = None
+            ends, total = ((ends[0], key), total) if ends else ((key, key), weights[key])
+    if ends:
+        yield ends

@@ -198,6 +198,12 @@ class Ledger:
         priority = Permutation(self._config.run.seed, put).priority(int(index) - put.first)
         return next(fate for lo, hi, fate in judged.spans(places[put]) if lo <= priority < hi)
 
+    def samples_at(self, rank: int, step: int, index: int) -> list[SampleId]:
+        """The samples on record with that index, one for each incarnation and kind that has it."""
+        puts = self._look_up(rank, step).places.get((rank, step), ())
+        lots = {_lot_of(put) for put in puts if 0 <= index - put.first < put.count}
+        return [SampleId(*lot, index) for lot in sorted(lots)]
+
     def totals(self) -> dict[str, Any]:
         """The counts that `status` has as `samples`, with `open` and `unaccounted`."""
         states, dropped = self._survey.states, self._survey.dropped.copy()
