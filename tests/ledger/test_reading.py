@@ -21,6 +21,7 @@ from headrace.core.columns import checksum
 from headrace.core.config import Config
 from headrace.core.host import Receiver
 from headrace.core.messages import Answer, FileChunk, Stop, Unavailable, WantFile
+from headrace.core.metrics import MetricsHistory
 from headrace.core.records import (
     EventBatch,
     FileRef,
@@ -36,9 +37,11 @@ from headrace.launch.rundir import free_keepers
 from headrace.ledger import client, source
 from headrace.ledger.keepers import Replies
 from headrace.ledger.source import decode_segment
+from headrace.storage.copies import note_home
 from headrace.storage.identity import note_high_water, unused_mark
 from headrace.trainer.replica import TorchReplica
 from headrace.transport.host import RealHost
+from headrace.watch.overview import Watcher
 from tests.ledger.book import FEEDER, SEED, Book, span
 
 
@@ -252,6 +255,72 @@ def test_copies_that_a_move_left_behind_do_not_vouch_for_a_keeper_that_dropped_o
     unused_mark(run, 0).unlink()
     with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*a move left behind"):
         command("export", run.directory)
+
+
+def test_copies_vouch_only_for_what_was_written_before_they_were_made(run, tmp_path):
+    book = Book().update(span(0, 2)).commit(weights=saved_weights(1)).turn(Phase.CLOSED)
+    homes = [run.keeper_directory(0), tmp_path / "machine-1", tmp_path / "machine-2"]
+
+    def gather():
+        for keeper in (1, 2):
+            shutil.rmtree(run.keeper_directory(keeper), ignore_errors=True)
+            shutil.copytree(homes[keeper], run.keeper_directory(keeper))
+
+    for home in homes:
+        book.store(home)
+        note_home(home)
+    gather()
+    assert Ledger.open(run.directory).caveats == []
+    copied_at = (run.keeper_directory(2) / "head.json").stat().st_ctime
+    while (homes[0] / "head.json").stat().st_mtime <= copied_at:  # a file's clock has coarse ticks
+        book.turn(Phase.RUNNING).update().store(homes[0])
+    with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*made before the run went on"):
+        command("export", run.directory)
+    gather()  # now they show that the others have nothing later
+    assert "Only" not in command("export", run.directory)
+
+
+def moved_and_resumed(run):
+    """The directories here have the close before a move. Returns the run's book as it is elsewhere."""
+    book = Book().update(span(0, 2)).commit().turn(Phase.CLOSED)
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+        unused_mark(run, keeper).touch()
+    return book.turn(Phase.RUNNING)
+
+
+@pytest.mark.parametrize("has_heard", [False, True])
+def test_stop_does_not_take_an_earlier_close_for_its_own(run, monkeypatch, has_heard):
+    book = moved_and_resumed(run).turn(Phase.DRAINING)
+    replies = [Replies(Answer(book.pointer(), {}), [0]), Replies(None, [])] if has_heard else []
+    replies += [Replies(None, [], silent=True), Replies(Answer(book.turn(Phase.CLOSED).pointer(), {}), [0])]
+    monkeypatch.setattr(client, "ask", lambda *_: replies.pop(0))
+    headrace.stop(run.directory)
+    assert replies == []
+
+
+@pytest.mark.parametrize("silent", [False, True])
+def test_stop_does_not_guess_that_keepers_that_were_closing_have_closed(run, monkeypatch, silent):
+    replies = [
+        Replies(Answer(Book().turn(Phase.CLOSING).pointer(), {}), [0]),
+        Replies(None, [], silent=silent),
+    ]
+    monkeypatch.setattr(client, "ask", lambda *_: replies.pop(0))
+    monkeypatch.setattr(client, "GIVE_UP_S", 0)
+    with pytest.raises(HeadraceError, match="has not closed"):
+        headrace.stop(run.directory)
+
+
+def test_a_watcher_does_not_take_an_earlier_close_for_the_end(run, monkeypatch):
+    pointer, watcher = moved_and_resumed(run).pointer(), Watcher(run)
+    status = headrace.status(run.directory) | {"phase": "running"}
+    replies = [
+        Replies(Answer(pointer, status, metrics_history=MetricsHistory().pack()), [0]),
+        Replies(None, [1]),
+    ]
+    monkeypatch.setattr(watcher, "_ask", lambda: replies.pop(0))
+    for seen in watcher.look(), watcher.look():
+        assert (seen["phase"], seen["succeeded"]) == ("running", None)
 
 
 @pytest.mark.parametrize("sign", ["holds its lock", "refuses the reader"])

@@ -13,9 +13,9 @@ from headrace.core.messages import Ask, Stop
 from headrace.core.records import CommitPointer, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.exits import ask_launchers_to_stop, is_being_reopened
-from headrace.ledger.keepers import ask
+from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.reading import read_records
-from headrace.ledger.source import Source, pointers_on_disk
+from headrace.ledger.source import Source
 
 REPLY_S = 1.0
 POLL_S = 0.1
@@ -100,7 +100,8 @@ def stop(
         tell = heard is None or heard.phase is Phase.RUNNING or heard.term != told_in_term
         left_s = max(0.0, began_at + patience_s - time.monotonic())
         request = Stop(float(patience_s), deadline_s=left_s, train_on=train_on, keeps_training=keeps_training)
-        answer, alive, error, _, refusal, waiting = ask(run, request if tell else Ask(), REPLY_S)
+        replies = ask(run, request if tell else Ask(), REPLY_S)
+        answer, alive, error, _, refusal, waiting = replies
         if answer:
             heard, heard_at = answer.pointer, time.monotonic()
             told_in_term = heard.term if tell else told_in_term
@@ -112,15 +113,15 @@ def stop(
                 return
         elif error:
             raise HeadraceError(error)
-        elif not alive and _has_closed(run, heard):
+        elif not alive and _has_closed(run, heard, replies):
             return
         elif refusal and not alive and heard is None:
             raise HeadraceError(f"{refusal}.")
         elif time.monotonic() - heard_at > GIVE_UP_S:
             raise HeadraceError(
                 waiting
-                or f"No keeper of {run.directory} is in charge and the run has not closed: "
-                "start its keepers, then stop it again."
+                or f"No keeper of {run.directory} is in charge and the run has not closed, as far as can be "
+                "seen from here: start its keepers, then stop it again."
             )
         time.sleep(POLL_S)
 
@@ -149,10 +150,11 @@ def _train_on(run: Run, seconds: float | None, versions: int | None) -> TrainOn 
     return train_on
 
 
-def _has_closed(run: Run, heard: CommitPointer | None) -> bool:
-    """Whether a run whose keepers have all gone had closed first."""
-    pointers = pointers_on_disk(run)
-    if pointers and max(pointers, key=lambda pointer: pointer.serial).phase is Phase.CLOSED:
-        return True
-    # Keepers exit once the run has closed. With their disks out of sight, that is all there is to go by.
-    return len(pointers) < len(run.config.run.keepers) and heard is not None and heard.phase is Phase.CLOSING
+def _has_closed(run: Run, heard: CommitPointer | None, replies: Replies) -> bool:
+    """Whether the disks show that the run has closed. They may show only a close from before a resume."""
+    source = Source(run, replies)
+    if not source.pointer or source.pointer.phase is not Phase.CLOSED:
+        return False
+    if heard:
+        return source.pointer.serial > heard.serial
+    return not (replies.silent or replies.refusal) or not source.doubts()

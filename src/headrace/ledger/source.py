@@ -35,6 +35,7 @@ from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
+from headrace.storage.copies import outdated_copies
 from headrace.storage.identity import check_directories, is_superseded, marks_in_sight, unused_mark
 from headrace.transport.blocking import Connection
 
@@ -98,12 +99,17 @@ class Source:
         )
         self.pointer = max(pointers, key=lambda pointer: pointer.serial, default=None)
         self.is_superseded = any(self.pointer and is_superseded(self.pointer, mark) for mark in marks)
-        unused = 0 if self.is_leaders else sum(unused_mark(run, index).exists() for index in everyone)
-        self._is_unused = 0 < len(pointers) <= unused  # the run may not have been resumed at all
-        self._left_out = ", besides copies that a move left behind" if unused else ""
-        self._directories = len(pointers) - (0 if self._is_unused else unused)
+        unused = {index for index in everyone if not self.is_leaders and unused_mark(run, index).exists()}
+        self._is_unused = 0 < len(pointers) <= len(unused)  # the run may not have been resumed at all
+        outdated = outdated_copies(run, self.pointer) if self.pointer and not self.is_leaders else set()
+        self._left_out = (
+            ", besides copies that a move left behind"
+            if unused
+            else ", besides copies that were made before the run went on" * bool(outdated)
+        )
+        self._directories = len(pointers) - (0 if self._is_unused else len(unused | outdated))
         # A pointer is sure to be on two disks only (C3), so any two that are out of sight may have a later.
-        self.may_be_behind = not self.is_leaders and 0 < self._directories < len(everyone) - 1
+        self.may_be_behind = not self.is_leaders and bool(pointers) and self._directories < len(everyone) - 1
         self._keepers = [] if self.down else list(dict.fromkeys([*replies.alive, *everyone]))
         self._disks = list(everyone)
         self._connections: dict[int, Connection] = {}

@@ -47,6 +47,7 @@ class Watcher:
         self._last: Overview = {}
         self._read_to: FileRef | None = None  # the last segment, when the records were last read
         self._exits: Exits | None = None  # and what a launcher had said of them
+        self._heard = -1  # the serial of the leader's commit pointer, as last heard before a close
 
     def look(self, exits: Exits | None = None) -> Overview:
         """The overview. Raises HeadraceError if it has to read the records, and they are damaged.
@@ -59,6 +60,8 @@ class Watcher:
         if not closed and (seen := self._take_answer(replies)):
             return seen
         source = Source(self.run, replies)
+        if source.pointer and source.pointer.serial < self._heard and not source.is_leaders:
+            return self._aged(replies)  # such as a copy in which the run had closed before
         closed = source.pointer is not None and source.pointer.phase is Phase.CLOSED
         exits = (exits or recorded_exits(self.run)) if closed else None
         if self._has_news(source.pointer) or (closed and exits != self._exits):
@@ -66,6 +69,7 @@ class Watcher:
                 reading = read_records(self.run, source, self._exact)
                 self._last = _compose_reading(self.run, reading, exits, source.pointer)
                 self._read_to, self._exits = source.pointer.segment if source.pointer else None, exits
+                self._heard = -1 if closed else self._heard
             except MissingFile:
                 # With no disk in sight, files come from the keepers, which may exit before all are sent.
                 if pointers_on_disk(self.run) or not self._take_answer(replies):
@@ -99,6 +103,7 @@ class Watcher:
         status["samples"]["unaccounted"] = metrics_history.current.unaccounted
         exits = recorded_exits(self.run) if status["phase"] == "closed" else None
         self._last = compose(self.run, status, metrics_history, time.time(), exits, replies.answer.pointer)
+        self._heard = replies.answer.pointer.serial
         return self._last
 
     def _ask(self) -> Replies:
