@@ -13,6 +13,7 @@ import pytest
 
 import headrace
 from headrace.core.errors import INCOMPLETE
+from headrace.launch.policy import Launch
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -167,6 +168,31 @@ def test_a_rank_that_was_restarted_does_not_fail_a_run_that_is_stopped(tmp_path)
         run.wait(PATIENCE_S)
         assert not run.failures()
     assert outcome(run)[0] is True
+
+
+def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", "while True: pass"]) as run:
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
+
+
+def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path):
+    once = f"[ -e {tmp_path}/failed ] || {{ touch {tmp_path}/failed; echo 'KeyError: 1'; exit 1; }}"
+    with headrace.LocalRun(tmp_path / "run", simulation=shell(once, ENDLESS), restart_ranks=True) as run:
+        until(lambda: run.status().get("ranks"))
+        assert run.end_on_mistake(lambda: False)
+    assert run.exits.simulation == "rank-0 exited with 1" and outcome(run) == (False, "simulation_failed")
+
+
+def test_launches_that_die_before_they_open_the_run_leave_the_verdict_as_it_was(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(then="sys.exit(3)"), training=training()) as run:
+        run.wait(PATIENCE_S)
+    for _ in range(2):
+        Launch(run.opened).record.release()  # which is all that a launcher's death does
+        assert outcome(run) == (False, "simulation_failed")
 
 
 def test_a_launcher_that_is_interrupted_before_its_trainer_has_saved_has_failed(tmp_path):

@@ -137,6 +137,7 @@ class LocalRun:
         self._only_closes = False  # it is the first part of another launch: see _finish_earlier_close
         self._gave_up, self._has_given_up = "", threading.Event()  # why; and whether it has done closing
         self._interrupted = self._unheard = ""
+        self._mistake = ""  # for which the run was ended. Its program may have been started again by then.
 
     def __enter__(self) -> Self:
         if not self._only_closes and (self.directory / "run.toml").exists():
@@ -245,6 +246,7 @@ class LocalRun:
         if self._launch.phase in (Phase.CLOSING, Phase.CLOSED):  # the others may be saving their results
             return None
         self._supervisor.stop_restarting()
+        self._mistake = f"{child.name} exited with {child.first_failure.code}"
         if not (has_state := trained() and trainers != [child]):
             for program in trainers:
                 if program.starts > 1:  # it would only fail again
@@ -303,7 +305,7 @@ class LocalRun:
                 if status.get("error"):
                     raise HeadraceError(status["error"])
             time.sleep(0.05)
-        reap(self._supervisor, self.opened)
+        reap(self._supervisor, self.opened, self.exits.after_segment)
         self._finish()
 
     def status(self) -> dict[str, Any]:
@@ -452,7 +454,11 @@ class LocalRun:
 
     def _note_exits(self) -> None:
         simulation, training = (
-            next(filter(None, map(Child.failure, self._all(role))), "") for role in ("rank", "trainer")
+            next(
+                filter(None, map(Child.failure, self._all(role))),
+                self._mistake if self._mistake.startswith(role) else "",
+            )
+            for role in ("rank", "trainer")
         )
         members = self._queue.exited_well if self._queue is not None else ()
         self._launch.note(simulation if self._ranks else None, training, members)
@@ -472,7 +478,7 @@ class LocalRun:
             if not dead_end([child.name for child in self._supervisor.failing()], {"keeper": self._keepers}):
                 self._launch.commit_and_close(has_state, self._leaving)
             if has_state and self._launch.phase is Phase.CLOSED:
-                reap(self._supervisor, self.opened)
+                reap(self._supervisor, self.opened, self.exits.after_segment)
                 self._finish()
         finally:
             self._has_given_up.set()

@@ -3,13 +3,16 @@
 A trainer may go on to evaluate its model, and a rank to write its own output: those are waited for.
 But a trainer that was still starting would wait for a stager for ever, and a simulation that was
 stopped from outside might never end. The commit pointer of a closed run tells them apart. Every node of a job
-comes to `reap` at once, so none may read the ledger.
+comes to `reap` at once, so none may read the ledger. Only a local launcher, which alone has ranks, does.
 """
 
 import logging
 import math
 import time
+from collections.abc import Collection
 from pathlib import Path
+
+from pyroaring import BitMap
 
 from headrace.core.config import SimulationSettings
 from headrace.core.ensemble import MEMBER_VARIABLE
@@ -60,13 +63,16 @@ class LateStarts:
         return {(note.rank, note.incarnation) for note in notes if note.rank is not None}
 
 
-def reap(supervisor: Supervisor, run: Run) -> None:
-    """Wait for or end every process, and return when none is left."""
+def reap(supervisor: Supervisor, run: Run, after_segment: int = 0) -> None:
+    """Wait for or end every process, and return when none is left. Its ranks began after that segment."""
     supervisor.stop_restarting()
     late_starts = LateStarts(run)
     if not _left_after(supervisor, GRACE_S):
         return
     attendance = _attendance(Source(run, await_keepers(run)).pointer)
+    if after_segment:
+        for child in _still_setting_up(supervisor.at_work(), run, after_segment):
+            supervisor.end(child)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
     told_of: set[str] = set()
     while left := _left_after(supervisor, LOOK_EVERY_S if measured else 0.0):
@@ -123,6 +129,32 @@ def _attendance(pointer: CommitPointer | None) -> FinalAttendance | None:
     return FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
 
 
+def _still_setting_up(left: list[Child], run: Run, after_segment: int) -> list[Child]:
+    """Simulations that opened Producers only in an earlier launch. The attendance has those as finished."""
+    if not (simulations := [child for child in left if "HEADRACE_RANKS" in child.env]):
+        return []
+    try:
+        summary = Source.with_records(run).follow(Ledger.of).summary
+    except HeadraceError:
+        return []
+    ever, now = summary.latest_lives(), lives_since(summary, lambda rank: after_segment)
+    settings = run.config.simulation
+    return [c for c in simulations if _plays_any(c, ever, settings) and not _plays_any(c, now, settings)]
+
+
+def _plays_any(simulation: Child, ranks: Collection[int] | BitMap, settings: SimulationSettings) -> bool:
+    env = simulation.env
+    first = int(env.get(MEMBER_VARIABLE, 0)) * settings.ranks_per_member
+    if "HEADRACE_RANK" in env and settings.ranks_per_member and MEMBER_VARIABLE not in env:
+        # It may be a driver that goes from member to member, so its place in each of them counts.
+        return any(rank % int(env["HEADRACE_RANKS"]) == int(env["HEADRACE_RANK"]) for rank in ranks)
+    if "HEADRACE_RANK" in env:
+        return first + int(env["HEADRACE_RANK"]) in ranks
+    if MEMBER_VARIABLE in env:  # it started all of that member's ranks
+        return any(rank in ranks for rank in range(first, first + settings.ranks_per_member))
+    return bool(ranks)
+
+
 def _end_idle(supervisor: Supervisor, child: Child) -> None:
     log.warning("Ending %s, which has been idle for %.0f s since the close.", child.name, IDLE_S)
     supervisor.end(child)
@@ -139,17 +171,7 @@ def _did_its_part(
     if attendance is None:  # with no closed commit pointer in sight, it is given the benefit of the doubt
         return True
     if "HEADRACE_RANKS" in child.env:
-        unfinished = attendance.unfinished_ranks(settings.ranks, late)
-        first = int(child.env.get(MEMBER_VARIABLE, 0)) * settings.ranks_per_member
-        if "HEADRACE_RANK" in child.env and settings.ranks_per_member and MEMBER_VARIABLE not in child.env:
-            # It may be a driver that goes from member to member, so its place in each of them counts.
-            rank, ranks = int(child.env["HEADRACE_RANK"]), int(child.env["HEADRACE_RANKS"])
-            return not any(other % ranks == rank for other in unfinished)
-        if "HEADRACE_RANK" in child.env:
-            return first + int(child.env["HEADRACE_RANK"]) not in unfinished
-        if MEMBER_VARIABLE in child.env:  # it started all of that member's ranks
-            return not unfinished.range_cardinality(first, first + settings.ranks_per_member)
-        return not unfinished
+        return not _plays_any(child, attendance.unfinished_ranks(settings.ranks, late), settings)
     started = time.time() - (time.monotonic() - child.started_at)
     names = [child.env["HEADRACE_NAME"], *chosen_names(Path(child.env[NAMES_VARIABLE]))]
     return any(attendance.trained_at.get(name, 0.0) > started for name in names)

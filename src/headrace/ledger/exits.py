@@ -43,6 +43,9 @@ class Exits(msgspec.Struct, frozen=True):
     resumed_at: tuple[int, int] | None = None  # after a crash: the latest version, and the samples offered
     after_segment: int = 0  # the last one before the simulation began
     members: tuple[int, ...] = ()  # those of an ensemble that exited with 0, once the stream has ended
+    earlier: "Exits | None" = (
+        None  # of the launch before, which holds if this one dies before opening the run
+    )
 
 
 class ExitsWriter:
@@ -50,7 +53,9 @@ class ExitsWriter:
 
     def __init__(self, run: Run, exits: Exits) -> None:
         self._directory, self._changing = run.directory, threading.Lock()
-        self.before, self.exits = last_launch(run), replace(exits, final=False)
+        self.before = last_launch(run)
+        earlier = self.before and _answering_for(exits.earlier_close, self.before)
+        self.exits = replace(exits, final=False, earlier=earlier and replace(earlier, earlier=None))
         self._lock = _take_lock(run.directory / LOCK_FILE)
         self._write()
 
@@ -106,11 +111,15 @@ def recorded_exits(run: Run) -> Exits | None:
     is_launched, exits = _is_locked(run.directory / LOCK_FILE), last_launch(run)
     if exits is None or (is_launched and not exits.final):
         return exits
-    if exits.close is None or exits.close != last_close(run):
+    if (exits := _answering_for(last_close(run), exits)) is None:
         return None
     if not exits.final:
         return replace(exits, final=True, gave_up="it was killed before it had seen its programs exit")
     return replace(exits, final=False) if exits.paused and not is_stop_asked(run.directory) else exits
+
+
+def _answering_for(close: FileRef | None, latest: Exits) -> Exits | None:
+    return next((each for each in (latest, latest.earlier) if close and each and each.close == close), None)
 
 
 def is_being_reopened(run: Run) -> bool:
