@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -14,6 +15,8 @@ import pytest
 import headrace
 from headrace.core.errors import INCOMPLETE
 from headrace.launch.policy import Launch
+from headrace.launch.slurm import job
+from headrace.ledger.exits import is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -259,3 +262,15 @@ def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, tro
     with headrace.LocalRun(tmp_path, simulation=simulation(), **options) as run:
         run.wait(PATIENCE_S)
     assert outcome(run)[0] is False
+
+
+def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(tmp_path, monkeypatch):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    headrace.stop(tmp_path)
+    (tmp_path / "jobs" / "7.0").mkdir(parents=True)
+    monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
+    monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
+    monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
+    job.run_job(tmp_path, None)
+    assert is_stop_asked(tmp_path) and headrace.overview(tmp_path)["succeeded"]

@@ -84,6 +84,19 @@ def test_after_a_crash_of_everything_the_old_nodes_get_half_the_time():
         run.until("the run goes back", lambda: run.restores == [0], 4)
 
 
+def test_a_standby_that_takes_over_gives_frozen_nodes_all_their_time():
+    with story(homes=(0,), stagers=1, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
+        frozen = run.leader, "stager-0", "trainer-0"
+        run.pause(*frozen)
+        run.wait(3)
+        run.stop(patience_s=None)
+        run.wait(6)
+        assert run.restores == [] and "node node-0" in run.waiting_for
+        run.resume(*frozen)
+        run.until("the run closes", lambda: run.pointer.phase is Phase.CLOSED, 20)
+        assert run.restores == []
+
+
 def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():
     with story(homes=(0,), **SPARSE) as run:
         run.keep_busy("trainer-0", 40)

@@ -7,7 +7,7 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
                           wait is shorter: `training.wait_for_node_s`, from when it fell silent. After a
-                          crash of the leader and of every stager, it is half of that.
+                          crash of the keepers and of every stager, it is half of that.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
 checkpoint. The checkpoint schedule restores nothing while a later version may be held, and the shutdown's
@@ -40,9 +40,13 @@ class Absences:
         self.has_given_up = False  # on the only trainers that there are
         self._needed_at = now
         self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
-        self._crashed = set(self._inherited.values())  # until one of those stagers answers
+        self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+
+    def suspect_a_crash(self) -> None:
+        """For a leader that has itself just started. One that took over knows that not everything crashed."""
+        self._crashed = set(self._inherited.values())
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float

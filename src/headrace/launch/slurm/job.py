@@ -38,7 +38,7 @@ from headrace.launch.reaper import LateStarts
 from headrace.launch.rundir import LAUNCHER_LOCK, claim_directory, free_keepers
 from headrace.launch.slurm.allocation import Allocation, NodeRoles, place
 from headrace.launch.slurm.node import NodeSpec
-from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps, members_run_to_the_end
+from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps, has_run, members_run_to_the_end
 from headrace.launch.supervisor import Supervisor
 from headrace.ledger.client import GIVE_UP_S
 from headrace.ledger.close_detector import phase_on_disk
@@ -156,7 +156,7 @@ def run_job(directory: Path, options: Options) -> None:
         earlier = last_launch(run)  # Slurm may requeue a job that has never run, and that is a new one too
         if allocation.requeues and earlier and earlier.job == allocation.id:
             note_unseen_close(run)
-        else:
+        elif not (allocation.requeues and has_run(run, allocation)):  # if it has, another job ran meanwhile
             forget_stop(run.directory)
             if phase_on_disk(run) not in (None, Phase.RUNNING):
                 (run.directory / PAUSE_FILE).touch()

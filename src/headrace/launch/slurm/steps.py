@@ -121,6 +121,13 @@ def end_steps(steps: Sequence[JobStep], timeout_s: float = END_S) -> None:
         step.wait(give_up_at - time.monotonic())
 
 
+def has_run(run: Run, allocation: Allocation) -> bool:
+    """Whether an earlier start of this job got as far as its nodes."""
+    return any(
+        (run.directory / "jobs" / f"{allocation.id}.{start}").exists() for start in range(allocation.requeues)
+    )
+
+
 class Nodes(JobStep):
     def __init__(self, supervisor: Supervisor, allocation: Allocation, run: Run, spec: NodeSpec) -> None:
         self.spec, self._allocation = spec, allocation
