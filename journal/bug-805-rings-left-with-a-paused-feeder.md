@@ -7,10 +7,10 @@
 **Cause.** An offer waits in the feeder's socket, and keeps its ring alive. Only a feeder that runs bounded such rings.
 
 **Fix.** A member whose close [is not answered](bug-753-rank-closes-with-no-feeder.md) notes its ring's size in the run directory. Until a feeder has taken its own ring, a later member takes
-its part of that sum off its share (`producer/share.py`, and the same in C), and drops the rest as `ring_full`. A feeder removes the notes as it starts, and whenever it takes a ring.
-This is in the rank, so it holds under any launcher. To hold members back instead would have stalled the simulation.
+its part of that sum off its share (`producer/share.py`, and the same in C), and drops the rest as `ring_full`. A feeder removes the notes as it starts, and whenever it sees a rank go.
+This is in the rank, so it holds under any launcher. `headrace run` also holds the next member back once half of the memory is so taken, for up to 20 s, as it does for a feeder that is restarting.
 
-**Cost.** A new file, `logs/headrace-*.left`. A member reads it at each step until a feeder has its ring. Samples that used to pile up are dropped.
+**Cost.** A new file, `logs/headrace-*.left`. A member reads it at each step until a feeder has its ring. Samples that used to pile up are dropped, or their members start later.
 
 **What is left.** A member that is killed leaves no note, so its ring is not counted. Each waiting ring also keeps its records, some hundred bytes a put.
 

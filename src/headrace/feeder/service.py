@@ -190,6 +190,8 @@ class FeederService:
         if alive:
             self.feeder.wake()
         else:
+            if self._run.config.simulation.ranks_per_member:
+                forget_bytes(self._run, self._node)  # it is awake, and bounds those rings itself
             self.feeder.hung_up(source)
             self._hang_up(peer)
 
@@ -215,8 +217,6 @@ class FeederService:
 
     def _attach(self, memory: mmap.mmap) -> RingSource:
         self._idle = False
-        if self._run.config.simulation.ranks_per_member:
-            forget_bytes(self._run, self._node)  # it is awake, and bounds those rings itself
         try:
             reader = RingReader(memory)
         except OtherVersion as ring:  # its rank is told at its next call, and has put for nothing until then

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from headrace.core.errors import HeadraceError
+from headrace.core.memory_budget import ring_bytes
 from headrace.core.messages import Ask, Stop
 from headrace.core.records import FileRef, Phase
 from headrace.core.run import Run, check_settled
@@ -37,7 +38,8 @@ from headrace.ledger import client
 from headrace.ledger.close_detector import last_close, phase_on_disk
 from headrace.ledger.exits import Exits, forget_stop, is_stop_asked
 from headrace.ledger.keepers import ask
-from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE
+from headrace.ring.endings import bytes_left_behind
+from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
 
 log = logging.getLogger(__name__)
 
@@ -375,11 +377,16 @@ class LocalRun:
     def _await_feeders(self, run: Run, give_up_at: float) -> None:
         for feeder in self._all("feeder"):
             address = run.local_address("feeder", feeder.name)
-            while time.monotonic() < give_up_at and not self._sees(feeder, address):
+            while time.monotonic() < give_up_at and not self._is_ready(run, feeder, address):
                 if feeder.done or feeder.keeps_failing:
                     break
                 if self._leaving.wait(0.02):
                     return
+
+    def _is_ready(self, run: Run, feeder: Child, address: str) -> bool:
+        """Not if it is paused with the memory that the next member needs, in the rings of earlier ones."""
+        most_bytes = ring_bytes(run.config, machine_bytes() // self._feeders, 1) // 2
+        return self._sees(feeder, address) and bytes_left_behind(run, feeder.name) <= most_bytes
 
     def _sees(self, child: Child, address: str) -> bool:
         """Whether that Unix socket is bound in the child's network namespace, which may not be ours."""

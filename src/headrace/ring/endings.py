@@ -69,7 +69,7 @@ def leave_bytes(run: Run, node: str | None, nbytes: int) -> None:
 
 
 def bytes_left_behind(run: Run, node: str | None) -> int:
-    """In the rings of members that have closed since the node's feeder last took a ring."""
+    """In the rings of members that have closed since the node's feeder last saw one go."""
     return sum(map(int, _BYTES.findall(_read(_path(run, node, ".left")))))
 
 
