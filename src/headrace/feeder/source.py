@@ -99,7 +99,8 @@ class RingSource:
 
     @property
     def has_filed_ending(self) -> bool:
-        return self.ended and self._sighted_in <= self._event_buffer.durable
+        """Only once the rank has gone, since until then it may add a note of its own."""
+        return self.ended and self.hung_up and self._sighted_in <= self._event_buffer.durable
 
     @property
     def holds_samples(self) -> bool:

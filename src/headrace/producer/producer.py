@@ -25,7 +25,7 @@ from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
-from headrace.producer.share import Share
+from headrace.producer.share import RingShare
 from headrace.ring.endings import leave_bytes, leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (
@@ -133,7 +133,7 @@ class Producer:
                 finally:
                     lock.release()
 
-        share = Share(opened, node, doorbell, self._data_at).most_bytes
+        share = RingShare(opened, node, doorbell, self._data_at).most_bytes
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
         self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share)
         self._rank.writer.note_time(OPENED_NS, time.monotonic())

@@ -279,7 +279,7 @@ class Rank:
                 self._chains.admit((kind, box), fields.cut, fields.room_bytes, fits_now=False)
             writer.end()
             budget.note_need(series, self.spend() + afterwards(), 1, fields.nbytes)
-            return self._receipt(put, 0, put.count, Reason.RING_FULL, None)
+            return self._receipt(put, 0, put.count, Reason.RING_FULL)
 
         chunks: list[WrittenChunk] = []
         done = 1.0
@@ -392,7 +392,7 @@ class Rank:
         return receipt
 
     def _receipt(
-        self, put: PutId, kept: int, wanted: int, cut: Reason, entry: PublishedEntry | None
+        self, put: PutId, kept: int, wanted: int, cut: Reason, entry: PublishedEntry | None = None
     ) -> Receipt:
         serial, samples = self.writer.tallied if entry is None else (0, 0)
         return Receipt(

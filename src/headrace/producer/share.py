@@ -23,7 +23,7 @@ LOOK_EVERY_S = 1.0  # and whenever the ring has grown
 LOOK_S = 0.02  # the most for finding the signs, and again for reading them
 
 
-class Share:
+class RingShare:
     def __init__(self, run: Run, node: str | None, doorbell: Doorbell, tables_bytes: int) -> None:
         self._run, self._node, self._doorbell, self._tables_bytes = run, node, doorbell, tables_bytes
         self._node_bytes, self._told_ranks = node_bytes(), local_ranks()

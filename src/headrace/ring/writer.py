@@ -6,7 +6,7 @@ has the put's rows. Both come back in any order, so a block stuck on a frozen st
 
 from collections import deque
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 from msgspec import Struct
 
@@ -17,10 +17,10 @@ from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
-_NO_EXTENTS: dict[int, "WrittenChunk"] = {}  # shared, since extents are only ever taken out
+_NO_EXTENTS: dict[int, "Loan"] = {}  # shared, since extents are only ever taken out
 
 
-class WrittenChunk(Struct, gc=False):
+class WrittenChunk(NamedTuple):
     """A range of priorities, and where their bytes lie in the ring's data."""
 
     lo: int
@@ -29,13 +29,20 @@ class WrittenChunk(Struct, gc=False):
     nbytes: int
 
 
-class PublishedEntry(Struct, gc=False):  # thousands would set off Python's garbage collector
+class Loan(Struct, gc=False):  # thousands of tuples would set off Python's garbage collector
+    """The data that a published chunk ties up."""
+
+    offset: int
+    nbytes: int
+
+
+class PublishedEntry(Struct, gc=False):
     """An entry, with the slots and data that it ties up."""
 
     serial: int
     slot: int
     chunk_slots: tuple[int, ...]
-    extents: dict[int, WrittenChunk]  # by chunk slot, until freed
+    extents: dict[int, Loan]  # by chunk slot, until freed
     staged: bool = False  # copied from the slot when that is reused
 
 
@@ -127,8 +134,8 @@ class RingWriter:
         for entry in self._live:
             settled = get(entry.slot, ring.SETTLED) == entry.serial
             for slot in [slot for slot in entry.extents if settled or get(slot, ring.FREED)]:
-                chunk = entry.extents.pop(slot)
-                self.extents.give_back(chunk.offset, chunk.nbytes)
+                loan = entry.extents.pop(slot)
+                self.extents.give_back(loan.offset, loan.nbytes)
             if settled:
                 entry.staged = self.is_staged(entry)
                 self._free_slots += [*entry.chunk_slots, entry.slot]
@@ -197,11 +204,10 @@ class RingWriter:
         slots = [self._take_slot() for _ in chunks]
         links = [*slots, ring.NO_SLOT]
         for slot, following, chunk in zip(slots, links[1:], chunks, strict=True):
-            entry = ChunkEntry(chunk.lo, chunk.hi, chunk.offset, chunk.nbytes, following)
-            self._ring.store(slot, entry, -(self._serial + 1))
+            self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
             for mark in (ring.SENT, ring.SENDER, ring.FREED):
                 self._ring.set(slot, mark, 0)
-        extents = dict(zip(slots, chunks, strict=True))
+        extents = {slot: Loan(*chunk[2:]) for slot, chunk in zip(slots, chunks, strict=True)}
         return self._publish(put._replace(first_chunk=links[0]), extents)
 
     def note_reserved(self, nbytes: int) -> None:
@@ -289,7 +295,7 @@ class RingWriter:
         self._header[ring.SLOTS_USED] = self._slots_used
         return self._slots_used - 1
 
-    def _publish(self, entry: Entry, extents: dict[int, WrittenChunk] | None = None) -> PublishedEntry:
+    def _publish(self, entry: Entry, extents: dict[int, Loan] | None = None) -> PublishedEntry:
         extents = extents or _NO_EXTENTS
         published = PublishedEntry(self._serial + 1, self._take_slot(), tuple(extents), extents)
         self._ring.store(published.slot, entry, published.serial)
