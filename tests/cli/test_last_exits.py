@@ -14,6 +14,7 @@ import pytest
 
 import headrace
 from headrace.core.errors import INCOMPLETE
+from headrace.launch import reaper
 from headrace.launch.policy import Launch
 from headrace.launch.slurm import job
 from headrace.ledger.exits import is_stop_asked
@@ -274,3 +275,33 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
     job.run_job(tmp_path, None)
     assert is_stop_asked(tmp_path) and headrace.overview(tmp_path)["succeeded"]
+
+
+def test_a_resumed_run_whose_rank_finds_no_feeder_has_failed(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    astray = [sys.executable, "-c", "import headrace; headrace.Producer(node='other').put(0, x=[[1.0]])"]
+    with headrace.LocalRun(tmp_path, simulation=astray) as run:
+        until(lambda: "rank-0" in run.exit_codes())
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+    assert outcome(run) == (False, "launch_failed") and "never reached a feeder" in run.exits.gave_up
+
+
+def test_a_rank_of_an_earlier_launch_does_not_get_a_finished_simulation_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.reaper.GRACE_S", 0.1)
+    first = {"simulation": ENDLESS, "ranks": 2, "settings": {"simulation": {"ranks": 0}}}
+    with headrace.LocalRun(tmp_path, **first) as run:
+        until(lambda: run.status().get("samples", {}).get("offered") == 2 * SAMPLES)
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+    judge = reaper._did_its_part
+    monkeypatch.setattr(reaper, "_did_its_part", lambda *own: verdicts.append(judge(*own)) or False)
+    finished = simulation(then=f"open('{tmp_path}/finished', 'w'); time.sleep(300)")
+    verdicts, env = [], {"HEADRACE_RANK": "0"}
+    with headrace.LocalRun(tmp_path, simulation=finished, mpi=True, env=env) as run:
+        until((tmp_path / "finished").exists)
+        run._child("rank-0").env.pop("HEADRACE_RANK")  # as under mpirun, which gives each rank its own
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+    assert True in verdicts

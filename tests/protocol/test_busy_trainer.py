@@ -97,6 +97,18 @@ def test_a_standby_that_takes_over_gives_frozen_nodes_all_their_time():
         assert run.restores == []
 
 
+def test_a_node_is_not_given_up_while_full_disks_keep_its_new_stager_out():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 5.0}, **SPARSE) as run:
+        for disk in run.site.platters:
+            disk.full += 1
+        run.restart("stager-0")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(12)
+        for disk in run.site.platters:
+            disk.full -= 1
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
 def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():
     with story(homes=(0,), **SPARSE) as run:
         run.keep_busy("trainer-0", 40)

@@ -278,3 +278,19 @@ def test_accelerate_refuses_a_step_whose_loss_it_was_not_given(run):
     finally:
         accelerator.trainer.close()
     assert accelerator.trainer.version == 0
+
+
+def test_a_callback_may_move_its_own_data_with_the_strategy(run):
+    moving = after_each_batch(lambda fitter, _: fitter.strategy.batch_to_device(torch.ones(2)))
+    run.fitter(callbacks=[moving]).fit(module := seeded(Module), headrace.Loader(4))
+    assert torch.equal(module.layer.weight, alone(seeded(Module)).layer.weight)
+    assert run.ledger().totals()["used"] == 4 * BATCHES
+
+
+def test_a_fit_on_the_stream_and_on_longer_saved_data_returns_at_the_streams_end(run):
+    class Mixing(Module):
+        def training_step(self, batch):
+            return super().training_step(batch["stream"])
+
+    run.fitter().fit(Mixing(), {"stream": headrace.Loader(4), "saved": DataLoader(range(1000))})
+    assert run.ledger().totals()["used"] == 4 * BATCHES

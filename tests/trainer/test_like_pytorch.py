@@ -1,5 +1,6 @@
 """What a script does to its optimizer, scheduler and model takes effect as in plain PyTorch, or raises."""
 
+import copy
 import itertools
 
 import numpy as np
@@ -288,3 +289,82 @@ def test_a_scheduler_that_holds_a_function_can_be_exchanged_on_a_resume(before, 
     plain.train(range(5))
     assert later.digest() == joiner.digest()
     assert resumed.optimizer.param_groups[0]["lr"] == plain.optimizer.param_groups[0]["lr"]
+
+
+def scheduled(make):
+    script = Script()
+    script.scheduler = make(script.optimizer)
+    return script
+
+
+def settings_of(script):
+    return {key: script.optimizer.param_groups[0][key] for key in ("lr", "momentum")}
+
+
+@pytest.mark.parametrize(
+    ("before", "after"),
+    [
+        (lambda o: schedules.CyclicLR(o, 0.01, 0.1, 8), lambda o: None),
+        (
+            lambda o: schedules.MultiplicativeLR(o, lambda _: 0.5),
+            lambda o: schedules.MultiplicativeLR(o, lambda _: 0.99),
+        ),
+        (
+            lambda o: schedules.ChainedScheduler(
+                [schedules.MultiplicativeLR(o, lambda n: 1 if n < 5 else 0.5)]
+            ),
+            lambda o: schedules.ChainedScheduler([schedules.MultiplicativeLR(o, lambda n: 1)]),
+        ),
+    ],
+    ids=["momentum", "function", "late in a chain"],
+)
+def test_nothing_of_the_old_schedule_outlasts_a_resume_with_another(before, after):
+    first, resumed, plain = map(scheduled, (before, after, after))
+    first.train(range(5), replica := first.replica())
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([5], later)
+    plain.train(range(6))
+    assert settings_of(resumed) == settings_of(plain)
+
+
+@pytest.mark.parametrize("saved_at", [3, 5])
+def test_a_script_that_restores_its_own_checkpoint_does_not_take_its_steps_twice(saved_at):
+    first, resumed, plain = (scheduled(lambda o: schedules.ExponentialLR(o, 0.5)) for _ in range(3))
+    first.train(range(saved_at), replica := first.replica())
+    resumed.optimizer.load_state_dict(copy.deepcopy(first.optimizer.state_dict()))
+    resumed.scheduler.load_state_dict(copy.deepcopy(first.scheduler.state_dict()))
+    first.train(range(saved_at, 5), replica)
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([5], later)
+    plain.train(range(6))
+    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.last_epoch == 6
+
+
+class Annealing(schedules.LRScheduler):
+    def __init__(self, optimizer, buffer, weights):
+        self.buffer, self.weights, self.group = buffer, weights, optimizer.param_groups[0]
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        self.buffer.add_(1)
+        self.weights["physics"] += 1
+        self.weights["tensor"].mul_(2)
+        self.group["momentum"] /= 2
+        return self.base_lrs
+
+
+def test_a_scheduler_keeps_hold_of_what_it_anneals_through_the_trial_and_a_load():
+    first, joiner, plain = scripts = [Script() for _ in range(3)]
+    for script in scripts:
+        script.model.register_buffer("ramp", torch.zeros(()))
+        script.tensor = torch.ones(())
+        script.weights = {"physics": 0, "tensor": script.tensor}
+        script.scheduler = Annealing(script.optimizer, script.model.ramp, script.weights)
+    first.train(range(3), replica := first.replica())
+    (later := joiner.replica()).load(replica.save())
+    for script, each in ((first, replica), (joiner, later)):
+        script.train([3], each)
+    plain.train(range(4))
+    seen = [(s.model.ramp.item(), s.weights["physics"], s.tensor.item(), settings_of(s)) for s in scripts]
+    assert seen[0] == seen[1] == seen[2] and later.digest() == replica.digest()
+    torch.testing.assert_close(joiner.model.state_dict(), plain.model.state_dict())

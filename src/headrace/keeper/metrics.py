@@ -223,7 +223,8 @@ class MetricsCollector:
             for activity, seconds in metrics.spent_s.items():
                 spent_s[activity] = spent_s.get(activity, 0.0) + seconds
         transit_s = statistics.median([v.transit_s for v in heard if v.transit_s] or [0.0])
-        if last and last.counts.get("offered") and self._admission.open_ranks:
+        is_streaming = self._admission.open_ranks and log_state.phase is Phase.RUNNING
+        if last and last.counts.get("offered") and is_streaming:
             elapsed_s = now - last.at
             overall.seconds += elapsed_s
             for metrics in heard:

@@ -28,6 +28,7 @@ from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source
 from headrace.protocol.log_state import FinalAttendance
+from headrace.ring.notes import all_notes
 
 log = logging.getLogger(__name__)
 
@@ -74,6 +75,7 @@ class Launch:
         self.earlier_close = last_close(run)
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
         self._has_trained, self._told_of = False, ""
+        self._noted_before = self._noted()
         after_segment = pointer.segment.number if pointer and pointer.segment else 0
         exits = Exits(job=job, earlier_close=self.earlier_close, after_segment=after_segment)
         is_closing = pointer is not None and pointer.phase in (Phase.DRAINING, Phase.CLOSING)
@@ -146,6 +148,7 @@ class Launch:
             return
         if exits.close and exits.simulation == "" and not paused:
             self.record.note(simulation=self._failure_in_ledger(exits))
+            gave_up = gave_up or self._unheard_rank(exits)
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
 
     def leave(self) -> None:
@@ -159,6 +162,21 @@ class Launch:
         if unopened := self.earlier_close is not None and self.phase is None:
             self.record.withdraw()
         return unopened
+
+    def _noted(self) -> set[tuple[int, int]]:
+        """The starts of ranks that found no feeder."""
+        return {(n.rank, n.incarnation) for n in all_notes(self.run.directory) if n.rank is not None}
+
+    def _unheard_rank(self, exits: Exits) -> str:
+        """A resumed run that is offered nothing has not failed, unless that is since no feeder was found."""
+        if not exits.after_segment or self.has_trained():
+            return ""
+        noted = self._noted() - self._noted_before
+        with contextlib.suppress(HeadraceError):
+            heard = Source.with_records(self.run).follow(Ledger.of).summary.incarnations if noted else {}
+            if unheard := [rank for rank, _ in noted - heard.keys()]:
+                return f"rank {min(unheard)} never reached a feeder, and nothing was trained on"
+        return ""
 
     def _failure_in_ledger(self, exits: Exits) -> str:
         """A rank can abort its Producer and yet exit with 0, as under the ADIOS2 plugin.

@@ -10,8 +10,10 @@ import logging
 import math
 import time
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.core.config import SimulationSettings
@@ -22,6 +24,7 @@ from headrace.core.run import Run
 from headrace.launch.supervisor import Child, Supervisor
 from headrace.ledger.close_detector import latest_pointer
 from headrace.ledger.exits import NAMES_VARIABLE, chosen_names
+from headrace.ledger.fold import Summary
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
 from headrace.ledger.source import Source, await_keepers
@@ -70,8 +73,10 @@ def reap(supervisor: Supervisor, run: Run, after_segment: int = 0) -> None:
     if not _left_after(supervisor, GRACE_S):
         return
     attendance = _attendance(Source(run, await_keepers(run)).pointer)
-    if after_segment:
-        for child in _still_setting_up(supervisor.at_work(), run, after_segment):
+    simulations = [child for child in supervisor.at_work() if "HEADRACE_RANKS" in child.env]
+    if attendance and after_segment and simulations and (summary := _summary(run)):
+        attendance = _without_earlier_launches(attendance, summary, after_segment)
+        for child in _still_setting_up(simulations, summary, after_segment, run.config.simulation):
             supervisor.end(child)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
     told_of: set[str] = set()
@@ -103,11 +108,11 @@ def have_ranks_finished(run: Run, member: int | None, after_segment: int) -> boo
     def is_its(rank: int) -> bool:
         return member is None or settings.member_of(rank) == member
 
+    if (summary := _summary(run)) and attendance:
+        attendance = _without_earlier_launches(attendance, summary, after_segment)
     if attendance and any(map(is_its, attendance.unfinished_ranks(settings.ranks))):
         return False
-    try:
-        summary = Source.with_records(run).follow(Ledger.of).summary
-    except HeadraceError:
+    if summary is None:
         return True  # it is given the benefit of the doubt
     lives = lives_since(summary, lambda rank: after_segment if is_its(rank) else math.inf)
     return {life.ending for life in lives.values()} == {"finished"}
@@ -129,16 +134,26 @@ def _attendance(pointer: CommitPointer | None) -> FinalAttendance | None:
     return FinalAttendance.unpack(pointer.attendance) if pointer and pointer.attendance else None
 
 
-def _still_setting_up(left: list[Child], run: Run, after_segment: int) -> list[Child]:
-    """Simulations that opened Producers only in an earlier launch. The attendance has those as finished."""
-    if not (simulations := [child for child in left if "HEADRACE_RANKS" in child.env]):
-        return []
-    try:
-        summary = Source.with_records(run).follow(Ledger.of).summary
-    except HeadraceError:
-        return []
+def _summary(run: Run) -> Summary | None:
+    with suppress(HeadraceError):
+        return Source.with_records(run).follow(Ledger.of).summary
+    return None
+
+
+def _without_earlier_launches(
+    attendance: FinalAttendance, summary: Summary, after_segment: int
+) -> FinalAttendance:
+    """A rank that was open as an earlier launch ended is not running in this one."""
+    now = lives_since(summary, lambda rank: after_segment)
+    running = BitMap(rank for rank in BitMap.deserialize(attendance.running_ranks) if rank in now)
+    return replace(attendance, running_ranks=running.serialize())
+
+
+def _still_setting_up(
+    simulations: list[Child], summary: Summary, after_segment: int, settings: SimulationSettings
+) -> list[Child]:
+    """Those that opened Producers only in an earlier launch. The attendance may have them as finished."""
     ever, now = summary.latest_lives(), lives_since(summary, lambda rank: after_segment)
-    settings = run.config.simulation
     return [c for c in simulations if _plays_any(c, ever, settings) and not _plays_any(c, now, settings)]
 
 

@@ -38,7 +38,7 @@ class Absences:
         self.awaited: list[Awaited] = []  # empty while some trainer holds the current version and answers
         self.is_patient = True  # neither a deadline nor the wait for trainers has run out
         self.has_given_up = False  # on the only trainers that there are
-        self._needed_at = now
+        self._needed_at = self._surveyed_at = now
         self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
         self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
@@ -62,6 +62,9 @@ class Absences:
             self._crashed = set()
         nodes = self._nodes = self._unreached(statuses)
         self._crashed &= nodes.keys()
+        for node in self._membership.joining & self._silent_from.keys() if nodes else ():
+            self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
+        self._surveyed_at = now
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
         self.awaited = []
         if has_replica:

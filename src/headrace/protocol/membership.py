@@ -156,6 +156,11 @@ class Membership:
         return {stager: None for stager, each in self._members.items() if not self._is_uncallable(each)}
 
     @property
+    def joining(self) -> set[str]:
+        """The nodes whose new stager cannot answer yet, as the layout that has it is not published."""
+        return {member.name for stager, member in self._members.items() if stager not in self.seen}
+
+    @property
     def awaited(self) -> dict[int, Seen]:
         """All of `seen` but the uncallable, which have been suspected all their lives and so hold nothing."""
         return {stager: seen for stager, seen in self.seen.items() if not self._is_uncallable(seen.member)}

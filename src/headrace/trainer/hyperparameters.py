@@ -16,14 +16,15 @@ import numpy as np
 from msgspec.structs import replace
 from torch import Tensor
 from torch.optim import Optimizer
-from torch.optim.lr_scheduler import ReduceLROnPlateau
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from headrace.core.layout import LONGEST_DESCRIPTION
 from headrace.storage import snapshot
-from headrace.trainer import optimizing
+from headrace.trainer import optimizing, schedulers
 from headrace.trainer.progress import applying, decision_being_applied
 
 LONGEST_LIST = 8  # in a description
+SCHEDULED = ("lr", "betas", "momentum", "weight_decay")  # what schedulers commonly move
 
 
 class Hyperparameters:
@@ -39,9 +40,10 @@ class Hyperparameters:
         ]
         schedule = None if scheduler is None else scheduler.state_dict()
         self._schedule = snapshot.dumps(schedule)
+        functions = schedulers.function_values(scheduler)
         self.own: dict[str, Any] = {
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
-            "scheduler": snapshot.digest([type(scheduler).__name__, schedule]),
+            "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions]),
         }
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
@@ -105,17 +107,20 @@ class Hyperparameters:
     def adopt(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Put this script's settings in force, as if it had trained from the start. The moments are kept.
 
-        Only what the scripts differ in is set, since some optimizers keep running values in their groups.
+        Only what the scripts differ in is set, and what another schedule may have moved, since optimizers
+        other than PyTorch's can keep running values in their groups.
         Returns whether the new settings needed more moments.
         """
         if self.are_in_force:
             return False
+        is_stock = optimizing.steps_each_alone(optimizer)
         digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
         for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
             for key in was.keys() - now.keys():
                 group.pop(key, None)
+            moved = () if self._is_own_schedule else values if is_stock else SCHEDULED
             for key, value in values.items():
-                if was.get(key) != now[key] or (key == "lr" and not self._is_own_schedule):
+                if was.get(key) != now[key] or key in moved:
                     group[key] = copy.deepcopy(value)
         if not self._is_own_schedule and scheduler is not None:
             self._replay(scheduler)
@@ -131,8 +136,21 @@ class Hyperparameters:
         decision = decision_being_applied()
         with applying(decision and replace(decision, metrics=(), samples=0)), warnings.catch_warnings():
             warnings.simplefilter("ignore")  # that the optimizer has not stepped yet
-            for _ in range(self.scheduler_steps - self.steps_at_start):
+            for _ in range(self._steps_to_replay(scheduler)):
                 scheduler.step()
+
+    def _steps_to_replay(self, scheduler: Any) -> int:
+        """One for each version, but for those that the script has restored from a checkpoint of its own."""
+        steps, theirs = self.scheduler_steps - self.steps_at_start, self._foreign_schedule
+        ours = scheduler.state_dict()
+        if isinstance(scheduler, LRScheduler) and _outline(theirs) == _outline(ours) and _position(ours) > 0:
+            return min(steps, max(0, _position(theirs) - _position(ours)))
+        return steps
+
+
+def _position(schedule: dict[str, Any]) -> int:
+    inner = schedule.get("_schedulers")  # a chain does not count, but its links do
+    return int(schedule["last_epoch"]) if "last_epoch" in schedule else _position(inner[0]) if inner else 0
 
 
 def _outline(value: Any) -> Any:

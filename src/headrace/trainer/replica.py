@@ -14,7 +14,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -33,7 +33,7 @@ from headrace.core.measures import Maxima
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
 from headrace.storage import snapshot
-from headrace.trainer import hook_check, optimizing, takeover
+from headrace.trainer import hook_check, optimizing, schedulers, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
 from headrace.trainer.average import WeightAverage
 from headrace.trainer.buffers import Buffer, Extreme, persistent_buffers, reserve_changes, set_by_hand
@@ -379,7 +379,10 @@ class TorchReplica:
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
-        with applying(decision):
+        with (
+            applying(decision),
+            nullcontext() if self._hyperparameters.are_in_force else self._staying_linked(),
+        ):
             has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
             if has_grown:
@@ -434,7 +437,7 @@ class TorchReplica:
     def _try_adopting(self, data: Bytes | bytes) -> None:
         """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
         try:
-            with self._leaving_no_trace():
+            with self._leaving_no_trace(), self._staying_linked():
                 self._hyperparameters.adopt(self._optimizer, self._scheduler)
                 self._step_optimizer(self._known_values())
         except Exception as error:
@@ -464,11 +467,16 @@ class TorchReplica:
         self._model.load_state_dict(entries)
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
-        self._hyperparameters.load(state, self._optimizer, self._scheduler)
+        with self._staying_linked():
+            self._hyperparameters.load(state, self._optimizer, self._scheduler)
         if self._average:
             self._average.load(state["average"])
         self._settle()
         self._show_set_buffers()
+
+    def _staying_linked(self) -> AbstractContextManager[None]:
+        tensors = *self._model.parameters(), *self._model.buffers(), *self._outside
+        return schedulers.staying_linked(self._scheduler, [*tensors, *self._optimizer.param_groups])
 
     def _check_trained(self) -> None:
         optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)
@@ -676,6 +684,7 @@ class TorchReplica:
             with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
                 optimizing.step_scheduler(self._scheduler, 1.0)
             self._check_code()
+            self._settle()  # the scheduler may have written to a buffer
         return self.device.digest([*self._setting(), trained, self._optimizing_state()])
 
     def _try_ahead(self, ahead: AheadStepper, expected: int) -> None:

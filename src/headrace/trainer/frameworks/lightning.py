@@ -119,7 +119,8 @@ class LightningStrategy(SingleDeviceStrategy):
 
     def batch_to_device(self, batch: Any, device: torch.device | None = None, dataloader_idx: int = 0) -> Any:
         """Lightning calls this once as it begins on each batch, whether or not that comes to a step."""
-        if self._module.trainer.training and self.trainer and self._fetched:
+        is_lightnings = self._module._current_fx_name == "batch_to_device"  # a user's hook may call it too
+        if is_lightnings and self._module.trainer.training and self.trainer and self._fetched:
             _check_supported(self._module)  # a callback may have changed the settings
             self._skip_unstepped()
             self._batch, self._has_computed, self._loss = self._fetched.popleft(), False, None
@@ -242,6 +243,8 @@ class LightningStrategy(SingleDeviceStrategy):
             self._lists.adopt()
 
     def _batches(self, loader: Loader) -> Iterator[Any]:
+        if self._is_over:  # beside other loaders, Lightning begins it again, and still holds its last batch
+            return
         lightning = self._module.trainer
         self.trainer = self.trainer or self._make_trainer()
         self._lists = self._lists or CheckpointLists(

@@ -39,6 +39,7 @@ class Schedules:
         """`is_ahead` says that the optimizer steps during the backward pass, before any metric is known."""
         self._module = module
         self._configs = configs
+        self._schedulers = [config.scheduler for config in configs]  # as PyTorch's own chains name them
         self._intervals = [_versions_between_steps(config, module.trainer) for config in configs]
         self._unseen: set[str] = set()
         self.last_epoch = 0  # PyTorch's name for the count of steps
