@@ -6,6 +6,9 @@
 
 **Cause.** Loading a scheduler's state replaces its attributes by copies, and the constructor's trial ends with a load.
 
-**Fix.** After a load, a scheduler of the user's gets its own tensors and dictionaries back, with the loaded values in them (`trainer/schedulers.py`).
+**Fix.** After a load, a scheduler of the user's gets the model's tensors and the optimizer's groups back (`Links`, in `trainer/schedulers.py`). So it does any other tensor or dictionary that has the loaded value already, or that it has been seen to change in place, which is then filled.
+Filling them all was tried first, and overwrote a script's constants.
+
+**What is left.** A trainer that joins cannot tell a dictionary outside the model that is first annealed after the trial's steps from a constant that was exchanged for another. It takes a copy, as before. Keep such values in a buffer.
 
 **Test.** `test_a_scheduler_keeps_hold_of_what_it_anneals_through_the_trial_and_a_load` in `tests/trainer/test_like_pytorch.py`.

@@ -294,3 +294,20 @@ def test_a_fit_on_the_stream_and_on_longer_saved_data_returns_at_the_streams_end
 
     run.fitter().fit(Mixing(), {"stream": headrace.Loader(4), "saved": DataLoader(range(1000))})
     assert run.ledger().totals()["used"] == 4 * BATCHES
+
+
+def test_a_module_may_log_where_it_clips_though_an_update_comes_outside_any_hook(run):
+    class Clipping(Module):
+        def configure_gradient_clipping(self, *_):
+            self.log("norm", nn.utils.clip_grad_norm_(self.parameters(), 1.0))
+
+        def optimizer_step(self, epoch, index, optimizer, closure):
+            def then_as_between_epochs():
+                loss = closure()
+                self._current_fx_name = None
+                return loss
+
+            optimizer.step(closure=then_as_between_epochs)
+
+    (fitter := run.fitter()).fit(Clipping(), headrace.Loader(4))
+    assert fitter.global_step == BATCHES and fitter.callback_metrics["norm"] > 0

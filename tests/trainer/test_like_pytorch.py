@@ -368,3 +368,17 @@ def test_a_scheduler_keeps_hold_of_what_it_anneals_through_the_trial_and_a_load(
     seen = [(s.model.ramp.item(), s.weights["physics"], s.tensor.item(), settings_of(s)) for s in scripts]
     assert seen[0] == seen[1] == seen[2] and later.digest() == replica.digest()
     torch.testing.assert_close(joiner.model.state_dict(), plain.model.state_dict())
+
+
+def test_loading_does_not_write_to_a_constant_that_a_scheduler_has_switched_to():
+    class Phased(schedules.LRScheduler):
+        def get_lr(self):
+            self.phase = phases[self.last_epoch % 2]
+            return [self.phase["rate"]]
+
+    phases = [{"rate": 0.1}, {"rate": 0.2}]
+    script = scheduled(Phased)
+    saved = (replica := script.replica()).save()
+    script.train([0], replica)
+    replica.load(saved)
+    assert phases == [{"rate": 0.1}, {"rate": 0.2}] and script.scheduler.phase == phases[0]

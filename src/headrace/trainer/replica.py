@@ -14,7 +14,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -135,6 +135,10 @@ class TorchReplica:
         self.state_bytes = 0
         self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
+        outside = self._outside
+        self._links = schedulers.Links(
+            scheduler, lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups]
+        )
         self._hyperparameters = Hyperparameters(
             optimizer, scheduler, clip_norm=clip_norm, ema_decay=ema_decay
         )
@@ -381,7 +385,7 @@ class TorchReplica:
         self._check_strides()
         with (
             applying(decision),
-            nullcontext() if self._hyperparameters.are_in_force else self._staying_linked(),
+            nullcontext() if self._hyperparameters.are_in_force else self._links.kept(),
         ):
             has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
         if self._ahead:
@@ -437,7 +441,7 @@ class TorchReplica:
     def _try_adopting(self, data: Bytes | bytes) -> None:
         """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
         try:
-            with self._leaving_no_trace(), self._staying_linked():
+            with self._leaving_no_trace(), self._links.kept():
                 self._hyperparameters.adopt(self._optimizer, self._scheduler)
                 self._step_optimizer(self._known_values())
         except Exception as error:
@@ -467,16 +471,12 @@ class TorchReplica:
         self._model.load_state_dict(entries)
         for parameter, value in zip(self._outside, state["outside"], strict=True):
             parameter.detach().copy_(value)
-        with self._staying_linked():
+        with self._links.kept():
             self._hyperparameters.load(state, self._optimizer, self._scheduler)
         if self._average:
             self._average.load(state["average"])
         self._settle()
         self._show_set_buffers()
-
-    def _staying_linked(self) -> AbstractContextManager[None]:
-        tensors = *self._model.parameters(), *self._model.buffers(), *self._outside
-        return schedulers.staying_linked(self._scheduler, [*tensors, *self._optimizer.param_groups])
 
     def _check_trained(self) -> None:
         optimized = sum(len(group["params"]) for group in self._optimizer.param_groups)

@@ -9,6 +9,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from headrace.storage import snapshot
 from headrace.trainer.progress import ProgressLR
 
 # Where functions are compared. Two schedules that agree at all of these are taken for the same.
@@ -47,41 +48,65 @@ def _values(function: Callable[[Any], Any], places: Iterable[float]) -> list[str
     return values
 
 
-@contextmanager
-def staying_linked(scheduler: Any, loaded_apart: Iterable[object]) -> Iterator[None]:
-    """Loading replaces a scheduler's attributes by copies, and one that it anneals would no longer be read.
+class Links:
+    """Loading replaces a scheduler's attributes by copies, so what it anneals would no longer be read.
 
-    So afterwards each gets its old tensors and dictionaries back, with the new values in them. Those that are
-    `loaded_apart`, such as the model's buffers, have their values already.
+    This gives it its own objects back. The model's tensors and the optimizer's groups are loaded apart, and
+    have their values already. Any other tensor or dictionary is written to only once the scheduler has been
+    seen to change it in place, since it may be one of the script's constants.
     """
-    own = [part for part in parts_of(scheduler) if not type(part).__module__.startswith("torch.")]
-    before = [(part, dict(getattr(part, "__dict__", {}))) for part in own]
-    yield
-    apart, filled = set(map(_place, loaded_apart if own else ())), set[int]()
 
-    def linked(old: Any, new: Any) -> Any:
-        if old is new or _place(old) in apart:
-            return old
-        if id(old) in filled:  # two names for one object may have come to hold different values
-            return new
-        if isinstance(old, list | tuple) and type(old) is type(new) and len(old) == len(new):
-            items = [linked(*pair) for pair in zip(old, new, strict=True)]
-            return type(old)(items) if type(old) in (list, tuple) else new
-        if isinstance(old, dict) and isinstance(new, dict):
-            filled.add(id(old))
-            entries = {key: linked(old[key], value) if key in old else value for key, value in new.items()}
-            old.clear()
-            old.update(entries)
-            return old
-        if _is_alike(old, new):
-            filled.add(id(old))
-            with torch.no_grad():
-                return old.copy_(new)
-        return new
+    def __init__(self, scheduler: Any, loaded_apart: Callable[[], Iterable[object]]) -> None:
+        self._parts = [part for part in parts_of(scheduler) if not type(part).__module__.startswith("torch.")]
+        self._loaded_apart = loaded_apart
+        self._annealed: dict[int, object] = {}
+        self._noted = self._digests(self._apart())
 
-    for part, attributes in before:
-        for name in (attributes.keys() & vars(part).keys()) - {"base_lrs", "_last_lr"}:
-            vars(part)[name] = linked(attributes[name], vars(part)[name])
+    @contextmanager
+    def kept(self) -> Iterator[None]:
+        apart = self._apart()
+        now = self._digests(apart)
+        for key, (value, digest) in self._noted.items():
+            if key in now and now[key][1] != digest:
+                self._annealed[key] = value
+        before = [dict(getattr(part, "__dict__", {})) for part in self._parts]
+        yield
+        unused = dict(now)  # two names for one object may have come to hold different values
+
+        def linked(old: Any, new: Any) -> Any:
+            if old is new or _place(old) in apart:
+                return old
+            if type(old) in (list, tuple) and type(new) is type(old) and len(old) == len(new):
+                return type(old)(linked(*pair) for pair in zip(old, new, strict=True))
+            if id(old) not in unused:
+                return new
+            if unused.pop(id(old))[1] == snapshot.digest(new):
+                return old
+            if isinstance(old, dict) and isinstance(new, dict):
+                new.update({key: linked(old[key], value) for key, value in new.items() if key in old})
+            return _fill(old, new) if id(old) in self._annealed else new
+
+        for part, attributes in zip(self._parts, before, strict=True):
+            for name in [name for name in attributes if name in vars(part)]:
+                vars(part)[name] = linked(attributes[name], vars(part)[name])
+        self._noted = self._digests(apart)
+        self._annealed = {key: value for key, value in self._annealed.items() if key in self._noted}
+
+    def _apart(self) -> set[int]:
+        return set(map(_place, self._loaded_apart())) if self._parts else set()
+
+    def _digests(self, apart: set[int]) -> dict[int, tuple[object, int]]:
+        """Of the tensors and dictionaries in the state. Each is held too, so that its id stays its own."""
+        found: dict[int, tuple[object, int]] = {}
+        left = [value for part in self._parts for value in part.state_dict().values()]
+        while left:
+            if _place(value := left.pop()) in apart:
+                continue
+            if isinstance(value, Tensor | dict):
+                found[id(value)] = value, snapshot.digest(value)
+            if isinstance(value, dict | list | tuple):
+                left += value.values() if isinstance(value, dict) else value
+        return found
 
 
 def _place(value: object) -> int:
@@ -90,9 +115,16 @@ def _place(value: object) -> int:
     return value.untyped_storage().data_ptr() if isinstance(value, Tensor) and is_dense else id(value)
 
 
-def _is_alike(old: Any, new: Any) -> bool:
-    """A view, or a tensor with a graph, is not written to: its memory may be something else's."""
-    if not (isinstance(old, Tensor) and isinstance(new, Tensor)):
-        return False
-    is_own = old._base is None and old.grad_fn is None and not old.is_inference()
-    return is_own and (old.shape, old.dtype) == (new.shape, new.dtype)
+def _fill(old: Any, new: Any) -> Any:
+    if isinstance(old, dict) and isinstance(new, dict):
+        old.clear()
+        old.update(new)
+        return old
+    if (
+        isinstance(old, Tensor)
+        and isinstance(new, Tensor)
+        and (old.shape, old.dtype) == (new.shape, new.dtype)
+    ):
+        old.detach().copy_(new)
+        return old
+    return new

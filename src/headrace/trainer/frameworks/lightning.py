@@ -298,7 +298,9 @@ class LightningStrategy(SingleDeviceStrategy):
             limit and how == GradClipAlgorithmType.VALUE
         ):
             optimizer.register_step_pre_hook(
-                lambda *_: module.configure_gradient_clipping(optimizer, limit, how)
+                lambda *_: call._call_lightning_module_hook(  # so that it may log, between epochs too
+                    lightning, "configure_gradient_clipping", optimizer, limit, how, pl_module=module
+                )
             )
         elif limit:
             options["clip_norm"] = limit
