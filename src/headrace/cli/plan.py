@@ -21,7 +21,7 @@ from headrace.feeder.sender import LINKS_A_STAGER
 from headrace.feeder.uplink import FANOUT as FEEDER_FANOUT
 from headrace.keeper.admission import FANOUT as KEEPER_FANOUT
 from headrace.keeper.admission import TARGET_FILL
-from headrace.keeper.broadcast import RELAYS
+from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
 from headrace.stager.service import MAX_FEEDER_LINKS
 

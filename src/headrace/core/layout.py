@@ -187,8 +187,23 @@ def cut_into_slices(model: ModelSpec, width: int, groups: int, least: int, most:
     return edges if stop == model.elements else [*edges, model.elements]
 
 
+def _share_out(row: list[int], width: int) -> dict[int, list[int]]:
+    """By each empty place in the row, the members that take turns at its slices."""
+    present = [member for member in row if member]
+    empty = [column for column in range(width) if column >= len(row) or not row[column]]
+    if not present:
+        return {column: [] for column in empty}
+    return {column: present[n % len(present) :: len(empty)] for n, column in enumerate(empty)}
+
+
 class Routes:
-    """Who sums what, leaving out the suspected members. Only their slices move."""
+    """Who sums what, leaving out the suspected members. Only their slices get new owners.
+
+    An owner deals with its slices' roots, and those of one column's slices are spread down that column. So a
+    stager that stood in for many would link to as many whole columns. Two rules keep its links few. The
+    members of a row are shared out among its empty places, and each stands in for only one. And while any
+    row is *thin*, with too few members for that, all of a column's slices go one way, through a single root.
+    """
 
     def __init__(self, layout: Layout, suspected: Iterable[int]) -> None:
         assert layout.model is not None
@@ -198,6 +213,9 @@ class Routes:
         self.present = [[member for member in row if member] for row in self._rows]
         self.groups = [g for g, row in enumerate(self.present) if row]
         self._width = max(map(len, self._rows))
+        self._stand_ins = [_share_out(row, self._width) for row in self._rows]
+        sound = [g for g in self.groups if 2 * len(self.present[g]) >= self._width]
+        self._fixed_roots = (sound or self.groups) if sound != self.groups else []  # their groups
         self._edges = cut_into_slices(
             self.model, self._width, len(self._rows), MIN_SLICE_BYTES, MAX_SLICE_BYTES
         )
@@ -209,11 +227,14 @@ class Routes:
 
     def owner(self, group: int, piece: int) -> int:
         turn, column = divmod(piece, self._width)
-        row, present = self._rows[group], self.present[group]
-        return (column < len(row) and row[column]) or present[(turn + column) % len(present)]
+        if (stand_ins := self._stand_ins[group].get(column)) is None:
+            return self._rows[group][column]
+        return stand_ins[(column if self._fixed_roots else turn + column) % len(stand_ins)]
 
     def root_group(self, piece: int) -> int:
         turn, column = divmod(piece, self._width)
+        if self._fixed_roots:
+            return self._fixed_roots[column % len(self._fixed_roots)]
         group = (turn + column) % len(self._rows)
         return group if self.present[group] else self.groups[piece % len(self.groups)]
 

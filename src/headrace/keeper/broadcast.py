@@ -1,7 +1,7 @@
 """Sends each group of stagers its assignment, and receives their statuses and event batches.
 
-The leader talks to only two stagers in a group, its *relays*, so that its links grow with the number of
-groups and not of stagers. The first carries every assignment. The second is a spare, and gets one at each
+The leader talks to only a few stagers in a group, its *relays* (relays.py), so that its links grow with the
+number of groups and not of stagers. The first carries every assignment. Any other gets one at each
 heartbeat. An assignment is the leader's whole state for that group, so a lost one is made good by the next.
 """
 
@@ -9,7 +9,6 @@ from collections.abc import Callable
 
 from headrace.core.columns import Bytes
 from headrace.core.host import Host, Link, Receiver
-from headrace.core.layout import Member
 from headrace.core.messages import (
     Assignment,
     EventBatches,
@@ -25,14 +24,12 @@ from headrace.keeper.admission import Admission
 from headrace.keeper.balance import Handovers, find_laggards
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import Tracer
+from headrace.keeper.relays import Relays
 from headrace.protocol.catch_up import Donors
 from headrace.protocol.commit_log_events import BatchesArrived
 from headrace.protocol.coordinator import Coordinator
 from headrace.protocol.membership import Membership
 
-RELAYS = 2
-INVITE_AFTER_S = 0.8
-LONGEST_TRIAL_S = 2.0
 MAX_BACKLOG_BYTES = 1 << 20
 
 
@@ -53,18 +50,17 @@ class Broadcaster(Receiver):
         self._host, self._commit_log, self._membership, self._rounds = host, commit_log, membership, rounds
         self._clock, self._on_metrics, self._tracer = clock, on_metrics, tracer
         self._on_statuses, self._settle_orphan = on_statuses, settle_orphan
+        self.relays = Relays(membership)
         self.links: dict[int, Link] = {}  # to the relays
+        self._relay_on: dict[Link, int] = {}
         self._epochs: dict[Link, int] = {}
         self._told: dict[Link, int] = {}  # the heartbeat of the last assignment that each was sent
-        self._heard: dict[Link, int] = {}  # and the heartbeat in which it last reported
-        self._tried_at: dict[int, float] = {}
-        self._invited: set[int] = set()
         self._handovers = Handovers()
         self._serial = 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if isinstance(message, GroupReport):
-            self._heard[link] = self._membership.heartbeat
+            self.relays.hear(self._relay_on[link], message.statuses)
             if self._tracer.trace:
                 for status in message.statuses:
                     self._tracer.recorder.note_status(status.stager, status.number)
@@ -77,15 +73,11 @@ class Broadcaster(Receiver):
                 self._on_metrics(message.writer, message.metrics)
 
     def on_down(self, link: Link) -> None:
-        self.links = {relay: other for relay, other in self.links.items() if other is not link}
-        for table in (self._epochs, self._told, self._heard):
+        if relay := self._relay_on.pop(link, None):
+            del self.links[relay]
+            self.relays.forget(relay)
+        for table in (self._epochs, self._told):
             table.pop(link, None)
-
-    def invite(self, member: int) -> None:
-        """It can reach us but hears no assignments, so it may be cut off from its relays: let it be one."""
-        seen = self._membership.seen.get(member)
-        if seen and self._clock() - seen.answered_at > INVITE_AFTER_S:
-            self._invited.add(member)
 
     def close(self) -> None:
         for link in self.links.values():
@@ -119,9 +111,8 @@ class Broadcaster(Receiver):
         wanted = admission.demand_weights(statuses)
         self._dismiss(self.links.keys() - membership.seen.keys())
         for g, group in enumerate(rounds.layout.groups):
-            chosen = self._choose_relays(group, silent)
             members = [member.id for member in group]
-            self._dismiss((self.links.keys() & members).difference(chosen))
+            chosen = self._link_relays(members, silent, now)
             own = [statuses[member] for member in members if member in statuses]
             # One that is left out of rounds must still catch up, or it could never take part again.
             heard = [answering[member] for member in members if member in answering]
@@ -190,51 +181,17 @@ class Broadcaster(Receiver):
             self._told[link] = assignment.heartbeat
             link.send(assignment)
 
-    def _choose_relays(self, group: tuple[Member, ...], silent: set[int]) -> list[int]:
-        """Keep the relays that answer. Take others from the end of the row, where there is least summing."""
-        now, trial_s = self._clock(), 2 * (self._membership.patience_s + self._membership.heartbeat_s)
-        row = [member.id for member in reversed(group)]
-
-        def tried_at(member: int) -> float:
-            return self._tried_at.get(member, float("-inf"))
-
-        def unheard(member: int) -> bool:
-            """Its statuses may still come by way of the other relay."""
-            return self._heard.get(self.links[member], 0) < self._membership.heartbeat - 2
-
-        def on_trial(relay: int) -> bool:
-            """A row that is all silent may only be far away, so a trial lasts as long as the wait so far."""
-            waited_s = 0.0
-            if silent.issuperset(row):
-                waited_s = tried_at(relay) - min(self._membership.seen[member].answered_at for member in row)
-            return now - tried_at(relay) < max(trial_s, min(waited_s, LONGEST_TRIAL_S))
-
-        relays = sorted((m for m in row if m in self.links), key=lambda m: (m in silent, unheard(m)))
-        good = [relay for relay in relays if relay not in silent or on_trial(relay)][:RELAYS]
-        # The first to join became both relays and owners. Where some sum nothing, relieve them in turn.
+    def _link_relays(self, members: list[int], silent: set[int], now: float) -> list[int]:
+        """Relays are taken from the end of the row, where there is least summing."""
         routes = self._rounds.routes
-        owners = row[-routes.slices :] if routes else []
-        if len(good) == RELAYS and not silent.intersection(row) and not any(map(unheard, good)):
-            relieved = next((relay for relay in good if relay in owners), None)
-            if relieved and any(m not in owners and m not in silent and m not in relays for m in row):
-                good.remove(relieved)
-        invited = self._invited.intersection(row).difference(relays)
-        self._invited.difference_update(row)
-        if invited:
-            good = good[: RELAYS - 1]
-        if len(good) >= min(RELAYS, len(row)):
-            return good
-        # A group that is all silent may only be cut off from its relays, so its members are tried in turn.
-        spares = [m for m in row if m not in relays and now - tried_at(m) > self._membership.heartbeat_s * 2]
-        spares.sort(key=lambda m: (m not in invited, m in silent, m in owners, tried_at(m)))
-        for spare in spares[: RELAYS - len(good)]:
-            link = self.links[spare] = self._host.dial(self._membership.seen[spare].member.address, self)
-            link.send(Hello(0, spare, "assignments"))
-            self._tried_at[spare] = now
-            good.append(spare)
-        if len(self._tried_at) > 2 * len(self._membership.seen):
-            self._tried_at = {m: at for m, at in self._tried_at.items() if m in self._membership.seen}
-        return (good + [relay for relay in relays if relay not in good])[:RELAYS]
+        chosen = self.relays.choose(members[::-1], members[: routes.slices] if routes else (), silent, now)
+        self._dismiss((self.links.keys() & members).difference(chosen))
+        for relay in chosen:
+            if relay not in self.links:
+                link = self.links[relay] = self._host.dial(self._membership.seen[relay].member.address, self)
+                self._relay_on[link] = relay
+                link.send(Hello(0, relay, "assignments"))
+        return chosen
 
     def _verdicts(self, own: list[Status]) -> dict[int, tuple[int, int]]:
         return {

@@ -410,7 +410,7 @@ class Leader:
                 case Broadcast():
                     announce = True
                 case Invite(stager):
-                    self._broadcaster.invite(stager)
+                    self._broadcaster.relays.invite(stager)
                 case RefuseJoin(answer):
                     assert asker is not None
                     asker.send(answer)

@@ -41,7 +41,7 @@ from headrace.protocol.round import (
     RoundPhase,
     Surveyed,
 )
-from headrace.protocol.stalls import Stalls, gaps_in
+from headrace.protocol.stalls import Stalls, earliest_stage, gaps_in
 
 LONGEST_BATCH_S = 1e6
 
@@ -426,8 +426,10 @@ class Coordinator:
         if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
             return []
         # Everybody answers, yet nothing moves: some link is cut.
-        gaps = gaps_in(planned.attempt, statuses)
-        quarantined = self._quarantine.blame(gaps, set(planned.partials.values()), self.version, now)
+        assert self.routes is not None
+        stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
+        offering = set(planned.partials.values())
+        quarantined = self._quarantine.blame(stage, gaps, self.routes.present, offering, self.version, now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]

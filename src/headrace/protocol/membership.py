@@ -17,7 +17,7 @@ node is remembered as *uncallable* until a stager there answers. It may go on tr
 
 import heapq
 import logging
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Collection, Container
 from dataclasses import dataclass
 from random import Random
@@ -28,6 +28,7 @@ from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Statu
 from headrace.core.records import Joined, Lost, Phase
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
+from headrace.protocol.cuts import Gap, cover, other_sides
 from headrace.protocol.effects import Notice
 from headrace.protocol.round import Reported
 
@@ -45,6 +46,7 @@ LATE = 1.25  # times the last gap between versions
 
 FIRST_QUARANTINE_S, LONGEST_QUARANTINE_S = 1.0, 4.0
 SAME_CUT_S = 3.0
+DOUBTING_STALLS = 3  # of one round: see `other_sides`
 IN_STEP_VERSIONS = 4
 
 
@@ -380,8 +382,8 @@ class Quarantine:
     """Chooses the stagers that are left out of rounds because links between stagers are cut.
 
     When an attempt stands still, each stager says whose slices it lacks. One end of each such gap is
-    quarantined. If the next attempt stands still too, more are added, until those who are left can all reach
-    each other. They come back together a few seconds later, and if the cut is still there they all go again.
+    quarantined. If the next attempt stands still too, all but one side of the cut are added (cuts.py). They
+    come back together a few seconds later, and if the cut is still there they all go again.
 
     That costs a stalled attempt, so a stager is *stranded*, and stays out, while it cannot fetch the updates
     that it missed: it is still cut off, or its link is too slow. A few must keep pace to come back. Half or
@@ -395,6 +397,7 @@ class Quarantine:
         self._until, self._for_s = float("-inf"), FIRST_QUARANTINE_S
         self._stranded: set[int] = set()
         self._missed = 0  # the first version that they had no part in
+        self._stalls = 0  # of the round that was to make it
 
     def at(self, now: float, version: int, membership: Membership) -> set[int]:
         quarantined = self._stagers if now < self._until else set()
@@ -408,24 +411,21 @@ class Quarantine:
         """Whether the last cut may still be there."""
         return now <= self._until + SAME_CUT_S
 
-    def blame(self, gaps: list[tuple[int, int]], offering: set[int], version: int, now: float) -> set[int]:
+    def blame(
+        self, stage: int, gaps: list[Gap], rows: list[list[int]], offering: set[int], version: int, now: float
+    ) -> set[int]:
         """Returns who is newly quarantined. Some of `offering`, who have gradients, are always left."""
-        culprits = self._cover(gaps, offering)
-        if not self.lately(now) or offering <= self._stagers | culprits:
+        self._stalls = self._stalls + 1 if self._missed == version + 1 else 1
+        culprits: set[int] = set()
+        if self._stalls > 1:
+            culprits = other_sides(stage, gaps, rows, offering, trusts_hubs=self._stalls > DOUBTING_STALLS)
+        culprits |= cover([gap for gap in gaps if culprits.isdisjoint(gap)], offering - culprits, self._random)
+        if offering <= culprits:
+            culprits = cover(gaps, offering, self._random)
+        is_same_cut = self._stalls > 1 or self.lately(now)
+        if not is_same_cut or offering <= self._stagers | culprits:
             self._stagers, self._for_s = culprits, FIRST_QUARANTINE_S
         else:
             self._stagers, self._for_s = self._stagers | culprits, min(2 * self._for_s, LONGEST_QUARANTINE_S)
         self._until, self._missed = now + self._for_s, version + 1
-        return culprits
-
-    def _cover(self, gaps: list[tuple[int, int]], offering: set[int]) -> set[int]:
-        """Few stagers that touch every gap: the busiest ends first, and then those with least to give."""
-        culprits: set[int] = set()
-        self._random.shuffle(gaps)
-        while gaps:
-            ends = Counter(end for gap in gaps for end in gap)
-            last = offering - culprits if len(offering - culprits) == 1 else set()
-            culprit = max(ends, key=lambda end: (end not in last, ends[end], end not in offering))
-            culprits.add(culprit)
-            gaps = [gap for gap in gaps if culprit not in gap]
         return culprits

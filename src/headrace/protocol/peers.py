@@ -19,6 +19,7 @@ LONGEST_DELAY_S = (
     1.5  # a heartbeat that is later than this met a cut, and says nothing of the network's speed
 )
 DELAY_HALF_LIFE_S = 30.0
+HICCUPS = 3  # a delay that has come so often, at different times, is a habit of the network
 
 
 # Events.
@@ -100,6 +101,33 @@ class PointerCopied:
 PeersEffect = SendHeartbeats | WriteNote | PointerCopied
 
 
+class RecurringDelay:
+    """A delay that several hiccups have reached. One says nothing of the next, and must not slow an election.
+
+    A hiccup holds up every link at once, so delays that overlap count as one.
+    """
+
+    def __init__(self) -> None:
+        self._longest_s = [0.0] * HICCUPS  # of the hiccups before the latest, longest first
+        self._latest_s, self._latest_at = 0.0, float("-inf")
+
+    @property
+    def seconds(self) -> float:
+        return max(self._longest_s[-1], min(self._longest_s[-2], self._latest_s))
+
+    def note(self, delay_s: float, now: float) -> None:
+        if delay_s < HEARTBEAT_S:
+            return
+        if now - delay_s > self._latest_at:
+            self._longest_s = sorted([*self._longest_s, self._latest_s], reverse=True)[:HICCUPS]
+            self._latest_s, self._latest_at = 0.0, now
+        self._latest_s = max(self._latest_s, delay_s)
+
+    def fade(self, factor: float) -> None:
+        self._longest_s = [factor * delay_s for delay_s in self._longest_s]
+        self._latest_s *= factor
+
+
 class Peers:
     """`now` counts only the time in which this process was running, so a pause accuses nobody."""
 
@@ -112,7 +140,7 @@ class Peers:
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
         self.leader_is_deaf = False
         self.longest_gap_s = 0.0  # between its heartbeats, of late
-        self.longest_delay_s = 0.0  # that the network has lately added to any keeper's heartbeat
+        self._delays = RecurringDelay()
         self._own = Advertise()
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
         self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
@@ -124,6 +152,11 @@ class Peers:
     def sync_s(self) -> float:
         """What one sync takes on our disk. A note takes two: of the file, and of its directory."""
         return median(self._notes_s or [0.0]) / 2
+
+    @property
+    def recurring_delay_s(self) -> float:
+        """What the network has lately added to keepers' heartbeats, again and again."""
+        return self._delays.seconds
 
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
@@ -169,7 +202,7 @@ class Peers:
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
-                self.longest_delay_s *= 0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S)
+                self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()
@@ -196,7 +229,7 @@ class Peers:
             # Neither the sender's pauses nor ours count, or each would make the next one cost more.
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
-                self.longest_delay_s = max(self.longest_delay_s, delay_s)
+                self._delays.note(delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []

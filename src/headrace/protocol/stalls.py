@@ -73,9 +73,13 @@ class Stalls:
 
 def gaps_in(attempt: int, statuses: list[Status]) -> list[tuple[int, int]]:
     """Who owes slices to whom, at the earliest stage that lacks any. Later stages only wait for that one."""
-    waiting = [status for status in statuses if status.attempt == attempt and status.waiting[1]]
-    stage = min((status.waiting[0] for status in waiting), default=0)
-    return [(p, s.stager) for s in waiting if s.waiting[0] == stage for p in s.waiting[1] if p != s.stager]
+    stage = earliest_stage(attempt, statuses)
+    waiting = [status for status in statuses if status.attempt == attempt and status.waiting[0] == stage]
+    return [(peer, status.stager) for status in waiting for peer in status.waiting[1] if peer != status.stager]
+
+
+def earliest_stage(attempt: int, statuses: list[Status]) -> int:
+    return min((s.waiting[0] for s in statuses if s.attempt == attempt and s.waiting[1]), default=0)
 
 
 def _longest_unexplained_s(ended: deque[_Standstill]) -> float:
