@@ -1,5 +1,6 @@
 import math
 from collections import Counter, defaultdict
+from random import Random
 
 import pytest
 from hypothesis import given, settings
@@ -81,3 +82,17 @@ def test_hundreds_of_stagers_need_few_peers_and_move_a_few_models_each(count, el
     assert len(peers) == count and max(map(len, peers.values())) <= 4 * math.sqrt(count)
     if elements == 100_000_000:
         assert max(sent.values()) <= 2.5 * elements
+
+
+@pytest.mark.parametrize("rows", [1, 5, 32])
+@pytest.mark.parametrize("missing", [1, 4, 8, 9, 15])
+def test_stand_ins_need_few_peers_however_much_of_their_rows_is_missing(rows, missing):
+    layout, random = grid(512, 100_000_000), Random(missing)
+    routes = Routes(layout, [m.id for row in layout.groups[:rows] for m in random.sample(row, missing)])
+    peers = {member: set(row) for row in routes.present for member in row}
+    for piece in range(routes.slices):
+        root = routes.root(piece)
+        for g in routes.groups:
+            peers[root].add(owner := routes.owner(g, piece))
+            peers[owner].add(root)
+    assert max(map(len, peers.values())) <= 6 * math.sqrt(512)

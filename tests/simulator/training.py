@@ -10,7 +10,7 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
-from headrace.core.messages import BatchRef, MeanArrived, Message, Part, Slot
+from headrace.core.messages import BatchRef, MeanArrived, Message, Part, Slot, Update
 from headrace.core.records import Phase
 from headrace.protocol.replica import Outcome
 from headrace.protocol.session import NO_VERDICT
@@ -51,6 +51,7 @@ class TrainingLoop(Receiver):
         self._meddled = False
         self.contributed_at = -1.0
         self.slowness = 1.0
+        self.update_s, self._applied_at = 0.0, None  # how long the optimizer's step takes, and when it ends
         self.leaving = self.skipping = False
         self.meddling = ""  # "during" the next batch, or "after" it
         self.busy: tuple[str, float] | None = None  # likewise, and for how long it then makes no call
@@ -82,12 +83,28 @@ class TrainingLoop(Receiver):
                 if self._read_up and self.driver._saving:
                     self._wake(self._process.now() + RECONNECT_S)
                 return self._connect()
+            if self._is_applying():
+                return
             if (arrived := self._inbox.popleft()) is None:
                 self.driver.disconnected()
                 self._link.close()
                 self._link = None
             else:
                 self._handle(*arrived)
+
+    def _is_applying(self) -> bool:
+        """Lets `update_s` pass before an update takes effect."""
+        if (
+            self.update_s
+            and self._applied_at is None
+            and self._inbox[0]
+            and isinstance(self._inbox[0][0], Update)
+        ):
+            self._applied_at = self._process.now() + self.update_s
+            self._process.after(self.update_s + 1e-6, self._read)
+        if self._applied_at is not None and self._process.now() >= self._applied_at:
+            self._applied_at = None
+        return self._applied_at is not None
 
     def _handle(self, message: Message, payload: Bytes) -> None:
         try:

@@ -522,7 +522,7 @@ class CheckpointSchedule:
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
         everyone_blank = len(statuses) == len(self._membership.seen) and all(
-            status.blank == status.trainers and not status.lacks for status in statuses
+            status.blank == status.trainers and not (status.lacks or status.behind) for status in statuses
         )
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 

@@ -29,7 +29,7 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.late_votes import LateVotes
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
-from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_voters
+from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_lagging, count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -376,6 +376,7 @@ class Coordinator:
         heard = self.last_statuses()
         absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
         away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
+        away += sum(count_lagging(status, self.version) for status in heard)
         # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
         usual = max(map(count_voters, heard), default=0)
         unheard = (len(members) - len(heard)) * usual

@@ -419,7 +419,9 @@ class Quarantine:
         culprits: set[int] = set()
         if self._stalls > 1:
             culprits = other_sides(stage, gaps, rows, offering, trusts_hubs=self._stalls > DOUBTING_STALLS)
-        culprits |= cover([gap for gap in gaps if culprits.isdisjoint(gap)], offering - culprits, self._random)
+        culprits |= cover(
+            [gap for gap in gaps if culprits.isdisjoint(gap)], offering - culprits, self._random
+        )
         if offering <= culprits:
             culprits = cover(gaps, offering, self._random)
         is_same_cut = self._stalls > 1 or self.lately(now)

@@ -1,11 +1,13 @@
 """The leader's choices for goodput: how long a batch should take, and how long a round should wait.
 
-A round may wait for stragglers before it closes (`Lateness`), and for most stagers to catch up before it
-opens (`Majority`). None of this affects safety.
+A round may wait for stragglers before it closes (`Lateness`), now and then for a trainer that is always slow
+(`Extensions`), and for most stagers to catch up before it opens (`Majority`).
+None of this affects safety.
 """
 
 from bisect import bisect_left, bisect_right, insort
 from collections import deque
+from collections.abc import Collection
 from itertools import accumulate
 from statistics import median_low
 from typing import NamedTuple
@@ -93,6 +95,54 @@ class Lateness:
         """
         unseen = PAUSE_SHARE + (1 - PAUSE_SHARE) * scale_s / (scale_s + max(0.0, late_s))
         return len(self._sorted) - bisect_right(self._sorted, late_s) + unseen
+
+
+EXTENSION_EVERY_VERSIONS = 12
+SHORT_EXTENSION = 4.5  # times a gradient's usual time
+EXTENSION_SHARE = 1 / 3  # of the time for which a trainer has been locked out
+FORGOTTEN_S = 60.0
+
+
+class Extensions:
+    """Rations the rounds that wait for a trainer which would otherwise be in none.
+
+    A wait that is too short is wasted, so an extension is granted in full or not yet. A long one must be
+    earned by a lockout several times as long, and longer still if others are earning theirs. So a trainer
+    contributes however slow it is, and all such waits together take a small share of the run's time.
+    """
+
+    def __init__(self) -> None:
+        self._last_version = -EXTENSION_EVERY_VERSIONS  # that was waited for
+        self._lockouts: dict[int, _Lockout] = {}  # by stager
+
+    def grant(self, base: int, needs_s: dict[int, float], compute_s: float, now: float) -> list[int]:
+        """Those of these stagers that the round which builds on this version waits for."""
+        lockouts = self._lockouts
+        for stager, need_s in needs_s.items():
+            since = lockouts[stager].since if stager in lockouts else now
+            lockouts[stager] = _Lockout(since, now + FORGOTTEN_S + need_s / EXTENSION_SHARE)
+        if not needs_s or base - self._last_version < EXTENSION_EVERY_VERSIONS:
+            return []
+        self._lockouts = lockouts = {stager: each for stager, each in lockouts.items() if each.until > now}
+
+        def earned_s(stager: int) -> float:
+            share = EXTENSION_SHARE / len(lockouts)
+            return max(SHORT_EXTENSION * compute_s, share * (now - lockouts[stager].since))
+
+        longest_s = max((need_s for s, need_s in needs_s.items() if need_s <= earned_s(s)), default=0.0)
+        return [stager for stager, need_s in needs_s.items() if need_s <= longest_s]
+
+    def note_used(self, base: int, stagers: Collection[int], now: float) -> None:
+        """The round has ended, having waited for these."""
+        for stager in stagers:
+            self._last_version = base + 1
+            if lockout := self._lockouts.get(stager):
+                self._lockouts[stager] = lockout._replace(since=now)
+
+
+class _Lockout(NamedTuple):
+    since: float
+    until: float  # when it is taken to be over, unless the stager asks again
 
 
 LONGEST_WAIT_S = 8.0  # for one version

@@ -16,7 +16,7 @@ class Missing(NamedTuple):
     """Corrects the number of voters that the statuses show."""
 
     voters: int = 0
-    away: int = 0  # of those, trainers that have been silent for so long that a moment more will not help
+    away: int = 0  # of all voters, those so long silent, or so far behind, that a moment more will not help
 
 
 NOBODY = Missing()
@@ -77,6 +77,14 @@ class Vote:
 def count_voters(status: Status) -> int:
     """The active replicas that have the stager's version, or can reach it without a snapshot."""
     return max(status.replicas, status.active - status.blank)
+
+
+def count_lagging(status: Status, version: int) -> int:
+    """The voters that have yet to answer the version before, so that a moment more will not help."""
+    lagging = sum(
+        each.is_active and not each.is_past and each.version < version - 1 for each in status.computed
+    )
+    return max(0, min(lagging - status.blank, count_voters(status)))
 
 
 def absent_voters(statuses: list[Status], version: int, restored_at: int, wait_s: float) -> list[Absent]:

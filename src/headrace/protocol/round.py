@@ -19,11 +19,10 @@ from headrace.core.layout import Routes
 from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
-from headrace.protocol.pacing import Lateness, Straggler
+from headrace.protocol.pacing import Extensions, Lateness, Straggler
 from headrace.protocol.quorums import NOBODY, Copies, Missing, Vote
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
-EXTENSION_EVERY_VERSIONS = 12
 MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
 STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
@@ -82,7 +81,7 @@ class RoundHistory:
     term: int
     attempts: int = 0
     redo_s: float = 0.0  # what summing again costs once every slice is with its owner; 0 if never timed
-    extended_at: int = -EXTENSION_EVERY_VERSIONS  # the last version that waited for a slow trainer
+    extensions: Extensions = field(default_factory=Extensions)
     lateness: Lateness = field(default_factory=Lateness)
     gradients_seen: dict[int, int] = field(default_factory=dict)  # by stager, so that each is counted once
 
@@ -128,7 +127,8 @@ class Round:
         self._grace_s = least_grace_s
         self._submitted = 0
         self._first_at = self._latest_at = 0.0  # of the gradients
-        self._extended = False
+        self._extended_s: dict[int, float] = {}  # by the stagers that have been granted an extension
+        self._is_extending = False  # one of those has yet to submit
 
     def step(self, event: Event, now: float) -> list[RoundEffect]:
         if isinstance(event, GradientVoided):
@@ -152,7 +152,7 @@ class Round:
         """When a gradient must be submitted to count. None if the round may yet need any that it can get."""
         if self.phase is not RoundPhase.COLLECTING:
             return 0.0
-        if self.planned is None or self._usual_due_at is None:
+        if self.planned is None or self._usual_due_at is None or self._is_extending:
             return None
         left_s = self._usual_due_at + self._grace_s - now
         return max(0.0, left_s) if left_s > 0 or self._submitted else None
@@ -266,7 +266,7 @@ class Round:
         return self._history.redo_s or survey.routes.model.nbytes / GUESSED_BYTES_PER_S
 
     def _collect(self, survey: Surveyed, candidates: _Candidates, now: float) -> list[RoundEffect]:
-        extension_s = self._extension_s(survey)
+        extension_s = self._extension_s(survey, now)
         wanted = self._wanted(survey, candidates, extension_s, now)
         awaited = [candidates.open[partial] for partial in wanted if partial in candidates.open]
         close_at = self._closing_time(survey, awaited, candidates.unannounced, extension_s, now)
@@ -278,15 +278,18 @@ class Round:
             effects += self._plan(survey, candidates, wanted, now)
         return effects
 
-    def _extension_s(self, survey: Surveyed) -> float:
+    def _extension_s(self, survey: Surveyed, now: float) -> float:
         """Now and then, the round waits for a trainer that smaller batches do not help."""
-        if self.base - self._history.extended_at < EXTENSION_EVERY_VERSIONS:
-            return 0.0
-        needed_s = max(
-            status.extension_s if status.version == self.base else 0.0 for status in survey.statuses
-        )
-        self._extended |= needed_s > 0
-        return min(needed_s, 3 * self.compute_s)
+        needs_s = {
+            s.stager: s.extension_s for s in survey.statuses if s.version == self.base and s.extension_s
+        }
+        granted = self._history.extensions.grant(self.base, needs_s, self.compute_s, now)
+        # What is left to do shrinks, while the extension counts from the round's first gradient.
+        for stager in granted:
+            self._extended_s[stager] = max(needs_s[stager], self._extended_s.get(stager, 0.0))
+        awaited_s = [seconds for stager, seconds in self._extended_s.items() if stager in needs_s]
+        self._is_extending = bool(awaited_s)
+        return max(awaited_s, default=0.0)
 
     def _wanted(self, survey: Surveyed, candidates: _Candidates, extension_s: float, now: float) -> set[int]:
         """The partial sums that the plan should name, if the round does not close now."""
@@ -309,6 +312,9 @@ class Round:
         """When to close the round or, if that is still to come, to think again."""
         if not self._submitted:
             return float("inf")
+        # I11: a deadline extension counts from the first gradient, as the round may have opened long before.
+        if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
+            return until
         if not awaited and not unannounced:
             return float("-inf")
         least_s = max(self._least_grace_s, survey.answer_s)
@@ -317,9 +323,6 @@ class Round:
         earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
         if any(map(self._must_not_miss, awaited)):  # I11: after two misses it is awaited as long as any is
             earliest_at = latest_at
-        # I11: a deadline extension counts from the first gradient, as the round may have opened long before.
-        if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
-            return until
         if now < earliest_at or now >= latest_at:
             return min(earliest_at, latest_at)
         usual_at, planned = (
@@ -413,8 +416,7 @@ class Round:
         }
         if planned.is_redo:  # one that met a pause must not make every later round wait
             history.redo_s = min(now - planned.at, 2 * self._redo_s(survey))
-        if self._extended:
-            history.extended_at = self.base + 1
+        history.extensions.note_used(self.base, self._extended_s.keys(), now)
         contributions = [c for partial in self._sealed for c in partial.contributions]
         samples = sum(c.samples for c in contributions)
         loss = sum(c.loss * c.samples for c in contributions) / samples

@@ -57,6 +57,9 @@ from headrace.protocol.speed import EXTENSION_AFTER_MISSES, Speed
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
+MOVING_SHARE = (
+    0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
+)
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
     "This trainer was cut off for so long that the keepers no longer know whether its last gradient was "
@@ -106,6 +109,7 @@ class TrainerSession:
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
         self.has_begun_save = False
+        self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see Backlog
         self._loading: Buffer | None = None  # a snapshot that it may be reading
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         # Its batches.
@@ -176,6 +180,14 @@ class TrainerSession:
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
         return is_ready and self.speed.misses <= 1 and not is_too_late
 
+    def extension_s(self, run: RunFacts, node_time: float) -> float:
+        """How long the open round would have to wait for it, if it is locked out of rounds; otherwise 0."""
+        is_on_its_way = self.version >= 0 and self._loading is None and not self.skips_ahead
+        if not is_on_its_way or self.submitted_on >= run.version or self.leaving >= 0:
+            return 0.0
+        lag = run.version - self.version
+        return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
+
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
         is_due = self.wants and (not self.is_computing or self.wanted_at <= now)
@@ -183,7 +195,7 @@ class TrainerSession:
 
     def next_update(self, run: RunFacts) -> int:
         """The version whose update it is ready to be sent, or 0."""
-        has_room = len(self.owed) < run.budget.backlog_updates
+        has_room = len(self.owed) < run.budget.backlog_updates and not self.skips_ahead
         return self.sent + 1 if has_room and 0 <= self.sent < run.version and not self.dismissed else 0
 
     def step(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
@@ -194,6 +206,7 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
+                self.skips_ahead = self._should_skip(run, now)
                 effects = self._tell_committed(run) if run.committed > self._told_committed else []
                 effects += self._answer_orphan(run) + self._answer_leave(run)
                 return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
@@ -429,13 +442,19 @@ class TrainerSession:
         self.owed.append(vector)
         return [message]
 
+    def _should_skip(self, run: RunFacts, now: float) -> bool:
+        """Only while the run moves on. If it stops, its trainers may be dead, and this one its best (I20)."""
+        is_moving = now - run.opened_at < MOVING_SHARE * run.lost_after_s
+        is_free = self.version >= 0 and self._loading is None and self.leaving < 0 and not run.closing
+        return is_moving and is_free and self.speed.backlog.is_hopeless(run.version - self.version)
+
     def _load(self, at_hand: ev.SnapshotAtHand, now: float) -> Effects:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
         if version < self.furthest:  # I12: no snapshot takes a trainer back
             return []
         if version <= self.sent:
             return []
-        self._loading = at_hand.data
+        self._loading, self.skips_ahead = at_hand.data, False
         effects = self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes), now)
         return [*effects, TrainerEvent(self.trainer, self.name, "loaded", version, state)]
 
@@ -470,6 +489,10 @@ class TrainerSession:
             if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
                 self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
             self._loaded = reached.version if is_load else self._loaded
+            if is_load:
+                self.speed.backlog.note_load(run.version - reached.version)
+            elif reached.version >= 0:
+                self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
         if reached.version < 0 <= self.version:
             effects.append(self._record("diverged"))
@@ -540,7 +563,11 @@ def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
 
 
 def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
-    """Those that hold no version, and those that wait for an update which no stager has any longer."""
+    """Those that hold no version, skip ahead, or wait for an update which no stager has any longer."""
     is_stranded = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
     lacks = lacking_update(active, run) if is_stranded else 0
-    return [session for session in active if not session.owed and session.sent in (-1, lacks - 1)]
+    return [
+        session
+        for session in active
+        if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
+    ]

@@ -12,6 +12,7 @@ taking as long as the large ones did before, and conclude that the cost is fixed
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from itertools import pairwise
 from statistics import median_low
 
 RECENT = 5  # batches whose median sets the level, so that a pause or a warm-up does not
@@ -21,6 +22,8 @@ PRIOR_WEIGHTS = 0.05, 0.02  # in squared logarithms of a change in size
 LARGEST_SURPRISE = 0.5  # a logarithm. A time that changes by more, beyond what sizes explain, is cut to this.
 LEAST_ELASTICITY, MOST_ELASTICITY = 0.3, 1.25
 EXTENSION_AFTER_MISSES = 3
+EXTENSION_MARGIN = 1.5
+SKIP_AFTER_VERSIONS = 12  # that a trainer has lost to the run since it last loaded a snapshot
 
 
 class Cost:
@@ -67,19 +70,56 @@ class Cost:
         self._per_sample = min(max((zy * xx - xy * xz) / determinant, 0.0), self.elasticity)
 
 
+class Backlog:
+    """Whether a trainer is *outpaced*: it takes as long to apply an update as the run takes to make one.
+
+    Such a trainer never reaches the current version by itself, so it never even misses a round. Slowing every
+    round to its pace would make it a straggler. Instead it skips ahead by a snapshot whenever it has fallen
+    well behind, and a round now and then waits while it applies the few updates that are left.
+    """
+
+    def __init__(self) -> None:
+        self.is_outpaced = False  # until one of its gradients counts
+        self.update_s = 0.0  # known if it is outpaced
+        self._answers: deque[tuple[float, int]] = deque(maxlen=RECENT)  # when, and how far behind it was
+        self._lag_at_load = 0
+
+    def note_update(self, lag: int, has_more: bool, now: float) -> None:
+        """Only while it `has_more` at hand is the time between two answers its own, and not the network's."""
+        answers = self._answers
+        if not has_more:
+            return answers.clear()
+        answers.append((now, lag))
+        if len(answers) == RECENT and lag >= answers[0][1]:
+            self.is_outpaced = True
+            self.update_s = median_low(later[0] - earlier[0] for earlier, later in pairwise(answers))
+
+    def note_load(self, lag: int) -> None:
+        self._answers.clear()
+        self._lag_at_load = lag
+
+    def is_hopeless(self, lag: int) -> bool:
+        """Whether a snapshot would bring it much closer."""
+        return self.is_outpaced and lag >= self._lag_at_load + SKIP_AFTER_VERSIONS
+
+
 @dataclass(slots=True)
 class Speed:
     cost: Cost = field(default_factory=Cost)
+    backlog: Backlog = field(default_factory=Backlog)
     compute_s: float = 0.0  # its last batch's
     turnaround_s: float = 0.0  # from having a version and a batch to submitting, smoothed
     began_on_time: bool = False  # its latest gradient
     misses: int = 0  # in a row
     too_slow: bool = False  # it has missed a round that it began on time, and not made one since
 
-    @property
-    def extension_s(self) -> float:
-        """The deadline extension that it needs, having missed several rounds in a row; otherwise 0."""
-        return 1.5 * self.compute_s if self.misses >= EXTENSION_AFTER_MISSES else 0.0
+    def extension_s(self, lag: int, usual_s: float, is_awaited: bool) -> float:
+        """The deadline extension that it needs, if it is outpaced or has missed several rounds in a row."""
+        # The last gradient's time may include a pause, for which the others must not be made to wait again.
+        compute_s = min(self.compute_s, EXTENSION_MARGIN * usual_s or self.compute_s)
+        if self.backlog.is_outpaced:
+            return EXTENSION_MARGIN * (lag * self.backlog.update_s + compute_s)
+        return EXTENSION_MARGIN * compute_s if is_awaited and self.misses >= EXTENSION_AFTER_MISSES else 0.0
 
     def note_gradient(self, samples: int, nbytes: int, compute_s: float, took_s: float) -> None:
         # A pause must not pass for a slow trainer, or the others would be made to wait for it.
@@ -89,7 +129,7 @@ class Speed:
         self.cost.observe(max(1, samples), nbytes, compute_s)
 
     def note_hit(self) -> None:
-        self.misses, self.too_slow = 0, False
+        self.misses, self.too_slow, self.backlog.is_outpaced = 0, False, False
 
     def note_miss(self) -> None:
         self.too_slow |= self.began_on_time

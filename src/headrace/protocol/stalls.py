@@ -75,7 +75,9 @@ def gaps_in(attempt: int, statuses: list[Status]) -> list[tuple[int, int]]:
     """Who owes slices to whom, at the earliest stage that lacks any. Later stages only wait for that one."""
     stage = earliest_stage(attempt, statuses)
     waiting = [status for status in statuses if status.attempt == attempt and status.waiting[0] == stage]
-    return [(peer, status.stager) for status in waiting for peer in status.waiting[1] if peer != status.stager]
+    return [
+        (peer, status.stager) for status in waiting for peer in status.waiting[1] if peer != status.stager
+    ]
 
 
 def earliest_stage(attempt: int, statuses: list[Status]) -> int:

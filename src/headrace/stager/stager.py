@@ -238,7 +238,7 @@ class Stager(Receiver):
             votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
-            extension_s=max((session.speed.extension_s for session in working), default=0.0),
+            extension_s=max((s.extension_s(view.facts, view.host.now()) for s in active), default=0.0),
             announced=trainers.submissions.announcements(view.facts, view.clock()),
             partials=trainers.submissions.partials,
             orphans={

@@ -1,0 +1,53 @@
+"""A stager that the leader can reach is not declared lost, however slow or split the network is."""
+
+from random import Random
+
+import pytest
+
+from headrace.core.records import Lost
+from tests.simulator.checks import Checks
+from tests.simulator.grid import grid, rows, watch
+from tests.simulator.site import Site
+from tests.simulator.test_cuts import LONGEST_GAP_S, mend_and_check
+
+
+def lost(site: Site) -> list[Lost]:
+    return [e for segment in Checks(site).segments for e in segment.entries if isinstance(e, Lost)]
+
+
+@pytest.mark.parametrize(("seed", "latency_s"), [(3, 0.2), (1, 0.4)])
+def test_nobody_is_lost_when_round_trips_jump(seed: int, latency_s: float):
+    with grid(8, seed, compute_s=0.05) as site:
+        usual_s, site.network.latency_s = site.network.latency_s, latency_s
+        site.world.run(15)
+        site.network.latency_s = usual_s
+        site.world.run(1)
+        assert lost(site) == []
+
+
+def test_one_that_hears_its_relays_but_cannot_answer_them_is_called_directly():
+    """It gets every assignment, so it sees no reason to call the leader itself."""
+    with grid(8) as site:
+        keeper = site.posts[f"keeper-{site.truth.pointer.keeper}"].process
+        row, relays = frozenset(rows(site)[0]), {end.peer.process.machine for end in keeper.ends if end.up}
+        site.network.cuts.append((frozenset([min(row - relays)]), row))
+        site.world.run(7)
+        assert lost(site) == []
+        mend_and_check(site, 0)
+
+
+@pytest.mark.parametrize(
+    ("stagers", "slices", "sides", "trainers"),
+    [(32, 1, 2, 32), (16, 16, 3, 16), (16, 1, 16, 16), (16, 1, 2, 1)],
+)
+def test_a_split_across_the_rows_is_settled_in_a_few_stalls(
+    stagers: int, slices: int, sides: int, trainers: int
+):
+    with grid(stagers, slices=slices, trainers=trainers) as site:
+        names = [name for row in rows(site) for name in row]
+        Random(0).shuffle(names)
+        for side in range(sides):
+            cut_off = frozenset(names[side::sides])
+            site.network.cuts.append((cut_off, frozenset(names) - cut_off))
+        assert watch(site, 7)[0] < LONGEST_GAP_S
+        assert lost(site) == []

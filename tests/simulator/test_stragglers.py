@@ -1,0 +1,91 @@
+"""A pause costs the others a small part of its length, and a trainer that is always slow contributes."""
+
+import pytest
+
+from tests.simulator.grid import grid, watch
+from tests.simulator.site import Site
+from tests.simulator.test_cuts import mend_and_check
+
+PAUSE_S = 2.0
+
+
+def pause(site: Site, name: str) -> None:
+    process = site.posts[name].process
+    process.pause()
+    site.world.after(PAUSE_S, process.resume)
+
+
+@pytest.mark.parametrize("role", ["trainer", "stager"])
+def test_the_pause_of_one_of_two_does_not_hold_up_each_round_of_the_other(role: str):
+    with grid(2, compute_s=0.02) as site:
+        _, usual = watch(site, PAUSE_S)
+        pause(site, f"{role}-1")
+        assert watch(site, PAUSE_S)[1] > 0.7 * usual
+        mend_and_check(site, 0)
+
+
+@pytest.mark.parametrize("hiccups", [1, 2])
+def test_a_paused_leader_is_replaced_as_soon_after_a_hiccup_of_the_network(hiccups: int):
+    with grid(4, compute_s=0.05) as site:
+        leader = site.truth.pointer.keeper
+        one, other = (frozenset([f"keeper-{(leader + n) % 3}"]) for n in (1, 2))
+        for _ in range(hiccups):
+            site.network.cuts += [(one, other), (other, one)]
+            site.world.run(0.4)
+            site.network.cuts.clear()
+            site.network.retry(within_s=0.0)
+            site.world.run(2)
+        pause(site, f"keeper-{leader}")
+        assert watch(site, 2 * PAUSE_S)[0] < 0.75
+
+
+def contributions(site: Site, trainer: str, since: float) -> int:
+    return sum(name == trainer and at > since for at, name, _ in site.truth.applied)
+
+
+@pytest.mark.parametrize("slowness", [(12,), (12, 30)])
+def test_trainers_that_are_many_times_slower_contribute_and_cost_the_rest_little(slowness: tuple[int, ...]):
+    with grid(5, compute_s=0.05, batch=2) as site:
+        _, usual = watch(site, 2)
+        for n, times in enumerate(slowness):
+            site.posts[f"trainer-{n}"].program.slowness = times
+        since = site.world.now + 1
+        _, versions = watch(site, 24)
+        assert all(contributions(site, f"trainer-{n}", since) for n in range(len(slowness)))
+        assert versions > 0.6 * 12 * usual
+
+
+def outpace(site: Site) -> None:
+    """The optimizer's step is most of a round, and takes trainer-1 twice as long."""
+    for n, post in enumerate(site.of("trainer")):
+        post.program.update_s = 0.3 * (1 + (n == 1))
+    pause(site, "trainer-1")
+
+
+@pytest.mark.parametrize("trainers", [2, 4])
+def test_one_that_applies_updates_more_slowly_than_they_come_contributes(trainers: int):
+    with grid(trainers, compute_s=0.05) as site:
+        outpace(site)
+        since = site.world.now + PAUSE_S
+        site.world.run(PAUSE_S + 40)
+        assert contributions(site, "trainer-1", since) >= 2
+        gradients = sum(contributions(site, post.name, since) for post in site.of("trainer"))
+        assert gradients > 0.7 * (trainers - 1) * 40 / 0.35  # of what the others would do without it
+        site.posts["trainer-1"].program.update_s = 0.0
+        mend_and_check(site, 0)
+
+
+def test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_skip_ahead():
+    with grid(2, compute_s=0.05) as site:
+        outpace(site)
+        (session,) = site.posts["stager-1"].program.trainers.sessions.values()
+        site.world.run(30, lambda: session.skips_ahead and len(session.owed) <= 1)
+        assert session.skips_ahead
+        site.posts["trainer-0"].process.pause()  # so that it gives no snapshot
+        site.world.run(30, lambda: not session.owed)
+        site.posts["trainer-0"].holds = 1  # it is not started again
+        site.posts["trainer-0"].process.exit()
+        since = site.world.now
+        site.world.run(20)
+        assert contributions(site, "trainer-1", since)
+        assert all(version.decision.restores is None for version in site.truth.decided.values())
