@@ -11,4 +11,7 @@ and its vote is still heard when it comes late. The other trainer now takes as m
 
 **Cost.** None was measured. A vote from two versions behind that would have come within that moment is now a late vote.
 
+One test relied on this bug. In `test_a_restore_that_leaves_nothing_to_train_on_fails_the_run`, a restarted stager's dead predecessor slowed every round for 5 s, so the run was overloaded and held no fresh samples at the stop.
+Without that, four were left at the restore, and the run rightly trained on from them. The story now waits until there are none, and asserts the same.
+
 **Test.** `test_the_pause_of_one_of_two_does_not_hold_up_each_round_of_the_other` in `tests/simulator/test_stragglers.py`.

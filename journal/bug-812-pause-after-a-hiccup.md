@@ -6,7 +6,8 @@
 
 **Cause.** A standby waits eight times the network's delay before it takes over, so that a lossy network does not change the leader again and again. That delay was the longest of any one heartbeat.
 
-**Fix.** It is now a delay that three separate hiccups have reached (`RecurringDelay` in `protocol/peers.py`). A lossy network has that many within seconds. The same pause now costs 0.2 s.
+**Fix.** That delay now counts only for 0.6 s after a hiccup, or while there have been three separate hiccups within 30 s (`RecurringDelay` in `protocol/peers.py`). A lossy network has that many within seconds. The same pause now costs 0.2 s.
+Taking the third longest delay instead was tried first. At 5% loss it let the leader be replaced twice.
 
 **Cost.** When a network turns lossy, the leader may be replaced before three hiccups have been seen. Nothing is lost by that.
 

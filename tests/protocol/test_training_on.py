@@ -3,6 +3,7 @@
 import pytest
 
 from headrace.core.config import Config
+from headrace.core.messages import Status
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import TrainOn
 from headrace.core.run import Run
@@ -55,6 +56,7 @@ def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies,
         run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
         if dies == "while it trains on":
             run.train(20)
+            run.next(Status, lambda status: not status.unseen)  # or they would fill the reservoir again
             restore()
         run.until("it has closed", lambda: run.pointer.attendance, 30)
         run.resume("rank-0")

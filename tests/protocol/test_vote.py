@@ -16,7 +16,9 @@ RIGHT, WRONG = 11, 22
 def test_a_tie_waits_for_the_replicas_that_lag():
     commit_log = SimpleNamespace(pointer=CommitPointer(decision=Decision(3)), version=3, log_state=LogState())
     statuses = [
-        SimpleNamespace(version=3, replicas=1, active=1, blank=0, lacks=0, absent=(), votes=votes)
+        SimpleNamespace(
+            version=3, replicas=1, active=1, blank=0, lacks=0, absent=(), computed=(), votes=votes
+        )
         for votes in ({WRONG: 1}, {RIGHT: 1}, {})
     ]
     membership = SimpleNamespace(

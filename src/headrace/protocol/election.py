@@ -28,7 +28,7 @@ from headrace.core.files import transfer_time_s
 from headrace.core.messages import LeaderReach
 from headrace.core.records import CommitPointer, Phase
 from headrace.protocol.effects import Notice
-from headrace.protocol.peers import Advertise, Learn, Peers
+from headrace.protocol.peers import USUAL_DELAY_S, Advertise, Learn, Peers
 from headrace.protocol.swap import (
     POINTER_KEY,
     CompareAndSwap,
@@ -41,9 +41,8 @@ from headrace.protocol.swap import (
 
 SILENCE_S = 0.22
 STAGGER_S = 0.08  # between standbys, so that they do not all try at once
-# A busy machine delays a heartbeat by up to the first. Any more was the network, and may be several times
-# longer next time, since TCP doubles its timeout with each loss in a row.
-USUAL_DELAY_S, DELAY_MARGIN = 0.1, 8
+# A lossy network's delay may be several times longer next time, as TCP doubles its timeout with each loss.
+DELAY_MARGIN = 8
 # A leader swaps the commit pointer at least twice in this time, so etcd shows that it is alive even to a
 # standby that cannot hear it.
 UNHEARD_SILENCE_S = 2.0
@@ -248,7 +247,7 @@ class Election:
 
     def _is_time_to_read(self, now: float) -> bool:
         peers = self._peers
-        network_s = DELAY_MARGIN * max(0.0, peers.recurring_delay_s - USUAL_DELAY_S)
+        network_s = DELAY_MARGIN * max(0.0, peers.recurring_delay_s(now) - USUAL_DELAY_S)
         silence_s = min(max(SILENCE_S + network_s, 2.5 * peers.longest_gap_s), UNHEARD_SILENCE_S)
         wanted = now - peers.leader_heard_at > silence_s + self._turn * STAGGER_S
         return (wanted or self._is_better_placed(now)) and now - self._read_at > READ_EVERY_S

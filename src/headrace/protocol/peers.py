@@ -19,7 +19,9 @@ LONGEST_DELAY_S = (
     1.5  # a heartbeat that is later than this met a cut, and says nothing of the network's speed
 )
 DELAY_HALF_LIFE_S = 30.0
-HICCUPS = 3  # a delay that has come so often, at different times, is a habit of the network
+USUAL_DELAY_S = 0.1  # a busy machine delays a heartbeat by up to this. Any more is a hiccup of the network.
+HICCUPS = 3  # so many within that half-life are a habit
+WARY_S = 0.6  # after any one of them. A pause of the leader in that time costs no more than this.
 
 
 # Events.
@@ -102,30 +104,27 @@ PeersEffect = SendHeartbeats | WriteNote | PointerCopied
 
 
 class RecurringDelay:
-    """A delay that several hiccups have reached. One says nothing of the next, and must not slow an election.
+    """The longest recent delay, but only while hiccups keep coming. One alone says nothing of the next.
 
     A hiccup holds up every link at once, so delays that overlap count as one.
     """
 
     def __init__(self) -> None:
-        self._longest_s = [0.0] * HICCUPS  # of the hiccups before the latest, longest first
-        self._latest_s, self._latest_at = 0.0, float("-inf")
+        self._longest_s = 0.0
+        self._hiccups_at: deque[float] = deque(maxlen=HICCUPS)
 
-    @property
-    def seconds(self) -> float:
-        return max(self._longest_s[-1], min(self._longest_s[-2], self._latest_s))
+    def seconds(self, now: float) -> float:
+        is_habit = len(self._hiccups_at) == HICCUPS and now - self._hiccups_at[0] < DELAY_HALF_LIFE_S
+        may_be_starting = now - max(self._hiccups_at, default=float("-inf")) < WARY_S
+        return self._longest_s if is_habit or may_be_starting else 0.0
 
     def note(self, delay_s: float, now: float) -> None:
-        if delay_s < HEARTBEAT_S:
-            return
-        if now - delay_s > self._latest_at:
-            self._longest_s = sorted([*self._longest_s, self._latest_s], reverse=True)[:HICCUPS]
-            self._latest_s, self._latest_at = 0.0, now
-        self._latest_s = max(self._latest_s, delay_s)
+        self._longest_s = max(self._longest_s, delay_s)
+        if delay_s > USUAL_DELAY_S and now - delay_s > max(self._hiccups_at, default=float("-inf")):
+            self._hiccups_at.append(now)
 
     def fade(self, factor: float) -> None:
-        self._longest_s = [factor * delay_s for delay_s in self._longest_s]
-        self._latest_s *= factor
+        self._longest_s *= factor
 
 
 class Peers:
@@ -154,10 +153,9 @@ class Peers:
         """What one sync takes on our disk. A note takes two: of the file, and of its directory."""
         return median(self._notes_s or [0.0]) / 2
 
-    @property
-    def recurring_delay_s(self) -> float:
+    def recurring_delay_s(self, now: float) -> float:
         """What the network has lately added to keepers' heartbeats, again and again."""
-        return self._delays.seconds
+        return self._delays.seconds(now)
 
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
