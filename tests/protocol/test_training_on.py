@@ -3,7 +3,7 @@
 import pytest
 
 from headrace.core.config import Config
-from headrace.core.messages import Status
+from headrace.core.messages import GroupReport
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import TrainOn
 from headrace.core.run import Run
@@ -56,7 +56,8 @@ def test_a_restore_that_leaves_nothing_to_train_on_fails_the_run(tmp_path, dies,
         run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
         if dies == "while it trains on":
             run.train(20)
-            run.next(Status, lambda status: not status.unseen)  # or they would fill the reservoir again
+            # Fresh samples would fill the reservoir again.
+            run.next(GroupReport, lambda report: not any(status.unseen for status in report.statuses))
             restore()
         run.until("it has closed", lambda: run.pointer.attendance, 30)
         run.resume("rank-0")
