@@ -13,10 +13,11 @@ CONSTANTS Replicas, MaxVersion, Bug
 VARIABLES version,    \* the latest that is decided
           record,     \* each version's digest, or "unknown"
           restored,   \* the latest version that restores a checkpoint, or 0
-          commit,     \* the latest
+          commit,     \* the latest, and whether it overrules the record
           unchecked,  \* in the leader's memory
           replica,    \* `loaded` is the last version that it took without computing it
-          history     \* for the invariants: whether there has been a "misstep", "restore" or "lone commit"
+          history     \* for the invariants: whether there has been a "misstep", "restore", "lone commit"
+                      \* or "lost majority"
 
 vars == <<version, record, restored, commit, unchecked, replica, history>>
 
@@ -25,10 +26,12 @@ Max(set) == CHOOSE a \in set : \A b \in set : a >= b
 Min(set) == CHOOSE a \in set : \A b \in set : a <= b
 Saved == Max({commit.version, restored})
 IsOnRecord(r) == replica[r].state = record[replica[r].version]
+IsOverruled == commit.overrules /\ restored < commit.version
 
 Init ==
     /\ version = 0 /\ record = [v \in 0..MaxVersion |-> IF v = 0 THEN "right" ELSE "unknown"]
-    /\ restored = 0 /\ commit = [version |-> 0, state |-> "right"] /\ unchecked = {} /\ history = {}
+    /\ restored = 0 /\ commit = [version |-> 0, state |-> "right", overrules |-> FALSE]
+    /\ unchecked = {} /\ history = {}
     /\ replica = [r \in Replicas |-> [version |-> 0, state |-> "right", loaded |-> 0]]
 
 Apply(r) ==
@@ -70,19 +73,34 @@ IsChecked(v) ==
 
 Commit(r) ==
     LET v == replica[r].version IN
-    /\ v > Saved /\ IsOnRecord(r)
-    /\ commit' = [version |-> v, state |-> replica[r].state] /\ unchecked' = {u \in unchecked : u > v}
+    /\ v > Saved /\ IsOnRecord(r) /\ Guard("goes_on_after_an_overruling", ~IsOverruled)
+    /\ commit' = [version |-> v, state |-> replica[r].state, overrules |-> FALSE]
+    /\ unchecked' = {u \in unchecked : u > v}
     /\ history' = IF Guard("commits_a_lone_step", IsChecked(v)) THEN history ELSE history \cup {"lone commit"}
     /\ UNCHANGED <<version, record, restored, replica>>
 
+Dissents(v) == {r \in Replicas : /\ replica[r].version = v /\ ~IsOnRecord(r)
+                                 /\ Guard("disputes_an_unknown_digest", record[v] # "unknown")}
+IsDisputed(v) == Dissents(v) # {} /\ Cardinality(Dissents(v)) >= Cardinality(Backers(v, v))
+HasMajority(v) == Cardinality(Dissents(v)) > Max({1, Cardinality(Backers(v, v))})
+
+\* The replicas that dissent all have one state, as there are only two.
+Overrule(r) ==
+    LET v == replica[r].version IN
+    /\ v \in unchecked /\ v > Saved /\ ~IsOverruled /\ r \in Dissents(v)
+    /\ Guard("overrules_in_a_tie", HasMajority(v))
+    /\ commit' = [version |-> v, state |-> replica[r].state, overrules |-> TRUE]
+    /\ unchecked' = {u \in unchecked : u > v}
+    /\ history' = IF IsChecked(v - 1) THEN history ELSE history \cup {"lone commit"}
+    /\ UNCHANGED <<version, record, restored, replica>>
+
 Restore ==
+    LET majority == ~IsOverruled /\ \E v \in unchecked : v > Saved /\ HasMajority(v) IN
     /\ version < MaxVersion
-    /\ \E v \in unchecked :
-        LET dissents == {r \in Replicas : /\ replica[r].version = v /\ ~IsOnRecord(r)
-                                          /\ Guard("disputes_an_unknown_digest", record[v] # "unknown")}
-        IN  dissents # {} /\ Cardinality(dissents) >= Cardinality(Backers(v, v))
+    /\ IsOverruled \/ \E v \in unchecked : IsDisputed(v)
+    /\ Guard("takes_a_majority_for_a_tie", ~majority)
     /\ version' = version + 1 /\ restored' = version + 1 /\ record' = [record EXCEPT ![version + 1] = commit.state]
-    /\ unchecked' = {} /\ history' = history \cup {"restore"}
+    /\ unchecked' = {} /\ history' = history \cup {"restore"} \cup IF majority THEN {"lost majority"} ELSE {}
     /\ UNCHANGED <<commit, replica>>
 
 \* A new leader does not know how the votes before its term went.
@@ -90,11 +108,13 @@ TakeOver ==
     /\ unchecked' = IF Bug = "trusts_an_earlier_term" THEN {} ELSE Saved + 1..version
     /\ UNCHANGED <<version, record, restored, commit, replica, history>>
 
-Next == Decide \/ Restore \/ TakeOver \/ \E r \in Replicas : Apply(r) \/ Load(r) \/ Vote(r) \/ Commit(r)
+Next == Decide \/ Restore \/ TakeOver \/ \E r \in Replicas : Apply(r) \/ Load(r) \/ Vote(r) \/ Commit(r) \/ Overrule(r)
 
 -----------------------------------------------------------------------------
 
 I3_CheckedCommitsAreRight == "lone commit" \notin history => commit.state = "right"
+
+I20_MajorityIsKept == "lost majority" \notin history
 
 P4_NoNeedlessRestore == "restore" \in history => "misstep" \in history
 =============================================================================

@@ -9,7 +9,7 @@ ROUND_INVARIANTS = (
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
 RECOVERY_INVARIANTS = "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast"
-LATE_VOTE_INVARIANTS = "I3_CheckedCommitsAreRight P4_NoNeedlessRestore"
+LATE_VOTE_INVARIANTS = "I3_CheckedCommitsAreRight I20_MajorityIsKept P4_NoNeedlessRestore"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover cut"
 
@@ -118,6 +118,9 @@ BUGS = {
     "counts_a_dissenter": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
     "checks_only_the_last": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
     "trusts_an_earlier_term": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "overrules_in_a_tie": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
+    "goes_on_after_an_overruling": (late_votes(3, 2), "I3_CheckedCommitsAreRight"),
+    "takes_a_majority_for_a_tie": (late_votes(3, 2), "I20_MajorityIsKept"),
     "disputes_an_unknown_digest": (late_votes(2, 2), "P4_NoNeedlessRestore"),
 }
 

@@ -21,8 +21,8 @@ STORED = [
     *(Manifest, Summary, Events, FixedSettings, Identity, HighWaterMark),
 ]
 # Add a line, and change none: each number that has been released stands for one form.
-MESSAGES = {4: "710419e1efd13d70"}
-RECORDS = {3: "bb916638e1921fd7"}
+MESSAGES = {4: "710419e1efd13d70", 5: "90cad03ad2bbe343"}
+RECORDS = {3: "bb916638e1921fd7", 4: "cf917d54f609bb6f"}
 
 
 def form(node, within=()):

@@ -48,6 +48,7 @@ class Leader:
             published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
             log_state=LogState(),
             congested=False,
+            is_overruled=False,
             version=0,
         )
         self._membership = SimpleNamespace(

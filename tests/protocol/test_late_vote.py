@@ -1,10 +1,12 @@
 """Training has gone on from a wrong step, as no other replica could check it in time (I3)."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Answer, Load, Outvoted
+from headrace.core.messages import Answer, Load, Outvoted, Save
 from headrace.core.records import Phase
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator import replicas
@@ -33,6 +35,37 @@ def it_is_undone_and_was_never_saved_or_copied(run: Run, wrong: int) -> None:
     commits = {pointer.commit.file.number for pointer in run.site.truth.pointers if pointer.commit}
     loads = {each.message.version for each in run.seen(Load)}
     assert not (commits | loads) & set(range(wrong, restored_at))
+
+
+def only_what_was_built_on_it_is_undone(run: Run, wrong: int) -> None:
+    run.until("it is undone", lambda: run.restores, within_s=20)
+    restored_at, truth = run.version, run.site.truth
+    assert run.restores == [wrong] and run.pointer.state in truth.computed[wrong] - truth.wrong.keys()
+    run.until("the faulty one is back", lambda: "trainer-0" in run.contributors(run.version))
+    versions = run.close_and_audit().ledger.versions()
+    assert [each.version for each in versions if not each.survives] == list(range(wrong + 1, restored_at))
+    commits = [pointer.commit for pointer in truth.pointers if pointer.commit]
+    assert not {commit.state for commit in commits} & truth.wrong.keys()
+    assert not {commit.file.number for commit in commits} & set(range(wrong + 1, restored_at))
+    assert not {each.message.version for each in run.seen(Load)} & set(range(wrong, restored_at))
+
+
+def heal(run: Run, *nodes: str) -> None:
+    network = run.site.network
+    network.cuts[:] = [cut for cut in network.cuts if not any(node in side for node in nodes for side in cut)]
+    network.retry(within_s=0.0)
+
+
+@contextmanager
+def two_miss_a_wrong_step(homes: tuple[int, ...]) -> Iterator[tuple[Run, int]]:
+    """They are still cut off. That the step is built on meanwhile is excused."""
+    with story(homes=homes) as run, patch.object(replicas, "_check_wrong_state"):
+        run.train(5)
+        for home in set(homes[1:]):
+            run.cut(f"node-{home}", ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        yield run, go_wrong_alone(run)
 
 
 @pytest.mark.parametrize(
@@ -74,8 +107,65 @@ def test_the_other_two_are_cut_off_until_their_stagers_are_lost():
         run.wait(4)
         run.site.network.cuts.clear()
         run.site.network.retry(within_s=0.0)
-        it_is_undone_and_was_never_saved_or_copied(run, wrong)
+        only_what_was_built_on_it_is_undone(run, wrong)
         assert [call.args[1] for call in excused.call_args_list] == [wrong]
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "stager-1", "trainer-1", "leader", "stop"])
+def test_a_late_majority_keeps_its_training(meanwhile):
+    """(I20) Whoever restarts while its state is being saved."""
+    with two_miss_a_wrong_step((0, 1, 2)) as (run, wrong):
+        heal(run, "node-1", "node-2")
+        run.next(Save, lambda save: save.untrained)
+        if meanwhile == "stop":
+            run.stop(drain=False)
+            run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+            assert run.restores == [wrong] == [run.committed]
+            return
+        if meanwhile == "trainer-1":  # the other's vote must have been counted, as a dead one has none
+            run.until("it is on its way", lambda: run.pointer.commit.overrules)
+        run.restart(*{"nothing": [], "leader": [run.leader]}.get(meanwhile, [meanwhile]))
+        only_what_was_built_on_it_is_undone(run, wrong)
+
+
+def test_the_next_leader_finishes_an_overruling_though_the_majority_is_dead():
+    with two_miss_a_wrong_step((0, 1, 1)) as (run, wrong):
+        heal(run, "node-1")
+        run.until("it is committed", lambda: run.committed == wrong)
+        run.kill("trainer-1", "trainer-2")
+        run.restart(run.leader)
+        only_what_was_built_on_it_is_undone(run, wrong)
+
+
+@pytest.mark.parametrize("third", ["cut off", "paused"])
+def test_a_late_tie_waits_for_the_third_replica_and_says_so(third):
+    """(I20)"""
+    with two_miss_a_wrong_step((0, 1, 2)) as (run, wrong):
+        if third == "paused":
+            run.pause("trainer-2")
+            heal(run, "node-2")
+        heal(run, "node-1")
+        run.next(Outvoted)
+        run.wait(8)
+        assert run.restores == [] and "node-2" in run.waiting_for
+        run.resume("trainer-2") if third == "paused" else heal(run, "node-2")
+        only_what_was_built_on_it_is_undone(run, wrong)
+
+
+def test_a_late_tie_that_the_third_replica_ends_in_favour_of_the_record_undoes_nothing():
+    with story() as run:
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        heal(run, "node-1")
+        run.spoil_next_update("trainer-1")
+        run.next(Outvoted)
+        run.wait(2)
+        heal(run, "node-2")
+        run.until("it is back", lambda: "trainer-1" in run.contributors(run.version))
+        assert run.restores == []
+        run.close_and_audit()
 
 
 def test_a_commit_that_waits_says_so_and_is_made_once_the_other_agrees():

@@ -261,6 +261,9 @@ class Checks:
                 yield f"trainers held different weights at version {number}"
             elif len(states) == 1:
                 (truth.states[number],) = states
+        for commit in (pointer.commit for pointer in truth.pointers):
+            if commit and commit.overrules:  # replicas.py has seen to it that this is a majority's
+                truth.states[commit.file.number] = commit.state
         for version in versions:
             if version.state and truth.states.get(version.version, version.state) != version.state:
                 yield f"the ledger has other weights for version {version.version} than its trainers had"

@@ -14,7 +14,9 @@ def check_swap(truth: Truth, old: CommitPointer, alive: dict[str, TrainingLoop],
         return
     version, is_decided = old.decision.version, new.decision != old.decision
     if is_decided and new.decision.restores is not None:
-        if now < truth.undo_from:
+        if new.commit and new.commit.overrules and _restored_at(truth, version) < new.decision.restores:
+            _check_overruling(truth, new.decision.restores, new.commit.state)
+        elif now < truth.undo_from:
             _check_restore(truth, version, new.decision.restores, alive)
     elif not old.state and (state := new.decision.base_state if is_decided else new.state) in truth.wrong:
         _check_wrong_state(truth, version, state, alive)
@@ -32,6 +34,14 @@ def _check_restore(truth: Truth, version: int, checkpoint: int, alive: dict[str,
     for name, held in _sound(truth, version, alive):
         if held > checkpoint:
             raise Broken("P4", f"version {held} was undone, though {name} was alive and held it")
+
+
+def _check_overruling(truth: Truth, version: int, state: int) -> None:
+    """All that is undone was built on another result for that version, which fewer replicas got."""
+    after = truth.decided[version + 1].decision
+    rival = 0 if after.restores is not None else truth.backers[version, after.base_state]
+    if truth.backers[version, state] <= max(1, rival):
+        raise Broken("P3", f"version {version} was overruled by no majority")
 
 
 def _check_wrong_state(truth: Truth, version: int, state: int, alive: dict[str, TrainingLoop]) -> None:

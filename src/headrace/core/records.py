@@ -401,6 +401,9 @@ class Commit(Record):
     state: int
     time: float
     used_since: int | None = None  # fresh samples in the later versions so far, if its leader saw them all
+    # Most replicas got this state, where the vote had ended otherwise. A restore of it follows: see
+    # protocol/late_votes.py.
+    overrules: bool = False
 
 
 class PhaseChange(Record):

@@ -161,7 +161,7 @@ class Broadcaster(Receiver):
                     s.stager: d
                     for s in heard
                     if s.blank and (d := donors.of_snapshot(s, own)) is not None
-                    if not rounds.disputed  # I3: a replica that dissents is not reloaded from the other
+                    if rounds.may_reload(s)  # I3: a replica that dissents is not reloaded from the other
                 },
                 checkpoint=latest.file if latest and any(status.blank for status in heard) else None,
                 burst_bytes=admission.burst_bytes,

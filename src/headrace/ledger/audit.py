@@ -125,6 +125,11 @@ def _bad_commits(history: History) -> Iterator[str]:
     latest: Decision | None = None
     last: Commit | None = None
     for entry in history.timeline():
+        is_final = isinstance(entry, Commit) or (
+            isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED
+        )
+        if is_final and last and last.overrules and restored_at < committed:
+            yield f"Checkpoint {committed} overrules a wrong step, but what was built on that was not undone."
         if isinstance(entry, Version):
             latest = entry.decision
             if latest.restores is not None:

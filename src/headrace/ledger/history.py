@@ -104,6 +104,9 @@ class History:
         for event in self.trainer_events:
             if event.what == "loaded" and event.state:
                 self.states[event.version].setdefault(event.state, f"the snapshot that {event.name} loaded")
+        for commit in self.commits:
+            if commit.overrules:  # all that was built on any other digest is undone
+                self.states[commit.file.number] = {commit.state: "its checkpoint"}
 
     def timeline(self) -> Iterator[records.Version | records.Commit | records.Lost | records.PhaseChange]:
         """Read afresh each time, since the partial sums of a long run would not fit in memory."""

@@ -8,7 +8,7 @@ The run is restored when no replica is left, or none can be trusted. A restore i
 is on its way into the commit pointer, and a snapshot from before a restore is never committed, so neither can
 overtake the other (C4, C5). A replica that is only absent is waited for (absences.py). If trainers are left
 that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
-the versions that they lack (I20).
+the versions that they lack (I20). So is the state of a majority that disputes a version.
 
 A resumed run may take other hyperparameters, but only at a version that is a commit's state.
 """
@@ -25,7 +25,7 @@ from headrace.core.files import transfer_time_s
 from headrace.core.layout import Member, ModelSpec
 from headrace.core.messages import Snapshot, Status
 from headrace.core.records import Commit, Decision, FileRef, Phase, Version
-from headrace.protocol.absences import Absences, describe
+from headrace.protocol.absences import Absences, Awaited, describe
 from headrace.protocol.checkpoint import (
     Checkpoint,
     CheckpointEvent,
@@ -42,7 +42,13 @@ from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, FileSegment
 from headrace.protocol.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.effects import Instant, Notice, RecordState
-from headrace.protocol.late_votes import can_catch_up, is_any_behind
+from headrace.protocol.late_votes import (
+    can_catch_up,
+    find_majority,
+    is_any_absent,
+    is_any_behind,
+    is_any_computing,
+)
 from headrace.protocol.membership import Membership, SetModel
 
 FIRST_TIMEOUT_S = 1.0  # for donors to save. It doubles until they do, as a save may take any time.
@@ -117,7 +123,8 @@ class AskDonors:
     machine: Checkpoint
     donors: list[Member]
     version: int
-    state: int  # see WantSnapshot
+    state: int  # see WantSnapshot, as for the next
+    overrules: bool
 
 
 @dataclass(slots=True)
@@ -155,6 +162,8 @@ class _CommitAttempt:
     version: int
     model: ModelSpec | None
     asked_at: float  # by the monotonic clock
+    in_dispute: bool  # it saves what is sound, so the restore waits for it
+    overrules: bool
 
 
 @dataclass(slots=True)
@@ -164,6 +173,11 @@ class _Stored:
     attempt: _CommitAttempt
     snapshot: Snapshot
     at: float
+
+    @property
+    def on_record_to(self) -> int:
+        """The last version whose digest on record it rests on."""
+        return self.snapshot.version - self.attempt.overrules
 
 
 class CheckpointSchedule:
@@ -222,6 +236,8 @@ class CheckpointSchedule:
             return False
         if pointer.decision is None or pointer.commit is None:
             return True
+        if self._commit_log.is_overruled:
+            return False
         # I16: a run does not close on a checkpoint that is gone while a trainer can save it again.
         if pointer.commit.file == self._missing and self._can_save_again:
             return False
@@ -253,8 +269,10 @@ class CheckpointSchedule:
 
     @property
     def _is_under_way(self) -> bool:
-        is_held = self._stored is not None and not self._rounds.disputed
-        return is_held or self._phase is not CheckpointPhase.ENDED
+        attempt = self._attempt if self._phase is not CheckpointPhase.ENDED else None
+        if stored := self._stored:
+            attempt = stored.attempt if self._is_undisputed(stored, self._rounds.first_disputed) else None
+        return attempt is not None and (attempt.in_dispute or not self._rounds.disputed)
 
     @property
     def _newest_saved(self) -> int:
@@ -288,6 +306,16 @@ class CheckpointSchedule:
             return []
         return [s for s in statuses if s.replicas or (self._commit_log.pointer.decision is None and s.model)]
 
+    def _majority(self) -> int:
+        """The digest that overrules the first disputed version's, or 0."""
+        rounds, version = self._rounds, self._rounds.first_disputed
+        return 0 if version is None else find_majority(rounds.last_statuses(), version, rounds.digest_of)
+
+    def _overrulers(self, statuses: list[Status]) -> list[Status]:
+        """The stagers that have an active trainer with that state."""
+        state = self._majority()
+        return [s for s in statuses if state and any(c.is_active and c.state == state for c in s.computed)]
+
     def _is_ruined(self, outlook: Outlook) -> bool:
         commit = self._commit_log.pointer.commit
         return commit is not None and outlook.ruined == commit.file
@@ -301,7 +329,7 @@ class CheckpointSchedule:
         donors = self._donors(statuses)
         for stager in self._failed_calls.keys() - {status.stager for status in statuses}:
             del self._failed_calls[stager]
-        failed_calls = (self._failed_calls[donor.stager] for donor in donors)
+        failed_calls = (self._failed_calls[donor.stager] for donor in donors or self._overrulers(statuses))
         self.is_cut_from_donors = min(failed_calls, default=0) >= MOST_FAILED_CALLS
         is_needed = final or any(status.active or status.model for status in statuses)
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
@@ -314,7 +342,7 @@ class CheckpointSchedule:
         effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
         committed = pointer.commit.file.number if pointer.commit else -1
         is_left = any(status.leaving > committed for status in statuses)
-        self._is_pressing = final or is_left or self._is_ruined(outlook)
+        self._is_pressing = final or is_left or self._is_ruined(outlook) or self._rounds.disputed
         effects += self._enter_if_checked(now)
         due = self._is_pressing or now.monotonic >= self._due_at
         due = due or (self.is_missing and any(status.leavers for status in statuses))
@@ -345,9 +373,9 @@ class CheckpointSchedule:
         return not (busy or self._stored or 0 <= version <= self._newest_saved or now.awake < self._retry_at)
 
     def _ask(
-        self, donors: list[Status], version: int, outlook: Outlook, now: Instant
+        self, donors: list[Status], version: int, outlook: Outlook, now: Instant, majority: int = 0
     ) -> list[ScheduleEffect]:
-        """Begins an attempt with some of these donors."""
+        """Begins an attempt with some of these donors. With a `majority`, it is for that digest."""
         effects = self._close()
         model = self._rounds.layout.model or donors[0].model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
@@ -363,9 +391,14 @@ class CheckpointSchedule:
         working_s = 3 * max(donor.compute_s for donor in chosen) + 4 * self._membership.patience_s
         answer_by = now.awake + (self._timeout_s + working_s + saving_s)
         machine = Checkpoint([donor.stager for donor in chosen], self._copies, answer_by, now.awake)
-        self._attempt = _CommitAttempt(machine, version, chosen[0].model, now.monotonic)
+        in_dispute, overrules = self._rounds.disputed, majority != 0
+        self._attempt = _CommitAttempt(
+            machine, version, chosen[0].model, now.monotonic, in_dispute, overrules
+        )
         members = [self._membership.seen[donor.stager].member for donor in chosen]
-        ask = AskDonors(machine, members, version, self._commit_log.states.get(version, 0))
+        ask = AskDonors(
+            machine, members, version, majority or self._commit_log.states.get(version, 0), overrules
+        )
         return [*effects, ask, *self._watch(donors, outlook, now)]
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
@@ -420,20 +453,27 @@ class CheckpointSchedule:
     def _enter_if_checked(self, now: Instant) -> list[ScheduleEffect]:
         if (stored := self._stored) is None:
             return []
+        if stored.attempt.overrules and stored.snapshot.state != self._majority():  # more votes have come
+            self._stored = None
+            return []
         # I3: a step that only one replica took is not committed while another may yet check it.
         if self._is_new(stored.snapshot) and self._awaits_a_vote(stored, now):
             return []
         self._stored = None
         return self._on_stored(stored.attempt, stored.snapshot, now)
 
+    def _is_undisputed(self, stored: _Stored, disputed: int | None) -> bool:
+        return disputed is None or stored.on_record_to < disputed
+
     def _awaits_a_vote(self, stored: _Stored, now: Instant) -> bool:
         """One that is merely due may be a little late. One that presses awaits only active replicas."""
         rounds, statuses, waited_s = self._rounds, self._rounds.last_statuses(), now.awake - stored.at
-        version = rounds.late_votes.unchecked_in(stored.snapshot.version, statuses, rounds.digest_of)
+        disputes = rounds.late_votes.find_disputes(statuses, rounds.digest_of)
+        if not self._is_undisputed(stored, min(disputes, default=rounds.first_disputed)):
+            return True
+        version = rounds.late_votes.unchecked_in(stored.on_record_to, statuses, rounds.digest_of)
         if version is None:
             return False
-        if rounds.disputed or rounds.late_votes.find_dispute(statuses, rounds.digest_of):
-            return True
         log_state = self._commit_log.log_state
         is_overdue = any(at and now.wall >= at for at in (log_state.stop_deadline, log_state.stop_undo_at))
         # The trainer that comes back first may be the faulty one (I3). A stop's deadline ends that wait.
@@ -465,7 +505,7 @@ class CheckpointSchedule:
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         used_since = self._commit_log.used_since(snapshot.file.number)
-        self._entered = Commit(snapshot.file, snapshot.state, now.wall, used_since)
+        self._entered = Commit(snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules)
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
@@ -479,6 +519,8 @@ class CheckpointSchedule:
         # C4: no commit is made during a restore, which would go back behind it.
         if self.restore_phase is not RestorePhase.NONE:
             return False
+        if self._entered.overrules and self._commit_log.log_state.restore[0] < self._entered.file.number:
+            return False
         if snapshot.version <= self._newest_saved:  # C4: commits move forward, and none is of an undone one
             return False
         return snapshot.version <= self._commit_log.version
@@ -489,9 +531,11 @@ class CheckpointSchedule:
         commit, statuses, ruined = self._commit_log.pointer.commit, outlook.statuses, self._is_ruined(outlook)
         donors = self._donors(statuses)
         best = None if donors else self._worth_salvaging(statuses)
+        disputed, is_patient = self._rounds.first_disputed, self.absences.is_patient
         if (
-            self.absences.holding_more_than(best[0] if best else self._newest_saved)  # I20: it is only busy
-            or (self.absences.is_patient and any(s.lacks and s.catching_up for s in statuses))
+            self._awaited(best[0] if best else self._newest_saved)  # I20: it is only busy
+            or (is_patient and any(s.lacks and s.catching_up for s in statuses))
+            or (is_patient and disputed and is_any_computing(statuses, disputed))
         ):
             self._replica_seen_at = now.awake
         gone = not donors and now.awake - self._replica_seen_at > self._wait_for_replicas_s(statuses)
@@ -508,16 +552,36 @@ class CheckpointSchedule:
         self.ruin = self.ruin if is_still_so and (self._is_dismissing or not donors) else ""
         if not no_good_replica or self.saved:
             return []
-        if gone and best:  # I20: what a trainer that is left behind holds is committed first
-            version, holder = best
-            if not self._can_ask(version, now):
-                return []
-            self._salvaged.add(version)
-            self._overdue = -1
-            return self._ask([holder], version, outlook, now)
-        if gone and self._is_under_way:  # a commit may yet come of that attempt
+        if self._is_under_way:  # a commit may yet come of that attempt
             return []
+        holders = self._overrulers(statuses) if is_patient or disputed not in self._salvaged else []
+        if disputed and holders:  # I20: what a majority holds is committed first, whatever is on record
+            holder = min(holders, key=lambda each: each.stager in self._suspects)
+            return self._salvage(disputed, holder, outlook, now, self._majority())
+        # I20: a split is not even while a replica that holds a sound version has yet to vote.
+        if disputed and not gone and (self._awaited(self._newest_saved) or is_any_behind(statuses, disputed)):
+            return []
+        if gone and best:  # I20: what a trainer that is left behind holds is committed first
+            return self._salvage(*best, outlook, now)
         return self._begin_restore(now)
+
+    def _awaited(self, version: int) -> list[Awaited]:
+        """Those who may hold a later version than this. In a dispute, only those who could change its end."""
+        awaited, rounds = self.absences.holding_more_than(version), self._rounds
+        disputed = rounds.first_disputed
+        if disputed is None or is_any_absent(rounds.last_statuses(), disputed, self._majority()):
+            return awaited
+        return [each for each in awaited if each.is_node]
+
+    def _salvage(
+        self, version: int, holder: Status, outlook: Outlook, now: Instant, majority: int = 0
+    ) -> list[ScheduleEffect]:
+        effects, self._stored = self._close(), None  # any other attempt is for a version that is to be undone
+        if not self._can_ask(version, now) or self.restore_phase is not RestorePhase.NONE:
+            return effects
+        self._salvaged.add(version)
+        self._overdue = -1
+        return effects + self._ask([holder], version, outlook, now, majority)
 
     def _wait_for_replicas_s(self, statuses: list[Status]) -> float:
         """A restore throws work away, so first give a paused or lagging replica its chance."""
@@ -532,11 +596,14 @@ class CheckpointSchedule:
         One whose digest this leader never saw gets a single try, since its stager may not know that either.
         """
         states, is_patient = self._commit_log.states, self.absences.is_patient
+        if self._commit_log.is_overruled:
+            return None
+        doubtful_from = self._rounds.first_disputed or self._commit_log.version
         held = [
             (version, status)
             for status in statuses
             for version, state in status.behind
-            if version > self._newest_saved and state in (0, states.get(version, state))
+            if self._newest_saved < version < doubtful_from and state in (0, states.get(version, state))
             if version not in self._salvaged or (version in states and is_patient)
         ]
         return max(held, key=lambda each: each[0], default=None)
@@ -548,8 +615,10 @@ class CheckpointSchedule:
             self.waiting_for = self.absences.describe_vote()
         elif self.is_cut_from_donors:
             self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"
+        elif self._overrulers(outlook.statuses):
+            self.waiting_for = f"version {self._rounds.first_disputed} to be saved as most trainers got it"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
-            later = self.absences.holding_more_than(self._newest_saved)
+            later = self._awaited(self._newest_saved)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
             self.waiting_for = describe(awaited) if awaited else ""
         return (
@@ -577,6 +646,8 @@ class CheckpointSchedule:
         if not rounds.disputed:  # a holder may have been heard of while the checkpoint was being read
             awaited = self.absences.holding_more_than(self._newest_saved)
             revived = revived or bool(awaited or self._worth_salvaging(statuses))
+        elif self.absences.is_patient and self._overrulers(statuses):
+            revived = True
         if (
             not found  # C5: a version never restores a checkpoint that cannot be read
             or revived
@@ -586,9 +657,12 @@ class CheckpointSchedule:
             self.restore_phase = RestorePhase.NONE
             return []
         self.restore_phase = RestorePhase.DECIDING
-        why = "Replicas are evenly split on" if rounds.disputed else "No trainer holds"
-        notice = Notice(logging.WARNING, f"{why} version {version}; going back to {checkpoint}")
-        return [notice, *(self._count_split(checkpoint, now) if rounds.disputed else ()), ProposeRestore()]
+        is_split = rounds.first_disputed is not None
+        why = f"{'Replicas are evenly split on' if is_split else 'No trainer holds'} version {version}"
+        if self._commit_log.is_overruled:
+            why = f"Most replicas got version {checkpoint} otherwise than the one that was first"
+        notice = Notice(logging.WARNING, f"{why}; going back to {checkpoint}")
+        return [notice, *(self._count_split(checkpoint, now) if is_split else ()), ProposeRestore()]
 
     def _is_on_probation(self, now: Instant) -> bool:
         version, until = self._probation

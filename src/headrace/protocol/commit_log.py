@@ -161,6 +161,12 @@ class CommitLog:
         return self.pointer.decision.version if self.pointer.decision else -1
 
     @property
+    def is_overruled(self) -> bool:
+        """The latest commit overrules the record, and the restore that must follow it has yet to come."""
+        commit, (restored_at, _) = self.pointer.commit, self.log_state.restore
+        return commit is not None and commit.overrules and restored_at < commit.file.number
+
+    @property
     def stopped(self) -> bool:
         return self.phase is SwapPhase.STOPPED
 
@@ -428,7 +434,7 @@ def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
     for entry in filing.entries:
         if isinstance(entry, Commit):
             pointer = replace(pointer, commit=entry, decision=pointer.decision or Decision(0, restores=0))
-            pointer = _with_state(pointer, entry.file.number, entry.state)
+            pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
             pointer = replace(pointer, phase=entry.phase)
     return replace(pointer, segment=filing.file, attendance=filing.attendance)

@@ -183,8 +183,28 @@ class Coordinator:
 
     @property
     def disputed(self) -> bool:
-        """The replicas are evenly split on the current version's digest, or on an unsaved one before it."""
-        return self.round.vote.disputed or (self.late_votes.disputed or -1) > self._saved
+        """The current version is to be undone, unless more votes uphold it."""
+        # I3: a leader that finds the record overruled goes back, though it has heard no dissent itself.
+        if self._commit_log.is_overruled:
+            return True
+        return self.first_disputed is not None
+
+    @property
+    def first_disputed(self) -> int | None:
+        """The earliest version whose digest the replicas are split on, until that is overruled or undone."""
+        if self._commit_log.is_overruled:
+            return None
+        late = (version for version in self.late_votes.disputed if version > self._saved)
+        return min(late, default=self.version if self.round.vote.disputed else None)
+
+    def may_reload(self, status: Status) -> bool:
+        """Whether this stager's trainers may be given a snapshot. A dissent must first have been counted."""
+        if not self.late_votes.dissents([status], self.digest_of):
+            return not self.disputed
+        statuses = self.last_statuses()
+        if len(statuses) < len(self._membership.members):
+            return False
+        return not (self.disputed or self.late_votes.find_disputes(statuses, self.digest_of))
 
     @property
     def _saved(self) -> int:
@@ -330,7 +350,8 @@ class Coordinator:
             return []
         if self.round.base != self.version:  # version 0 is made by its commit, and not by a round
             self._open()
-        if self.late_votes.disputed:  # I3: nothing more is built on a version that is to be undone
+        # I3: nothing more is built on a version that may have to be undone.
+        if self.late_votes.disputed or commit_log.is_overruled:
             return self._step_round(PlanFailed(), now, "a late vote")
         if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
             return []

@@ -2,11 +2,12 @@
 
 A trainer saves a share of its state into the shared memory, and readers then ask for it chunk by chunk. A
 share is described only once its digest is the one on record for its version, so a replica that has gone wrong
-is never copied or committed (C1).
+is never copied or committed (C1). Only the leader can have another, by naming its digest (late_votes.py).
 
     UNCONFIRMED   saved here; the leader has not yet recorded a digest for its version
     ARRIVING      coming in for a joiner on this node, and passed on to other joiners as it does
     READY         whole, and known to be its version's state
+    OVERRULING    saved here for the leader, by one of a majority that the record is wrong about
 
 Whoever asks hangs up, served or not. stager/catch_up.py is the shell.
 """
@@ -126,6 +127,7 @@ class SharePhase(Enum):
     UNCONFIRMED = auto()
     ARRIVING = auto()
     READY = auto()
+    OVERRULING = auto()
 
 
 @dataclass(eq=False)
@@ -140,6 +142,10 @@ class _HeldShare:
 
     def answers(self, wanted: WantSnapshot) -> bool:
         snapshot = self.snapshot
+        if wanted.overrules != (self.phase is SharePhase.OVERRULING):  # C1: a joiner gets what is on record
+            return False
+        if wanted.overrules and (wanted.version, wanted.state) != (snapshot.version, snapshot.state):
+            return False
         recent = wanted.version <= snapshot.version and (wanted.version < 0) == (snapshot.version < 0)
         return recent and snapshot.share == wanted.share
 
@@ -169,7 +175,7 @@ class SnapshotDonor:
                 effects = self._drop_unused(now)
             case ReaderAsked(reader, WantSnapshot() as wanted):
                 self._requests[reader] = wanted, now
-                if wanted.state:
+                if wanted.state and not wanted.overrules:
                     self._states[wanted.version] = wanted.state
             case ShareSaved():
                 effects = self._on_saved(event, now)
@@ -203,7 +209,7 @@ class SnapshotDonor:
         coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
         saving = {session: session.saving.request.share for session in active if session.saving}
         for reader, (wanted, asked_at) in list(self._requests.items()):
-            able = _able_to_save(wanted.version, active, run)
+            able = _able_to_save(wanted, active, run)
             # One that is still arriving may be slow, so it is the last resort.
             fits = [h for h in self._held if h.answers(wanted)]
             fits = [h for h in fits if h.phase is not SharePhase.ARRIVING] if able else fits
@@ -224,6 +230,8 @@ class SnapshotDonor:
     def _choose_saver(
         self, wanted: WantSnapshot, waited_s: float, free: list[TrainerSession], run: RunFacts
     ) -> TrainerSession | None:
+        if wanted.overrules:
+            return next(iter(free), None)
         ready = [each for each in free if each.sent >= wanted.version and not self._is_off_record(each, run)]
         if (session := max(ready, key=lambda each: each.heard_at, default=None)) is None:
             return None
@@ -236,7 +244,8 @@ class SnapshotDonor:
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
         file_bytes = self._file_bytes or session.state_bytes + HEADER_BYTES  # Saved says if it is too small
         self._saved.append(session.sent)
-        ask = AskToSave(session, wanted.version < 0, wanted.share, wanted.share.room(file_bytes))
+        untrained = wanted.version < 0 or wanted.overrules
+        ask = AskToSave(session, untrained, wanted.share, wanted.share.room(file_bytes))
         return [*self._make_room(wanted.share, now), ask]
 
     def _on_saved(self, event: ShareSaved, now: float) -> Effects:
@@ -249,6 +258,8 @@ class SnapshotDonor:
         file = FileRef("checkpoint", max(saved.version, 0), saved.checksum, saved.nbytes)
         snapshot = Snapshot(file, saved.version, saved.state, event.share)
         phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
+        if any(each.overrules and each.state == saved.state for each, _ in self._requests.values()):
+            phase = SharePhase.OVERRULING
         return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now), now)
 
     # Holding shares against the record.
@@ -365,9 +376,11 @@ class SnapshotDonor:
                 held.used_at = now
 
 
-def _able_to_save(version: int, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
+def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
     """The trainers that hold this version, or will if it is decided. Its update may still be arriving."""
-    if version < 0:
+    if wanted.overrules:
+        return [session for session in active if session.state == wanted.state]
+    if (version := wanted.version) < 0:
         return [session for session in active[:1] if session.sent < 0]
     due, stranded = min(version, run.version), wanting_snapshot(active, run)
     return [

@@ -84,6 +84,10 @@ class Invariants:
         # Trainers and samples.
         self._trainers: dict[Process, int] = {}
         self._furthest: dict[int, int] = {}  # by trainer: the latest version that it has held
+        self._reached: defaultdict[tuple[int, int], set[int]] = defaultdict(set)  # by version and state
+        self._overruling: set[tuple[int, int]] = (
+            set()
+        )  # those that a leader has asked for, against the record
         self._batches: dict[tuple[int, int], list[Part]] = {}  # by trainer and batch
         self._submitted: dict[GradientId, tuple[messages.Gradient, list[Part]]] = {}
         self._unanswered: dict[int, int] = {}  # by trainer: a gradient that has had no verdict
@@ -103,10 +107,11 @@ class Invariants:
             case messages.Update(decision):
                 decided = self._versions.get(decision.version)
                 require("I2", decided and decided.decision == decision, "an update was not decided")
-            case messages.Reached(version) if version >= 0:
+            case messages.Reached(version, state) if version >= 0:
                 trainer = self._trainers[sender]
                 require("I12", version >= self._furthest.get(trainer, 0), "a trainer went back")
                 self._furthest[trainer] = version
+                self._reached[version, state].add(trainer)
             case messages.Gradient(batch, number):
                 trainer = self._trainers[sender]
                 self._submitted[trainer, number] = message, self._batches.pop((trainer, batch))
@@ -117,7 +122,12 @@ class Invariants:
                 self._withdrawn.add(partial)
             case messages.Load(version, state) | messages.Keep(version, state):
                 require("I12", self._states.get(version) == state, "a load is not of its version's state")
-            case messages.Snapshot(_, version, state) if version >= 0:
+            case messages.WantSnapshot(version, _, state, overrules=True):
+                require("I3", len(self._reached[version, state]) > 1, "one replica overrules the record")
+                self._overruling.add((version, state))
+            case messages.Snapshot(_, version, state) if (
+                version >= 0 and (version, state) not in self._overruling
+            ):
                 require("C1", self._states.get(version) == state, "a share's state is not on record")
 
     def delivered(self, receiver: Process, message: Message, now: float) -> None:
@@ -215,7 +225,11 @@ class Invariants:
             self._on_commit(old, new)
         if new.phase in (Phase.CLOSING, Phase.CLOSED) and new.decision and new.commit:
             saved = new.commit.file.number in (new.decision.version, new.decision.restores)
-            require("I16", saved, "the run is closing at a version that is not committed")
+            require(
+                "I16",
+                saved and not self._is_overruled(new),
+                "the run is closing at a version that is not committed",
+            )
 
     def _on_segment(self, file: FileRef, now: float) -> None:
         require("I15", len(self._synced[file]) >= self._copies, "a segment was named with too few copies")
@@ -238,7 +252,16 @@ class Invariants:
         if old.commit and old.commit.state == new.commit.state and old.commit.file != file:
             newest_saved -= 1
         require("C4", newest_saved < file.number <= new.decision.version, "a commit is old, or was undone")
-        require("C1", self._states.get(file.number) == new.commit.state, "a commit's state is not on record")
+        require("I3", not self._is_overruled(old), "what was built on an overruled step was committed")
+        if new.commit.overrules:
+            require("C1", (file.number, new.commit.state) in self._overruling, "no majority had that commit")
+        else:
+            is_recorded = self._states.get(file.number) == new.commit.state
+            require("C1", is_recorded, "a commit's state is not on record")
+
+    def _is_overruled(self, pointer: CommitPointer) -> bool:
+        commit = pointer.commit
+        return commit is not None and commit.overrules and self._restored_at < commit.file.number
 
     def _on_version(self, version: Version, old: CommitPointer, new: CommitPointer, now: float) -> None:
         decision = version.decision

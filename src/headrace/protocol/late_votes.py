@@ -4,12 +4,20 @@ Training goes on with one replica of two, and with one whose peers are out of re
 checks its steps in time. But a version can be undone for as long as no commit has it. So:
 
     a commit waits      while a replica that has not computed those versions yet may still do so
-    they are disputed   if it then gets another result. Nobody can say which is right, so as after a tie the
-                        run is restored, and the dissenter is not reloaded from the other.
+    they are disputed   if it then gets another result. Nothing more is built, no dissenter is reloaded, and
+                        the replicas that have yet to vote are awaited.
+
+A dispute ends in one of three ways.
+
+    the record stands   more replicas get its digest than dissent, and training goes on
+    it is overruled     more get one other digest. Their state is committed as that version's, and restored,
+                        so that only what was built on the wrong step is undone.
+    a tie               nobody can say which is right, so the run goes back to the latest commit
 
 A leader does not know how the votes before its term went, and takes them all for votes of one.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from pyroaring import BitMap
@@ -23,7 +31,7 @@ Record = Callable[[int], int]  # a version's digest, or 0 if that is not known
 class LateVotes:
     def __init__(self, saved: int, version: int) -> None:
         self._unchecked = BitMap(range(saved + 1, version))
-        self.disputed: int | None = None  # the latest such version
+        self.disputed: set[int] = set()  # they stay so if the dissenters die
         self.agreed = -1  # the latest that two replicas have voted for
 
     @property
@@ -41,23 +49,24 @@ class LateVotes:
         """The versions up to this one have been committed or undone."""
         if self._unchecked and self._unchecked.min() <= saved:
             self._unchecked.remove_range(0, saved + 1)
-        if self.disputed is not None and self.disputed <= saved:
-            self.disputed = None
+        self.disputed = {version for version in self.disputed if version > saved}
 
     def count(self, statuses: list[Status], record: Record) -> None:
-        if (version := self.find_dispute(statuses, record)) is not None:
-            self.disputed = max(version, self.disputed or 0)
+        self.disputed = self.find_disputes(statuses, record)
 
-    def find_dispute(self, statuses: list[Status], record: Record) -> int | None:
-        """A version that as many replicas got otherwise as got the digest on record."""
-        dissents = [
+    def find_disputes(self, statuses: list[Status], record: Record) -> set[int]:
+        """The versions that as many replicas got otherwise as got the digest on record."""
+        dissents = Counter(self.disputed) | Counter(self.dissents(statuses, record))
+        return {v for v, count in dissents.items() if count >= _backers(statuses, v, v, record)}
+
+    def dissents(self, statuses: list[Status], record: Record) -> list[int]:
+        """For each replica that got an unchecked version otherwise than the record, that version."""
+        return [
             each.version
             for each in _computed(statuses)
             if each.version in self._unchecked
             if each.is_outvoted or record(each.version) not in (0, each.state)
         ]
-        split = (v for v in set(dissents) if dissents.count(v) >= _backers(statuses, v, v, record))
-        return max(split, default=None)
 
     def unchecked_in(self, version: int, statuses: list[Status], record: Record) -> int | None:
         """The last version up to this one that wants a second replica's vote, if there is any."""
@@ -67,9 +76,32 @@ class LateVotes:
         return last if _backers(statuses, first, last, record) < 2 else None
 
 
+def find_majority(statuses: list[Status], version: int, record: Record) -> int:
+    """The digest that overrules the record of a disputed version, or 0."""
+    votes = Counter(each.state for each in _computed(statuses) if each.loaded < each.version == version)
+    votes[record(version)] = max(1, _backers(statuses, version, version, record))
+    (state, count), *rival = votes.most_common(2)
+    if rival and rival[0][1] == count:  # I3: neither side of a late tie overrules the other
+        return 0
+    return 0 if state == record(version) else state
+
+
+def is_any_computing(statuses: list[Status], version: int) -> bool:
+    """Whether an active replica is on its way to this version, with updates that it has been sent."""
+    stuck = sum(held < version and state != 0 for status in statuses for held, state in status.behind)
+    return sum(_is_behind(each, version) for each in _computed(statuses)) > stuck
+
+
+def is_any_absent(statuses: list[Status], version: int, majority: int) -> bool:
+    """Whether an absent trainer may have yet to vote on this version, or may hold its majority's state."""
+    silent = (each for each in _computed(statuses) if not (each.is_active or each.is_past))
+    unattached = (each for status in statuses for each in status.absent if not each.name)
+    return any(each.version < version or each.state == majority for each in silent) or any(unattached)
+
+
 def is_any_behind(statuses: list[Status], version: int) -> bool:
     """Whether an active replica has yet to compute this version."""
-    return any(each.is_active and each.version < version for each in _computed(statuses))
+    return any(_is_behind(each, version) for each in _computed(statuses))
 
 
 def can_catch_up(statuses: list[Status], held: int, version: int) -> bool:
@@ -77,6 +109,10 @@ def can_catch_up(statuses: list[Status], held: int, version: int) -> bool:
     return version <= held or any(
         status.log[0] <= held + 1 and version <= status.log[1] for status in statuses
     )
+
+
+def _is_behind(computed: Computed, version: int) -> bool:
+    return computed.is_active and computed.version < version and not computed.is_outvoted
 
 
 def _computed(statuses: list[Status]) -> Iterator[Computed]:
@@ -88,5 +124,4 @@ def _backers(statuses: list[Status], first: int, last: int, record: Record) -> i
     return sum(
         each.loaded < first <= last <= each.version and (each.version > last or each.state == record(last))
         for each in _computed(statuses)
-        if not each.is_outvoted
     )

@@ -656,8 +656,8 @@ class ReplicaMachine:
         )
         return [self._go_blank(answers), ev.WarnUser(text)]
 
-    def _on_mismatch(self, outvoted: bool) -> Effects:
-        """The replica is not what an Update or a Keep takes it for."""
+    def _on_mismatch(self, outvoted: bool, got: int) -> Effects:
+        """The replica is not what an Update or a Keep takes it for. `got` is the digest that it reached."""
         self._outvotes += outvoted
         effects: Effects = []
         if outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
@@ -668,7 +668,7 @@ class ReplicaMachine:
             )
             effects.append(ev.WarnUser(text))
         if outvoted:
-            self._outvoted = [Outvoted(self.version)]
+            self._outvoted = [Outvoted(self.version, got, self._loaded)]
         return [*effects, *self._outvoted, self._go_blank(answers=True)]
 
     def _go_blank(self, answers: bool) -> Reached:
@@ -684,9 +684,9 @@ class ReplicaMachine:
             or decision.version != self.version + 1  # I12: a trainer moves by one version
             or decision.base_state != self._state  # I3: a replica that lost the vote is not built on
         ):
-            return self._on_mismatch(outvoted=self.has_version and decision.version == self.version + 1)
+            return self._on_mismatch(self.has_version and decision.version == self.version + 1, self._state)
         if decision.fingerprint not in (0, self._fingerprint):  # I3: other hyperparameters give other bits
-            return self._on_mismatch(outvoted=False)
+            return self._on_mismatch(outvoted=False, got=self._state)
         self.integrity = Integrity.CHANGING
         return [ev.ApplyUpdate(update)]
 
@@ -712,7 +712,7 @@ class ReplicaMachine:
         if state == message.state:
             return self._reach(message.version, state, "load")
         is_current = self.has_version and message.version == self.version
-        return self._on_mismatch(outvoted=is_current and reported != message.state)
+        return self._on_mismatch(outvoted=is_current and reported != message.state, got=reported)
 
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
         self.version, self._state, self.integrity = version, state, Integrity.VERIFIED
@@ -737,7 +737,8 @@ class ReplicaMachine:
 
     def _start_save(self, request: Save) -> Effects:
         """The share is copied in the background only if the loop is about to compute."""
-        self._save = request, self.version if self.has_version else -1, self._state
+        dissent = next((each.version for each in self._outvoted if each.state == self._state), -1)
+        self._save = request, self.version if self.has_version else dissent, self._state
         in_step = self._gradients > 0 and self.outcome is None
         return [ev.StartSave(request, wait=in_step or self._saves_at_once or not self.has_version)]
 

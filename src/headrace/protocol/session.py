@@ -17,6 +17,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -158,7 +160,9 @@ class TrainerSession:
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
         now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
-        return [] if self.dismissed else [*now, self._given_up] if self._given_up else now
+        if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
+            past = replace(past, is_active=is_active, is_past=False)
+        return [] if self.dismissed else [*now, past] if past else now
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -265,8 +269,8 @@ class TrainerSession:
                 else:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
-            case Outvoted(version):
-                self._given_up = Computed(version - 1, version, 0, is_past=True, is_outvoted=True)
+            case Outvoted(version, state, loaded):
+                self._given_up = Computed(loaded, version, state, is_past=True, is_outvoted=True)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol

@@ -166,6 +166,8 @@ class Outvoted(Message):
     """It got this version otherwise than the record. Said on each link, until a gradient has counted."""
 
     version: Natural
+    state: int  # what it got
+    loaded: int  # see Attach
 
 
 class Save(Message):
