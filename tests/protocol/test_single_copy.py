@@ -30,10 +30,9 @@ def test_the_owners_of_two_rows_are_two_copies_only_while_no_link_is_known_to_be
         leader = OneRound(4, width=2)
         leader.rows_are_whole = rows_are_whole
         leader.at(0.0, *map(sealed, (1, 2, 3, 4)))
-        assert (
-            leader.at(0.1, *(leader.holding(stager, update=0, share=99) for stager in (1, 2, 3, 4)))[0]
-            == phase
-        )
+        in_pieces = (leader.holding(stager, update=0, share=99) for stager in (1, 2, 3, 4))
+        assert leader.at(0.1, *in_pieces)[0] == "SUMMING"
+        assert leader.at(0.1, leader.holding(1, update=99, share=99))[0] == phase
 
 
 def expel_one_that_answers_to_the_last(run, stager: int) -> None:
@@ -64,6 +63,7 @@ def test_the_monitor_still_wants_two_copies_from_the_two_that_are_left(monkeypat
         expel_one_that_answers_to_the_last(run, 2)
         run.train(5)
         monkeypatch.setattr(Copies, "in_stagers", lambda copies, _: next(iter(copies._wholes.values()), 0))
+        monkeypatch.setattr(Copies, "is_at_hand", lambda *_: True)
         run.hold(Slice, lambda piece: piece.stage == MEAN)
         with pytest.raises(InvariantViolation, match="I9"):
             run.train(3)

@@ -2,13 +2,13 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from itertools import count
 
 import pytest
 from msgspec import structs
 
 from headrace.core.config import StagingSettings, TrainingSettings
 from headrace.core.messages import Message, Slice, WantChunk
-from headrace.core.records import Decision
 from tests.simulator.checks import Checks
 from tests.simulator.faults import Faults
 from tests.simulator.network import End
@@ -97,33 +97,25 @@ def mend_and_check(site: Site, seed: int) -> None:
     assert list(Checks(site).violations()) == []
 
 
-def test_a_version_that_a_cut_leaves_in_pieces_is_the_only_one_undone():
-    assert any(map(cut_as_a_version_is_decided, range(8))), "every cut missed its moment"
-
-
-def cut_as_a_version_is_decided(seed: int) -> bool:
-    """Whether the cut hit. If it overtakes a gradient's last slice, the version is simply not decided."""
+@pytest.mark.parametrize(("slices_before", "seed"), [(0, 0), (0, 1), (0, 2), (3, 3), (6, 4), (9, 5), (11, 6)])
+def test_a_cut_while_the_mean_is_spread_undoes_no_version(slices_before: int, seed: int):
+    """The columns are parted after so many of the mean's twelve slices have arrived."""
     world, scenario = World(seed, False), two_rows_of_two(0)
     site = Site(world, scenario)
-    truth = site.truth
+    truth, arrived = site.truth, count()
 
-    def cut_the_rows_before_the_mean_goes_along_them(end: End, message: Message) -> None:
-        if isinstance(message, Slice) and (message.stage, message.base) == (2, 20) and not site.network.cuts:
+    def cut_the_rows(end: End, message: Message) -> None:
+        is_of_the_mean = isinstance(message, Slice) and (message.stage, message.base) == (2, 20)
+        if is_of_the_mean and next(arrived) == slices_before:
             cut_between(site, *columns(site))
 
-    def restores() -> list[Decision]:
-        return [v.decision for v in truth.decided.values() if v.decision.restores is not None]
-
     with scenario.scaled_down(truth.spec.nbytes), _undisturbed(world):
-        site.network.show = cut_the_rows_before_the_mean_goes_along_them
+        site.network.show = cut_the_rows
         _await(world, 10, lambda: "" if site.network.cuts else "version 21 never came")
         site.network.show = None
-        world.run(0.5)
-        if hit := 21 in truth.decided:
-            _await(world, 10 - world.now, lambda: "" if restores() else "nothing was undone")
-            assert (restores()[0].version, restores()[0].restores) == (22, 20)
+        _await(world, 10 - world.now, lambda: "" if 22 in truth.decided else "training has stopped")
         mend_and_check(site, 0)
-    return hit
+    assert all(version.decision.restores is None for number, version in truth.decided.items() if number)
 
 
 def test_stagers_that_are_still_cut_off_do_not_come_back_to_stall_the_rest():

@@ -111,8 +111,8 @@ class Copies:
     """Whether an attempt's result would outlive any one node, and so may be decided.
 
     A copy is a stager that has the whole result, or a group whose owners each have their own slices of it.
-    Such a group needs nobody else to finish, and does so while the decision is being made durable. Two
-    stagers or two groups are enough; one of each is not, since the stager may be in the group.
+    Two stagers or two groups are enough; one of each is not, since the stager may be in the group.
+    Copies do not outlive a cut that parts them from every replica, so one must also be at hand.
     """
 
     def __init__(self, routes: Routes) -> None:
@@ -130,6 +130,10 @@ class Copies:
     def in_stagers(self, needed: int) -> int:
         """The result's digest, if so many stagers agree on it; else 0."""
         return _agreed(self._wholes.values(), needed)
+
+    def is_at_hand(self, with_replicas: list[int], digest: int) -> bool:
+        """Whether one of these stagers has the whole result, if there are any."""
+        return not with_replicas or digest in map(self._wholes.get, with_replicas)
 
     def in_groups(self) -> int:
         """The same, if two groups do."""

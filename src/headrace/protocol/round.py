@@ -3,7 +3,7 @@
     COLLECTING   the plan names announced partial sums, so they are summed while they are computed
     CUTTING_OFF  time is up, and stagers are sealing what has been submitted without their slower trainers
     SUMMING      the plan names only sealed partial sums, and the last slices are under way
-    DECIDING     the result is held twice, and the compare-and-swap has been proposed
+    DECIDING     the result is held twice and whole beside a replica, and its swap has been proposed
 
 Nobody applies an undecided result (I2), so a plan may be replaced at any time before DECIDING. Timers and
 estimates therefore only choose between plans, and never make one safe.
@@ -406,6 +406,9 @@ class Round:
         if not held_twice and not survey.alone:  # I9: two copies are held before deciding
             return []
         if not (update := held_twice or copies.in_stagers(1)):
+            return []
+        # I20: a cut could leave a mean in pieces, so that no trainer could apply it. One must have it all.
+        if not copies.is_at_hand([status.stager for status in survey.statuses if status.replicas], update):
             return []
         history = self._history
         history.gradients_seen = {
