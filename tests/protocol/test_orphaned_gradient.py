@@ -8,6 +8,7 @@ import pytest
 from headrace.core.messages import Attach, Begin, Gradient, Verdict
 from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import Joined
+from headrace.keeper import archiver
 from headrace.protocol import log_state
 from headrace.protocol.log_state import LogState
 from headrace.protocol.round import GradientVoided
@@ -66,15 +67,48 @@ def test_a_trainer_that_comes_back_to_the_stager_with_its_gradient_is_answered_b
         assert run.next(Verdict, to="trainer-0").message.version == run.version
 
 
-def test_a_trainer_that_the_log_state_has_forgotten_is_not_told_that_it_missed(monkeypatch):
-    with story() as run:
-        monkeypatch.setattr(log_state, "MAX_TRAINERS_REMEMBERED", 2)
-        decision, version = run.catch_decision(), run.version + 1
-        run.kill("stager-2")
-        decision.release()
-        run.train(3)
-        assert "trainer-2" in run.contributors(version)
+def be_forgotten(run, monkeypatch) -> int:
+    """Returns the version that has trainer-2's last gradient, of which its dead stager never heard."""
+    monkeypatch.setattr(log_state, "MAX_TRAINERS_REMEMBERED", 2)
+    decision, version = run.catch_decision(), run.version + 1
+    run.kill("stager-2")
+    decision.release()
+    run.train(3)
+    assert "trainer-2" in run.contributors(version)
+    return version
 
+
+@pytest.mark.parametrize("kept_in", ["a recent segment", "an old segment", "the archive"])
+def test_a_trainer_that_the_log_state_has_forgotten_is_told_by_the_ledger(kept_in, monkeypatch):
+    with story() as run:
+        version = be_forgotten(run, monkeypatch)
+        if kept_in != "a recent segment":
+            run.wait(2.0)
+        if kept_in == "the archive":
+            monkeypatch.setattr(archiver, "PART_SEGMENTS", 1)
+            run.until("it is compacted", lambda: run.pointer.archive)
+            run.restart(run.leader)
+        run.start("stager-2")
+        assert run.next(Verdict, to="trainer-2").message.version == version
+        run.close_and_audit()
+
+
+def test_a_forgotten_trainer_whose_gradient_missed_is_told_so(monkeypatch):
+    with story() as run:
+        monkeypatch.setattr(log_state, "MAX_TRAINERS_REMEMBERED", 1)
+        run.hold(Gradient, sender="trainer-2")
+        run.train(3)
+        run.site.network.holds.clear()
+        run.restart("stager-2")
+        assert run.next(Verdict, to="trainer-2").message.version == 0
+
+
+def test_a_forgotten_trainer_is_not_told_that_it_missed_if_its_version_is_on_no_disk(monkeypatch):
+    with story() as run:
+        be_forgotten(run, monkeypatch)
+        run.wait(2.0)
+        for disk in run.site.platters:
+            del disk.files[max((f for f in disk.files if f.kind == "segment"), key=lambda f: f.number)]
         run.start("stager-2")
         run.until("it is answered", lambda: run.errors)
         assert run.errors.pop() == FORGOTTEN_VERDICT

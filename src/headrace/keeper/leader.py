@@ -26,6 +26,7 @@ from headrace.core.messages import (
     Unavailable,
     WantTrace,
 )
+from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import Phase, Version
 from headrace.core.trace import Recorder
 from headrace.keeper.admission import Admission
@@ -34,6 +35,7 @@ from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, Tracer, describe
+from headrace.keeper.old_verdicts import OldVerdicts
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.checkpoint import StartCollecting, StopCollecting
 from headrace.protocol.checkpoint_schedule import (
@@ -202,6 +204,7 @@ class Leader:
             self._settle_orphan,
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
+        self._old_verdicts = OldVerdicts(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
@@ -268,7 +271,8 @@ class Leader:
     def _settle_orphan(self, trainer: int, gradient: int, base: int) -> int | None:
         """See `OrphanSettled`. None if it is too soon to say."""
         effects = self._rounds.step(OrphanReported(trainer, gradient, base), self._clock())
-        return next((effect.version for effect in effects if isinstance(effect, OrphanSettled)), None)
+        version = next((effect.version for effect in effects if isinstance(effect, OrphanSettled)), None)
+        return self._old_verdicts.verdict(trainer, gradient, base + 1) if version == FORGOTTEN else version
 
     def _on_published(self) -> None:
         assert self.commit_log.published is not None

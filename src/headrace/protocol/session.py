@@ -61,8 +61,8 @@ LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
-    "This trainer was cut off for so long that the keepers no longer know whether its last gradient was "
-    "applied: look that up in the ledger, and start the trainer again."
+    "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
+    "on every keeper: put a good copy back if there is one, and start the trainer again."
 )
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
