@@ -68,6 +68,19 @@ def test_no_keeper_that_may_not_reach_the_trainers_takes_over_just_before_a_dead
         assert not run.restores and run.committed == run.version
 
 
+@pytest.mark.parametrize(("lost_after_s", "terms"), [(5.0, {"patience_s": 0}), (2.0, {"deadline_s": 0.5})])
+def test_a_deadline_undoes_nothing_before_a_keeper_that_reaches_the_trainers_is_back(lost_after_s, terms):
+    """(I20) The stop comes while another is trying its luck with the feeders."""
+    with story(homes=(0,), lost_after_s=lost_after_s) as run:
+        first = run.leader
+        split_the_keepers(run)
+        run.until("another leads", lambda: run.leader != first, 10)
+        run.wait(0.1)
+        run.stop(**terms)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 15)
+        assert not run.restores and run.committed == run.version
+
+
 def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
     with story(checkpoint_every_s=1.0) as run:
         run.hold(Heartbeat, to=run.leader)

@@ -10,8 +10,9 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           crash of the leader and of every stager, it is half of that.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
-checkpoint. The checkpoint schedule restores nothing while a later version may be held, and the shutdown's
-patience does not run while every trainer is absent.
+checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
+schedule restores nothing while a later version may be held, and the shutdown's patience does not run while
+every trainer is absent.
 """
 
 from typing import NamedTuple
@@ -22,6 +23,8 @@ from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.membership import Membership
 
 MOST_NAMED = 4
+TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
+ATTACH_S = 2.0  # for a trainer that is not busy to find its new stager
 
 
 class Awaited(NamedTuple):
@@ -80,6 +83,16 @@ class Absences:
         """The nodes whose wait has not run out, with the latest version that each may hold."""
         since = now - self._settings.wait_for_node_s
         return {node: version for node, version in self._nodes.items() if self._silent_from[node] > since}
+
+    def is_any_on_its_way(self, version: int, statuses: list[Status], now: float) -> bool:
+        """Whether a later version may be held by a trainer that is not busy, and has only to be reached.
+
+        Its node may be cut off from this keeper alone and calling the rest, or its stager has just restarted.
+        """
+        nodes = self.unreached(now)
+        held = [nodes[node] for node in nodes if now - self._silent_from[node] < TAKEOVER_S]
+        held += [a.version for s in statuses for a in s.absent if not a.name and a.for_s < ATTACH_S]
+        return max(held, default=-1) > version
 
     def describe_vote(self) -> str:
         """For `status`, while too few replicas have voted on the current version."""

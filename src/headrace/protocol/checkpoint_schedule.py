@@ -563,6 +563,10 @@ class CheckpointSchedule:
             return []
         if gone and best:  # I20: what a trainer that is left behind holds is committed first
             return self._salvage(*best, outlook, now)
+        is_coming = self.absences.is_any_on_its_way(self._newest_saved, statuses, now.awake)
+        # I20: however near a stop's deadline is, a keeper that reaches the trainers first gets its turn.
+        if not self._rounds.disputed and is_coming:
+            return []
         return self._begin_restore(now)
 
     def _awaited(self, version: int) -> list[Awaited]:
