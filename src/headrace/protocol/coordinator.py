@@ -29,7 +29,7 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.late_votes import LateVotes
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
-from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_voters
+from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_lagging, count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -41,7 +41,7 @@ from headrace.protocol.round import (
     RoundPhase,
     Surveyed,
 )
-from headrace.protocol.stalls import Stalls, gaps_in
+from headrace.protocol.stalls import Stalls, earliest_stage, gaps_in
 
 LONGEST_BATCH_S = 1e6
 
@@ -397,6 +397,7 @@ class Coordinator:
         heard = self.last_statuses()
         absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
         away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
+        away += sum(count_lagging(status, self.version) for status in heard)
         # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
         usual = max(map(count_voters, heard), default=0)
         unheard = (len(members) - len(heard)) * usual
@@ -447,8 +448,10 @@ class Coordinator:
         if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
             return []
         # Everybody answers, yet nothing moves: some link is cut.
-        gaps = gaps_in(planned.attempt, statuses)
-        quarantined = self._quarantine.blame(gaps, set(planned.partials.values()), self.version, now)
+        assert self.routes is not None
+        stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
+        offering = set(planned.partials.values())
+        quarantined = self._quarantine.blame(stage, gaps, self.routes.present, offering, self.version, now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
