@@ -1,5 +1,9 @@
 """The leader's round, as short stories (I3, I5, I7, I9, I11)."""
 
+import pytest
+from msgspec.structs import replace
+
+from headrace.protocol.pacing import LastChances
 from tests.protocol.rig import STATE, Leader, computing, sealed, status
 
 FOUR = [1, 2, 3, 4]
@@ -75,11 +79,31 @@ def test_a_late_newcomer_is_added_only_if_it_is_worth_the_wasted_sums_or_has_jus
         assert leader.at(0.5, *map(sealed, others)) == ("SUMMING", others + [32] * added)
 
 
-def test_a_trainer_that_has_missed_twice_and_began_in_time_is_awaited_for_as_long_as_any():
+@pytest.mark.parametrize("news", ["it has begun", "it is applying updates", "none since before its miss"])
+def test_a_trainer_that_has_missed_twice_is_awaited_whatever_is_known_of_it(news):
     """Its gradient may only be held up on its way, and a third miss would break I11."""
-    for misses, due_in_s, phase in (1, 0.5, "SUMMING"), (2, 0.5, "COLLECTING"), (2, 0.7, "SUMMING"):
-        leader, others = Leader(32), [*range(1, 32)]
-        leader.at(0.0, *(computing(stager, 0.5) for stager in others), computing(32, due_in_s, misses=misses))
-        leader.at(0.5, *map(sealed, others))
-        assert leader.at(1.0)[0] == phase
-        assert leader.at(1.2) == ("SUMMING", others)
+    last_word = {
+        "it has begun": replace(computing(32, 0.7, misses=2), misses=2, owed_s=0.5),
+        "it is applying updates": status(32, working=0, misses=2, owed_s=0.5),
+        "none since before its miss": status(32, version=-1, working=0, misses=1),
+    }[news]
+    leader, others = Leader(32), [*range(1, 32)]
+    leader.at(0.0, *(computing(stager, 0.5) for stager in others), last_word)
+    leader.at(0.5, *map(sealed, others))
+    assert leader.at(1.2)[0] == "COLLECTING"
+    assert leader.at(1.3, sealed(32, misses=2)) == ("SUMMING", [*others, 32])
+
+
+@pytest.mark.parametrize(("misses", "owed_s", "closed_by"), [(1, 0.0, 1.0), (2, 0.7, 1.0), (2, 0.5, 1.8)])
+def test_one_that_has_missed_once_or_is_slow_is_not_awaited_so_and_none_for_ever(misses, owed_s, closed_by):
+    leader, others = Leader(32), [*range(1, 32)]
+    late = replace(computing(32, owed_s or 0.5, misses=misses), misses=misses, owed_s=owed_s)
+    leader.at(0.0, *(computing(stager, 0.5) for stager in others), late)
+    leader.at(0.5, *map(sealed, others))
+    assert leader.at(closed_by) == ("SUMMING", others)
+
+
+def test_one_that_never_begins_is_awaited_in_only_two_rounds():
+    chances = LastChances()
+    stuck = (status(1, version=base, misses=2, owed_s=0.5) for base in range(5))
+    assert [chances.awaited(each.version, [each], 0.6) for each in stuck] == [True, True, False, False, False]

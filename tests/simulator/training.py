@@ -10,7 +10,7 @@ from functools import partial
 from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import Link, Receiver, new_id
-from headrace.core.messages import BatchRef, MeanArrived, Message, Part, Slot, Update
+from headrace.core.messages import BatchRef, Load, MeanArrived, Message, Part, Slot, Update
 from headrace.core.records import Phase
 from headrace.protocol.replica import Outcome
 from headrace.protocol.session import NO_VERDICT
@@ -52,6 +52,7 @@ class TrainingLoop(Receiver):
         self.contributed_at = -1.0
         self.slowness = 1.0
         self.update_s, self._applied_at = 0.0, None  # how long the optimizer's step takes, and when it ends
+        self.load_s = 0.0  # as `update_s`, for a snapshot
         self.leaving = self.skipping = False
         self.meddling = ""  # "during" the next batch, or "after" it
         self.busy: tuple[str, float] | None = None  # likewise, and for how long it then makes no call
@@ -93,15 +94,12 @@ class TrainingLoop(Receiver):
                 self._handle(*arrived)
 
     def _is_applying(self) -> bool:
-        """Lets `update_s` pass before an update takes effect."""
-        if (
-            self.update_s
-            and self._applied_at is None
-            and self._inbox[0]
-            and isinstance(self._inbox[0][0], Update)
-        ):
-            self._applied_at = self._process.now() + self.update_s
-            self._process.after(self.update_s + 1e-6, self._read)
+        """Lets `update_s` pass before an update takes effect, and `load_s` before a snapshot does."""
+        message = self._inbox[0][0] if self._inbox[0] else None
+        takes_s = self.update_s * isinstance(message, Update) + self.load_s * isinstance(message, Load)
+        if takes_s and self._applied_at is None:
+            self._applied_at = self._process.now() + takes_s
+            self._process.after(takes_s + 1e-6, self._read)
         if self._applied_at is not None and self._process.now() >= self._applied_at:
             self._applied_at = None
         return self._applied_at is not None

@@ -613,12 +613,17 @@ class CheckpointSchedule:
         return max(held, key=lambda each: each[0], default=None)
 
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
-        before, self.waiting_for = self.waiting_for, ""
+        before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
         is_ending = self._commit_log.log_state.phase is Phase.DRAINING
         if self._rounds.unconfirmed_s(now.awake) > SHORT_OF_VOTES_S:
             self.waiting_for = self.absences.describe_vote()
         elif self.is_cut_from_donors:
             self.waiting_for = "a checkpoint: let the keepers' machines connect to the trainers' nodes"
+        elif slow := set(self._rounds.round.extended_for(SHORT_OF_VOTES_S, now.awake)) & seen.keys():
+            nodes = ", ".join(sorted(seen[stager].member.name for stager in slow))
+            self.waiting_for = (
+                f"a slow trainer on {nodes} to catch up: end it if the run is better without it"
+            )
         elif self._overrulers(outlook.statuses):
             self.waiting_for = f"version {self._rounds.first_disputed} to be saved as most trainers got it"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):

@@ -1,8 +1,8 @@
 """The leader's choices for goodput: how long a batch should take, and how long a round should wait.
 
 A round may wait for stragglers before it closes (`Lateness`), now and then for a trainer that is always slow
-(`Extensions`), and for most stagers to catch up before it opens (`Majority`).
-None of this affects safety.
+(`Extensions`), for one that has missed twice (`LastChances`), and for most stagers to catch up before it
+opens (`Majority`). None of this affects safety.
 """
 
 from bisect import bisect_left, bisect_right, insort
@@ -143,6 +143,38 @@ class Extensions:
 class _Lockout(NamedTuple):
     since: float
     until: float  # when it is taken to be over, unless the stager asks again
+
+
+MOST_VAIN_WAITS = 2  # rounds, for a trainer that does not even begin
+
+
+class LastChances:
+    """Says whom a round must await, since their next miss would be the third in a row (I11).
+
+    News of a trainer's `Begin` may still be on its way when everybody else has submitted. So it is awaited
+    from its second miss on, whether or not it is known to have begun, and even while it applies updates. So
+    is a stager whose last word may be from just before that miss. A trainer that is slow is not: it would
+    hold up every third round, and has its extensions.
+    """
+
+    def __init__(self) -> None:
+        self._waited_in: dict[int, set[int]] = {}  # by stager: the rounds, since it was last owed nothing
+
+    def awaited(self, base: int, statuses: list[Status], longest_s: float) -> bool:
+        """Ask once the round could close. A gradient that takes over `longest_s` is slow."""
+        before, self._waited_in, is_awaited = self._waited_in, {}, False
+        for status in statuses:
+            if not status.misses:
+                continue
+            rounds = self._waited_in[status.stager] = before.get(status.stager, set())
+            is_owed = 0 < status.owed_s <= longest_s
+            if is_owed and len(rounds) <= MOST_VAIN_WAITS:
+                rounds.add(base)
+            is_unheard = status.version < base and not status.owed_s
+            is_awaited |= is_unheard or (
+                is_owed and (len(rounds) <= MOST_VAIN_WAITS or bool(status.announced))
+            )
+        return is_awaited
 
 
 LONGEST_WAIT_S = 8.0  # for one version

@@ -19,11 +19,11 @@ from headrace.core.layout import Routes
 from headrace.core.messages import ATTEMPT_BITS, Announcement, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.effects import Broadcast, FileReceipts, Propose, RecordState, RoundEffect, Wake
-from headrace.protocol.pacing import Extensions, Lateness, Straggler
+from headrace.protocol.pacing import Extensions, LastChances, Lateness, Straggler
 from headrace.protocol.quorums import NOBODY, Copies, Missing, Vote
 
 GRACE_SHARE = 0.25  # of a gradient's usual time: how late a trainer may start and still be planned for
-MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
+LAST_CHANCE = 2  # times the longest that a round otherwise waits
 STEP_SHARE = 0.03  # of that time: a delay shorter than this is not worth telling from none
 GUESSED_BYTES_PER_S = 2e9  # for the cost of a second attempt, until one has been timed
 
@@ -82,6 +82,7 @@ class RoundHistory:
     attempts: int = 0
     redo_s: float = 0.0  # what summing again costs once every slice is with its owner; 0 if never timed
     extensions: Extensions = field(default_factory=Extensions)
+    last_chances: LastChances = field(default_factory=LastChances)
     lateness: Lateness = field(default_factory=Lateness)
     gradients_seen: dict[int, int] = field(default_factory=dict)  # by stager, so that each is counted once
 
@@ -156,6 +157,11 @@ class Round:
             return None
         left_s = self._usual_due_at + self._grace_s - now
         return max(0.0, left_s) if left_s > 0 or self._submitted else None
+
+    def extended_for(self, at_least_s: float, now: float) -> list[int]:
+        """The stagers whose extensions hold the round up, once they have for this long."""
+        is_held = self._is_extending and self._submitted and now - self._first_at > at_least_s
+        return list(self._extended_s) if is_held and self.phase is RoundPhase.COLLECTING else []
 
     def can_be_rerouted(self, now: float) -> bool:
         """Whether a new plan would waste nothing, or this one has kept newcomers out for long enough."""
@@ -248,6 +254,8 @@ class Round:
         # Leaving a straggler out means summing again, so waiting is cheaper for at least that long.
         least_s = max(self._least_grace_s, survey.answer_s, min(self._redo_s(survey), self.compute_s))
         self._grace_s = max(least_s, GRACE_SHARE * self.compute_s)
+        missed = {status.stager for status in survey.statuses if status.misses}
+        self._owed.update(partial for partial, stager in candidates.stagers.items() if stager in missed)
         for partial, announced in candidates.open.items():
             if announced.misses:
                 self._owed.add(partial)
@@ -315,14 +323,17 @@ class Round:
         # I11: a deadline extension counts from the first gradient, as the round may have opened long before.
         if extension_s and now < (until := self._first_at + extension_s + self._grace_s):
             return until
+        longest_s = self.compute_s + self._grace_s
+        is_owed = self._history.last_chances.awaited(self.base, survey.statuses, longest_s)
+        # I11: after two misses it is awaited, though news of its gradient is slow to come.
+        if is_owed and now < (until := self._first_at + LAST_CHANCE * longest_s):
+            return until
         if not awaited and not unannounced:
             return float("-inf")
         least_s = max(self._least_grace_s, survey.answer_s)
         if any(announced.misses for announced in awaited):  # I11: it is not left out again for a small gain
             least_s = self._grace_s
         earliest_at, latest_at = self._latest_at + least_s, self._first_at + self.compute_s + self._grace_s
-        if any(map(self._must_not_miss, awaited)):  # I11: after two misses it is awaited as long as any is
-            earliest_at = latest_at
         if now < earliest_at or now >= latest_at:
             return min(earliest_at, latest_at)
         usual_at, planned = (
@@ -342,12 +353,6 @@ class Round:
         if self._history.lateness.is_worth_waiting(stragglers, self._submitted, round_s, redo_s, step_s):
             return min(now + step_s / 2, latest_at)
         return now
-
-    def _must_not_miss(self, announced: Announcement) -> bool:
-        """One that is expected well after the rest is slow or began late, and may get an extension (I11)."""
-        due_at, usual_at = self._due_at.get(announced.id), self._usual_due_at
-        in_time = due_at is not None and usual_at is not None and due_at <= usual_at + self._grace_s
-        return in_time and announced.misses >= MOST_MISSES_IN_A_ROW
 
     def _is_time_to_plan(self, candidates: _Candidates, wanted: set[int], now: float) -> bool:
         """Trainers start at nearly the same time, and a plan for each would flood a large grid."""

@@ -55,7 +55,7 @@ from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol import session_events as ev
 from headrace.protocol.effects import Buffer
 from headrace.protocol.session_events import RunFacts, ServedBatch
-from headrace.protocol.speed import EXTENSION_AFTER_MISSES, Speed
+from headrace.protocol.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
@@ -192,6 +192,20 @@ class TrainerSession:
         lag = run.version - self.version
         return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
 
+    def joining_s(self, run: RunFacts, now: float) -> float:
+        """As `extension_s`, for a snapshot. It is silent while it loads, and so need not be active."""
+        if self.dismissed or not (run.assignment and run.assignment.phase is Phase.RUNNING):
+            return 0.0
+        return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
+
+    def owed_s(self, run: RunFacts, now: float) -> float:
+        """What its gradient should take, if one more miss would be too many and it has yet to submit."""
+        is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
+        is_coming = self.version >= 0 and self.submitted_on < run.version and self.leaving < 0
+        is_fed = self.is_computing or self.supplied or self.sent < run.version
+        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
+        return self.usual_s if is_owed else 0.0
+
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
         is_due = self.wants and (not self.is_computing or self.wanted_at <= now)
@@ -211,6 +225,8 @@ class TrainerSession:
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
                 self.skips_ahead = self._should_skip(run, now)
+                if wanting_snapshot([self], run):
+                    self.speed.joining.note_wanting(run.version, now)
                 effects = self._tell_committed(run) if run.committed > self._told_committed else []
                 effects += self._answer_orphan(run) + self._answer_leave(run)
                 return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
@@ -494,7 +510,8 @@ class TrainerSession:
                 self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
             self._loaded = reached.version if is_load else self._loaded
             if is_load:
-                self.speed.backlog.note_load(run.version - reached.version)
+                self.speed.backlog.note_load(lag := run.version - reached.version)
+                self.speed.joining.note_load(lag > run.budget.backlog_updates, now)
             elif reached.version >= 0:
                 self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it

@@ -21,8 +21,9 @@ PRIOR = 1.0, 0.5  # the exponents until batches have differed
 PRIOR_WEIGHTS = 0.05, 0.02  # in squared logarithms of a change in size
 LARGEST_SURPRISE = 0.5  # a logarithm. A time that changes by more, beyond what sizes explain, is cut to this.
 LEAST_ELASTICITY, MOST_ELASTICITY = 0.3, 1.25
-EXTENSION_AFTER_MISSES = 3
-EXTENSION_MARGIN = 1.5
+MOST_MISSES_IN_A_ROW = 2  # of a healthy trainer's gradients
+EXTENSION_AFTER_MISSES = MOST_MISSES_IN_A_ROW + 1
+EXTENSION_MARGIN, JOINING_MARGIN = 1.5, 1.25
 SKIP_AFTER_VERSIONS = 12  # that a trainer has lost to the run since it last loaded a snapshot
 
 
@@ -103,10 +104,41 @@ class Backlog:
         return self.is_outpaced and lag >= self._lag_at_load + SKIP_AFTER_VERSIONS
 
 
+class Joining:
+    """Whether a trainer is *outrun*: the updates that follow a snapshot are gone before it has loaded that.
+
+    It would load one snapshot after another for ever, as no log is long enough for every load. So it asks for
+    an extension as it begins on the next, and the run stands still until it has loaded that one.
+    """
+
+    def __init__(self) -> None:
+        self._began: tuple[float, int] | None = None  # when it came to want a snapshot, and the run's version
+        self._outrun_s = 0.0  # what the last took from then on, if that was too long
+
+    def note_wanting(self, version: int, now: float) -> None:
+        self._began = self._began or (now, version)
+
+    def note_load(self, is_outrun: bool, now: float) -> None:
+        self._outrun_s = now - self._began[0] if self._began and is_outrun else 0.0
+        self._began = None
+
+    def note_hit(self) -> None:
+        self._began, self._outrun_s = None, 0.0
+
+    def extension_s(self, version: int, kept_updates: int, now: float) -> float:
+        """A wait that begins late is wasted, and one that runs out may be for a trainer that hangs."""
+        if self._began is None:
+            return 0.0
+        (began_at, began_on), needed_s = self._began, JOINING_MARGIN * self._outrun_s
+        is_early = version - began_on <= max(1, kept_updates // 4)
+        return needed_s if is_early and now - began_at < needed_s else 0.0
+
+
 @dataclass(slots=True)
 class Speed:
     cost: Cost = field(default_factory=Cost)
     backlog: Backlog = field(default_factory=Backlog)
+    joining: Joining = field(default_factory=Joining)
     compute_s: float = 0.0  # its last batch's
     turnaround_s: float = 0.0  # from having a version and a batch to submitting, smoothed
     began_on_time: bool = False  # its latest gradient
@@ -130,6 +162,7 @@ class Speed:
 
     def note_hit(self) -> None:
         self.misses, self.too_slow, self.backlog.is_outpaced = 0, False, False
+        self.joining.note_hit()
 
     def note_miss(self) -> None:
         self.too_slow |= self.began_on_time

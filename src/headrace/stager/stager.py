@@ -18,6 +18,7 @@ from headrace.protocol.catch_up import UpdateLog
 from headrace.protocol.donor import DigestsRecorded, TrainerMoved
 from headrace.protocol.session import wanting_snapshot
 from headrace.protocol.session_events import Ticked
+from headrace.protocol.speed import MOST_MISSES_IN_A_ROW
 from headrace.stager.catch_up import DonorLinks, JoinerLinks, UpdateLinks
 from headrace.stager.control import Uplink
 from headrace.stager.metrics import IntakeMeter, MetricsSampler
@@ -238,7 +239,9 @@ class Stager(Receiver):
             votes=dict(Counter(session.state for session in active if session.version == version >= 0)),
             working=len(working) + trainers.submissions.waiting,
             compute_s=max((session.speed.turnaround_s for session in active), default=0.0),
-            extension_s=max((s.extension_s(view.facts, view.host.now()) for s in active), default=0.0),
+            extension_s=trainers.extension_s(active),
+            misses=max((s.speed.misses for s in active if s.speed.misses <= MOST_MISSES_IN_A_ROW), default=0),
+            owed_s=min(filter(None, (s.owed_s(view.facts, view.clock()) for s in active)), default=0.0),
             announced=trainers.submissions.announcements(view.facts, view.clock()),
             partials=trainers.submissions.partials,
             orphans={

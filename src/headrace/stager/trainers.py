@@ -110,6 +110,11 @@ class Trainers(Receiver):
         version, node_time = self._view.version, self._view.host.now()
         return [session for session in active if session.is_awaited(version, node_time)]
 
+    def extension_s(self, active: list[TrainerSession]) -> float:
+        run, now, node_time = self._view.facts, self._view.clock(), self._view.host.now()
+        needs_s = [session.extension_s(run, node_time) for session in active]
+        return max([0.0, *needs_s, *(session.joining_s(run, now) for session in self.sessions.values())])
+
     def lacks(self) -> int:
         run = self._view.facts
         if all(session.sent >= run.version for session in self.sessions.values()):

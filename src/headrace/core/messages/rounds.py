@@ -173,6 +173,8 @@ class Status(Message):
     # The version and the digest of each active replica that lacks updates. The digest is 0 until it is known.
     behind: tuple[tuple[int, int], ...] = ()
     computed: tuple[Computed, ...] = ()
+    misses: Natural = 0  # the most in a row that any of its trainers has had, of those that get no extension
+    owed_s: Amount = 0.0  # what a gradient takes that must not miss, while it is to come: see LastChances
 
 
 class EventBatches(Message):
