@@ -7,12 +7,16 @@ import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 import headrace
 from headrace.core.errors import INCOMPLETE
+from headrace.launch.policy import Launch
+from headrace.launch.slurm import job
+from headrace.ledger.exits import is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -169,6 +173,31 @@ def test_a_rank_that_was_restarted_does_not_fail_a_run_that_is_stopped(tmp_path)
     assert outcome(run)[0] is True
 
 
+def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", "while True: pass"]) as run:
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
+
+
+def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path):
+    once = f"[ -e {tmp_path}/failed ] || {{ touch {tmp_path}/failed; echo 'KeyError: 1'; exit 1; }}"
+    with headrace.LocalRun(tmp_path / "run", simulation=shell(once, ENDLESS), restart_ranks=True) as run:
+        until(lambda: run.status().get("ranks"))
+        assert run.end_on_mistake(lambda: False)
+    assert run.exits.simulation == "rank-0 exited with 1" and outcome(run) == (False, "simulation_failed")
+
+
+def test_launches_that_die_before_they_open_the_run_leave_the_verdict_as_it_was(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(then="sys.exit(3)"), training=training()) as run:
+        run.wait(PATIENCE_S)
+    for _ in range(2):
+        Launch(run.opened).record.release()  # which is all that a launcher's death does
+        assert outcome(run) == (False, "simulation_failed")
+
+
 def test_a_launcher_that_is_interrupted_before_its_trainer_has_saved_has_failed(tmp_path):
     train = after_loop(training(), awaiting(tmp_path / "never"))
     run = headrace.LocalRun(tmp_path / "run", simulation=simulation(), training=train)
@@ -233,3 +262,15 @@ def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, tro
     with headrace.LocalRun(tmp_path, simulation=simulation(), **options) as run:
         run.wait(PATIENCE_S)
     assert outcome(run)[0] is False
+
+
+def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(tmp_path, monkeypatch):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    headrace.stop(tmp_path)
+    (tmp_path / "jobs" / "7.0").mkdir(parents=True)
+    monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
+    monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
+    monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
+    job.run_job(tmp_path, None)
+    assert is_stop_asked(tmp_path) and headrace.overview(tmp_path)["succeeded"]
