@@ -8,7 +8,19 @@ The run went back to its last commit, which undid 25 sound versions as well as t
 **Cause.** The late vote of [301](bug-301-minority-wins-the-vote.md). What was built on the wrong step must go, and a restore can name only a commit.
 The majority's state cannot be committed first, since its version has the wrong digest on record.
 
-**Fix.** None yet. The late vote stays, since without it the run would end with a wrong model. Waiting for the third vote would not help, as two against one restores too.
-What is left to try is to save the majority's state under a new version's number, and go back to that.
+**Fix.** An outvoted replica keeps its weights until it is reloaded, and now says which digest it got. If more replicas agree on one other digest than got the record's, one of them saves it.
+That is committed as the version's state, marked `overrules`, and an ordinary restore follows. The mark makes a later leader finish the job, even if the majority has died by then.
+The majority needs no snapshot, since it holds the restored state, and it trains on under the restore's number, which is new.
 
-**Test.** `tests/known/admitted/late_majority_loses_its_training.py`, which is expected to fail.
+One against one no longer restores at once. The run first waits for replicas that may yet vote, as it does before any other restore. If they uphold the record, nothing is undone.
+If one cannot get as far as the disputed version, what it holds is committed first. A dissenter is not reloaded before its dissent has been counted, which could happen while a member had yet to answer.
+
+The checkpoint could have had a new number instead. But the ledger would then have kept the wrong digest for a version that survives. As it is, all of the surviving history is true.
+
+**Cost.**
+- Format and protocol: `Commit.overrules`, `WantSnapshot.overrules`, and two more fields in `Outvoted`. Older runs are read as they are.
+- Availability: after a late tie, training stands still while a third replica is absent or its node unreached, for up to `wait_for_trainer_s` or `wait_for_node_s`. `status` says so.
+
+**What stays.** After a true tie no live replica is known to be right, and the run goes back to its last commit. A majority that leaves or dies before it has saved takes its state along.
+
+**Test.** `test_a_late_majority_keeps_its_training` and the three after it in `tests/protocol/test_late_vote.py`; `Overrule` in `tests/model/LateVotes.tla`, with three planted bugs.

@@ -51,3 +51,11 @@ Two replicas that go wrong in the very same way, while the rest are out of reach
 
 **Tried by a second tester.** Nothing broke. In 103 drawn stories with no wrong step, one to three trainers joined, left, paused and died, while leaders and stagers were restarted. None had a restore, and every leave and close ended.
 Where a commit, a leave or a close took long, it took at most a few seconds more than before this change.
+
+## After bug 226
+
+[Its fix](bug-226-late-majority-loses-its-training.md) makes a late vote cheaper: two sound replicas now lose only what was built on the wrong step, and a tie waits for a third. It does not open a way to the rest.
+It acts once a second computation of the step exists, and what is left is the time before that.
+
+Overruling a wrong step that has already been *committed* was considered, since a dissenter's state can now be saved. That would take a commit back, which P4 forbids, so one wrong answer would be traded for another.
+Keeping a lone replica's versions provisional, so that they are no versions until confirmed, would withhold its verdicts for as long as its peer is paused, which is the stall that it is promised not to have.

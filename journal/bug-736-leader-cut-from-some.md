@@ -18,3 +18,16 @@ that a live trainer held. Before the fix, that run committed and closed. Now a k
 None tries from 15 s before a deadline, or once the last commit is due: a feeder that is cut from the leader then is lost, as before the fix. A stop with a shorter deadline that is given during such a try can still undo work.
 Also, a feeder that was sent on to one that it could not reach called no keeper for up to 4 s each time, which could bring bug 424 back. It now goes on calling (`tests/protocol/test_keepers_outage.py`).
 Left as it is: when a lone feeder comes back from a cut from all keepers, the leader may be changed once for nothing.
+
+## A short deadline during such a try
+
+**How it showed.** In the simulator, `stop` with a patience of 0, given just after a keeper that reached no trainer had taken over, undid 29 versions that a live trainer held.
+With `lost_after_s` at 2 s any short deadline did, and it was enough that the leader alone was cut from the trainer.
+
+**Cause.** Past the deadline the leader restored after 1 to 3 s without a replica, and a standby needs about 3 s to replace it. The next leader could then restore before the trainer had found its restarted stager.
+
+**Fix.** No deadline ends the wait for a node in its first 5 s under one leader, nor that for a live trainer in its new stager's first 2 s (`Absences.is_any_on_its_way`).
+
+**Cost.** A stop with a deadline, given just as the only trainers' nodes die, closes up to 5 s later. A leader that hears some other trainer is not replaced, and at the deadline still gives up on a node that it cannot reach.
+
+**Test.** `test_a_deadline_undoes_nothing_before_a_keeper_that_reaches_the_trainers_is_back` in `tests/protocol/test_partly_reached.py`.

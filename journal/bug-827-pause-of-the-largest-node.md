@@ -7,4 +7,4 @@
 **Cause.** The fix of [bug 301](bug-301-minority-wins-the-vote.md): nothing is built on a result that fewer than half of the live replicas have confirmed.
 
 **Why it stays.** The one that answers cannot show that its step was right, so it either waits or builds on a minority's result. Late votes would let it go on and be undone if it was wrong.
-But then a gradient from wrong weights is in a version, which P3 forbids, and the sound majority's training is undone, where today it is kept. That is a wrong answer in exchange for a pause, so the wait stays.
+But then a gradient from wrong weights is in a version, which P3 forbids. Since [bug 226](bug-226-late-majority-loses-its-training.md) the sound majority's training would be kept, but it is still a wrong answer in exchange for a pause, so the wait stays.

@@ -6,6 +6,9 @@
 
 **Cause.** Stagers keep `update_log_mb` of updates, or 16, for a trainer that is loading. The leader does not slow down for one that has fallen out of that window.
 
-**Fix.** None yet. The run goes on without that trainer, and nothing is lost.
+**Fix.** No log is long enough for every load, so the run has to stand still once. If more versions were made during a trainer's last snapshot than are kept for it, it asks for a deadline extension as it begins on the next,
+for as long as the last took to fetch and load (`Joining` in `protocol/speed.py`). That is rationed like any long extension, so it is granted after about five such loads. One load that is slow, or paused, holds nobody up.
 
-**Test.** `tests/known/training/trainer_that_loads_slowly_never_catches_up.py`, which is expected to fail.
+**Cost.** Availability: the others wait for one load, and at most a quarter more, after they have trained for three times as long. `status` names the node. No such wait is made once the run drains.
+
+**Test.** `tests/protocol/test_slow_load.py`. With real processes and a load of 3 s, the trainer contributed after its sixth load.

@@ -16,7 +16,7 @@ holds every case, and stops exploring a case once it has broken its invariant. T
 `Round.tla` has drafts, partial sums, slices, attempts, the decision, terms, expulsion and orphaned offers, and checks I1 to I9 of
 [the protocol](../docs/protocol.md). `Recovery.tla` has the vote, replicas, snapshots, commits, restores and terms. It checks I3, that
 replicas move by one version or by a load (P3), and that commits only move forward and are never undone (P4). Each has the other's
-subject as a single step, since one model of both would multiply their states. `LateVotes.tla` has when a commit waits and a late vote restores.
+subject as a single step, since one model of both would multiply their states. `LateVotes.tla` has when a commit waits, and when a late vote overrules or restores.
 
 Every guard has a name, and planting the bug of that name removes it: 29 in the round and 15 in recovery. Each breaks the invariant
 that `cases.py` names for it, and the same instance passes with the guard in place. `python -m tests.model NAME` prints the shortest way there.

@@ -89,9 +89,9 @@ class Book:
         self.state = state_of(checkpoint)
         return self.add(Version(Decision(self.version, restores=checkpoint), [], 1.0))
 
-    def commit(self, version=None, state=None, weights=b"weights"):
+    def commit(self, version=None, state=None, weights=b"weights", overrules=False):
         file = self.file("checkpoint", self.version if version is None else version, weights)
-        self.committed = Commit(file, state or self.state, 2.0)
+        self.committed = Commit(file, state or self.state, 2.0, overrules=overrules)
         return self.add(self.committed)
 
     def turn(self, phase):

@@ -61,6 +61,7 @@ BREACHES = [
     ("P4", "not yet decided", lambda b: b.commit(4)),
     ("P4", "was undone", lambda b: b.update().restore(0).commit(1, state_of(1))),
     ("P4", "restores 0", lambda b: b.update().commit().restore(0)),
+    ("P4", "was not undone", lambda b: b.update().update().commit(1, 99, overrules=True).commit()),
     ("P4", "closed at version 1", lambda b: b.update(span(0, 6)).turn(Phase.CLOSED)),
     ("P5", "in both", lambda b: b.update().update(partial=gradient(1, 1))),
     ("P5", "divided by", lambda b: b.update(span(0, 2), samples=2)),
