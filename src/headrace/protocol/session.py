@@ -17,6 +17,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -53,7 +55,7 @@ from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol import session_events as ev
 from headrace.protocol.effects import Buffer
 from headrace.protocol.session_events import RunFacts, ServedBatch
-from headrace.protocol.speed import EXTENSION_AFTER_MISSES, Speed
+from headrace.protocol.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
@@ -62,8 +64,8 @@ MOVING_SHARE = (
 )
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
-    "This trainer was cut off for so long that the keepers no longer know whether its last gradient was "
-    "applied: look that up in the ledger, and start the trainer again."
+    "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
+    "on every keeper: put a good copy back if there is one, and start the trainer again."
 )
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
@@ -162,7 +164,9 @@ class TrainerSession:
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
         now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
-        return [] if self.dismissed else [*now, self._given_up] if self._given_up else now
+        if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
+            past = replace(past, is_active=is_active, is_past=False)
+        return [] if self.dismissed else [*now, past] if past else now
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -188,6 +192,20 @@ class TrainerSession:
         lag = run.version - self.version
         return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
 
+    def joining_s(self, run: RunFacts, now: float) -> float:
+        """As `extension_s`, for a snapshot. It is silent while it loads, and so need not be active."""
+        if self.dismissed or not (run.assignment and run.assignment.phase is Phase.RUNNING):
+            return 0.0
+        return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
+
+    def owed_s(self, run: RunFacts, now: float) -> float:
+        """What its gradient should take, if one more miss would be too many and it has yet to submit."""
+        is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
+        is_coming = self.version >= 0 and self.submitted_on < run.version and self.leaving < 0
+        is_fed = self.is_computing or self.supplied or self.sent < run.version
+        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
+        return self.usual_s if is_owed else 0.0
+
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
         is_due = self.wants and (not self.is_computing or self.wanted_at <= now)
@@ -207,6 +225,8 @@ class TrainerSession:
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
                 self.skips_ahead = self._should_skip(run, now)
+                if wanting_snapshot([self], run):
+                    self.speed.joining.note_wanting(run.version, now)
                 effects = self._tell_committed(run) if run.committed > self._told_committed else []
                 effects += self._answer_orphan(run) + self._answer_leave(run)
                 return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
@@ -278,8 +298,8 @@ class TrainerSession:
                 else:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
-            case Outvoted(version):
-                self._given_up = Computed(version - 1, version, 0, is_past=True, is_outvoted=True)
+            case Outvoted(version, state, loaded):
+                self._given_up = Computed(loaded, version, state, is_past=True, is_outvoted=True)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -490,7 +510,8 @@ class TrainerSession:
                 self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
             self._loaded = reached.version if is_load else self._loaded
             if is_load:
-                self.speed.backlog.note_load(run.version - reached.version)
+                self.speed.backlog.note_load(lag := run.version - reached.version)
+                self.speed.joining.note_load(lag > run.budget.backlog_updates, now)
             elif reached.version >= 0:
                 self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
