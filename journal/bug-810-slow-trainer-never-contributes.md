@@ -9,7 +9,7 @@ One that applies updates more slowly than they are made never reaches the curren
 
 **Fix.** An extension is granted in full, or not yet (`Extensions` in `protocol/pacing.py`). A long one must be earned by a lockout three times as long, and trainers that are locked out together share that allowance.
 
-A trainer that does not gain on the run while updates are waiting for it is *outpaced* (`Backlog` in `protocol/speed.py`), and asks for an extension for those updates and its gradient.
+A trainer that does not gain on the run while updates are waiting for it is *outpaced* (`UpdateLag` in `protocol/speed.py`), and asks for an extension for those updates and its gradient.
 Its debt may grow faster than its allowance, so once it has lost twelve versions it is sent no more updates, and loads a snapshot. Slowing every round to its pace was the other choice, which would let one node halve a large run's goodput.
 
 Skipping ahead must not undo training if the other trainers die. So the stager keeps the updates, and sends them after all once no version has come for 0.3 of `lost_after_s`.

@@ -111,7 +111,7 @@ class TrainerSession:
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
         self.has_begun_save = False
-        self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see Backlog
+        self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see UpdateLag
         self._loading: Buffer | None = None  # a snapshot that it may be reading
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         # Its batches.

@@ -71,7 +71,7 @@ class Cost:
         self._per_sample = min(max((zy * xx - xy * xz) / determinant, 0.0), self.elasticity)
 
 
-class Backlog:
+class UpdateLag:
     """Whether a trainer is *outpaced*: it takes as long to apply an update as the run takes to make one.
 
     Such a trainer never reaches the current version by itself, so it never even misses a round. Slowing every
@@ -137,7 +137,7 @@ class Joining:
 @dataclass(slots=True)
 class Speed:
     cost: Cost = field(default_factory=Cost)
-    backlog: Backlog = field(default_factory=Backlog)
+    backlog: UpdateLag = field(default_factory=UpdateLag)
     joining: Joining = field(default_factory=Joining)
     compute_s: float = 0.0  # its last batch's
     turnaround_s: float = 0.0  # from having a version and a batch to submitting, smoothed
