@@ -29,3 +29,7 @@ A stager whose last word may be from just before that miss is awaited until it s
 I11 still rests on estimates of time: a status that is later than that limit means a third miss.
 
 **Test.** `test_a_trainer_that_has_missed_twice_is_awaited_whatever_is_known_of_it` and the two after it in `tests/protocol/test_round.py`.
+
+**A lost slice, found on the way.** In one seed of 58 more, a trainer was back only after five rounds. Its stager and a peer had dialled each other at once. It retired one link, and then had to break that, for a second copy of a slice (I10).
+The peer had had its `Bye`, took the link to have ended well, and never sent its slice again. So the attempt stood still for 1.8 s, and the stager was quarantined.
+Breaking a retired link now breaks the current one too (`tests/stager/test_crossed_links.py`).

@@ -580,6 +580,8 @@ class CheckpointSchedule:
     def _salvage(
         self, version: int, holder: Status, outlook: Outlook, now: Instant, majority: int = 0
     ) -> list[ScheduleEffect]:
+        if version <= self._newest_saved:  # its commit is on its way into the pointer
+            return []
         effects, self._stored = self._close(), None  # any other attempt is for a version that is to be undone
         if not self._can_ask(version, now) or self.restore_phase is not RestorePhase.NONE:
             return effects

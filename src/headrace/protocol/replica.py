@@ -662,7 +662,7 @@ class ReplicaMachine:
         effects: Effects = []
         if outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
             text = (
-                f"Version {self.version} came out otherwise here than on most trainers "
+                f"Version {self.version} came out otherwise here than on those that voted first "
                 f"(time {self._outvotes}), so it will be reloaded. If that recurs, a step hook or the "
                 "scheduler is not reproducible, or this node is faulty."
             )

@@ -54,8 +54,12 @@ class GradientLinks(Receiver):
     def fence(self, link: Link) -> None:
         """Break a link, even in the middle of a frame. Both ends then send again what it may have lost."""
         if link in self._peers:
+            peer = self._peers[link]
             link.close()
             self.on_down(link)
+            # The peer takes a link that we had retired to have ended well, so it must see the other break.
+            if current := self._current.get(peer):
+                self.fence(current)
 
     def accept(self, link: Link, peer: int) -> None:
         link.receiver = self
