@@ -29,7 +29,7 @@ from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, 
 from headrace.protocol.late_votes import LateVotes
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
 from headrace.protocol.pacing import Majority, choose_batch_s
-from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_voters
+from headrace.protocol.quorums import NOBODY, CutOff, Missing, absent_voters, count_lagging, count_voters
 from headrace.protocol.round import (
     Event,
     GradientVoided,
@@ -41,7 +41,7 @@ from headrace.protocol.round import (
     RoundPhase,
     Surveyed,
 )
-from headrace.protocol.stalls import Stalls, gaps_in
+from headrace.protocol.stalls import Stalls, earliest_stage, gaps_in
 
 LONGEST_BATCH_S = 1e6
 
@@ -183,8 +183,28 @@ class Coordinator:
 
     @property
     def disputed(self) -> bool:
-        """The replicas are evenly split on the current version's digest, or on an unsaved one before it."""
-        return self.round.vote.disputed or (self.late_votes.disputed or -1) > self._saved
+        """The current version is to be undone, unless more votes uphold it."""
+        # I3: a leader that finds the record overruled goes back, though it has heard no dissent itself.
+        if self._commit_log.is_overruled:
+            return True
+        return self.first_disputed is not None
+
+    @property
+    def first_disputed(self) -> int | None:
+        """The earliest version whose digest the replicas are split on, until that is overruled or undone."""
+        if self._commit_log.is_overruled:
+            return None
+        late = (version for version in self.late_votes.disputed if version > self._saved)
+        return min(late, default=self.version if self.round.vote.disputed else None)
+
+    def may_reload(self, status: Status) -> bool:
+        """Whether this stager's trainers may be given a snapshot. A dissent must first have been counted."""
+        if not self.late_votes.dissents([status], self.digest_of):
+            return not self.disputed
+        statuses = self.last_statuses()
+        if len(statuses) < len(self._membership.members):
+            return False
+        return not (self.disputed or self.late_votes.find_disputes(statuses, self.digest_of))
 
     @property
     def _saved(self) -> int:
@@ -330,7 +350,8 @@ class Coordinator:
             return []
         if self.round.base != self.version:  # version 0 is made by its commit, and not by a round
             self._open()
-        if self.late_votes.disputed:  # I3: nothing more is built on a version that is to be undone
+        # I3: nothing more is built on a version that may have to be undone.
+        if self.late_votes.disputed or commit_log.is_overruled:
             return self._step_round(PlanFailed(), now, "a late vote")
         if self.round.planned is None and self._majority.is_behind(membership.answering(now), now):
             return []
@@ -376,6 +397,7 @@ class Coordinator:
         heard = self.last_statuses()
         absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
         away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
+        away += sum(count_lagging(status, self.version) for status in heard)
         # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
         usual = max(map(count_voters, heard), default=0)
         unheard = (len(members) - len(heard)) * usual
@@ -426,8 +448,10 @@ class Coordinator:
         if not self._stalls.is_stuck(planned.attempt, statuses, patience_s, now):
             return []
         # Everybody answers, yet nothing moves: some link is cut.
-        gaps = gaps_in(planned.attempt, statuses)
-        quarantined = self._quarantine.blame(gaps, set(planned.partials.values()), self.version, now)
+        assert self.routes is not None
+        stage, gaps = earliest_stage(planned.attempt, statuses), gaps_in(planned.attempt, statuses)
+        offering = set(planned.partials.values())
+        quarantined = self._quarantine.blame(stage, gaps, self.routes.present, offering, self.version, now)
         names = [seen.member.name for stager, seen in membership.seen.items() if stager in quarantined]
         text = f"Slices are not arriving; trying again without {', '.join(names[:8]) or 'anybody'}"
         return [Notice(logging.WARNING, text), *self._fail_plan(why, now)]
