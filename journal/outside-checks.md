@@ -1262,3 +1262,40 @@ With that mended, the same seed failed V11 once. That is [bug 226](bug-226-late-
 ## After those fixes, at commit 8ef6129
 
 Seeds 7601 to 7611 and 7620 ran beside the test suite: 7602 and 7608 with `--faults disks`, and 7603, 7606 and 7611 with `--faults clients`. They made 4,844 versions, and put 98 promises to the test, with no violation.
+
+## A third round, at commit 4d15351
+
+A new tester ran 24 seeds, with every role a process of its own, and added faults: resets of connections, lost large packets, killed doormen and compactors, a cleared `/tmp` and a full shared file system.
+They made 7,897 versions, and put 96 promises to the test. Several had a mix of their own, so the seed alone does not repeat them.
+
+| Seed | Faults | Violations |
+|---|---|---|
+| 3001 | leave_and_join, disk_and_late_keeper (disks: old) | none |
+| 3002 | unwritable, damaged_note, disk_gone_for_good, through a close and a resume, disk_and_late_keeper (disks: head.json: digit; gone for good; old) | none |
+| 3003 | wrong_step, busy_and_newcomers, all_leave, busy at the end x2, in closing: last version | none |
+| 3004 | terminate, damaged_etcd_disk, busy_and_newcomers, feeder_away, in closing: draining (disks: etcd: torn) | none |
+| 3005 | disk_and_late_keeper, busy at the end x2, in closing: last version, late_keeper, in closing: closing (disks: empty; old) | none |
+| 3006 | paused_and_newcomers x2, all_leave x3, busy_and_newcomers, busy_beside_others, closed_in_backward, busy at the end | none |
+| 3007 | kill_etcd x2, busy_and_newcomers, cut_node, disk_and_late_keeper, through a close and a resume, majority_away, in closing: draining (disks: old; old) | none |
+| 3008 | checkpoint_put_back x2, slow_saves x2, majority_away, twin_rank x3, feeder_away x3, busy at the end, in closing: closing | none |
+| 3011 | resets x2, flap, kill_compactor, kill_doormen, rolling_trainers, busy at the end x2, stutter, in closing: last version (disks: old) | none |
+| 3012 | in_restore x2, pause_for_long x3, in_commit x2, no_trainers, in closing: closing | none |
+| 3013 | resets x3, flap, big_packets_vanish, in closing: closing x2 | none |
+| 3014 | shared_disk_full x6, busy at the end, in closing: closing | none |
+| 3015 | clear_tmp x4, rolling_restart x5, kill_doormen, in closing: closing | none |
+| 3016 | partition x4, freeze_helper, cannot_be_called x3, rewinds_in_outage | none |
+| 3020 | none | none |
+| 3021 | big_packets_vanish x2, resets x5 | none |
+| 3022 | clear_tmp, resets, rolling_trainers x2, kill_compactor, stutter x2 | none |
+| 3024 | close_and_resume, in closing: closing, through a close and a resume | none |
+| 3025 | kill_two, kill x3, closed_in_backward, pause_for_long x3, leave_and_join x3 | G9 |
+| 3026 | own_doing x2, cut_node x2, pause_for_long, busy_and_newcomers x2, busy_beside_others, busy at the end, in closing: closing | R2 |
+| 3027 | close_and_resume x2, busy at the end x2, in closing: closing, through a close and a resume x2, in closing: draining (disks: old; old) | none |
+| 3028 | shared_fs_full x5, in closing: last version | none |
+| 3030 | none | none |
+| 3031 | paused_and_newcomers x7 | V11 |
+
+Seed 3031 had two nodes of one name: that is [bug 231](bug-231-namesake-ends-the-wait.md). In seed 3026 the only current replica was paused for 16 s, and the run waited for it and lost nothing: R2 gives way to V11 there.
+In seed 3025 three trainers took over 15 s to exit on full cores, so the check did not start them again. That the cores were the cause was not confirmed.
+
+That tester and two others wrote cases of their own, and found 27 bugs that were not known: 227 to 231, 343 to 350, 427 to 431, 530 to 534, 758 to 760, and 833.

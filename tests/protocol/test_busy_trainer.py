@@ -4,6 +4,7 @@ import pytest
 
 from headrace.core.messages import Block, Update
 from headrace.core.records import Phase, TrainOn
+from headrace.stager.stager import Stager
 from tests.protocol.script import KEEPERS, Run, story
 
 SPARSE = {"step_s": 1.0, "lost_after_s": 1.0}  # so that waiting costs few events
@@ -109,6 +110,18 @@ def test_a_node_is_not_given_up_while_full_disks_keep_its_new_stager_out():
         goes_on_without_a_restore(run, newcomer, 20)
 
 
+def test_a_stager_does_not_speak_for_another_machine_of_the_same_name(monkeypatch):
+    start = Stager.start
+    monkeypatch.setattr(Stager, "start", lambda stager, name, *rest: start(stager, "localhost", *rest))
+    with story(homes=(0,), stagers=2, **SPARSE) as run:
+        run.pause("stager-0", "trainer-0")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(10)
+        assert "node localhost" in run.waiting_for
+        run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
 def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():
     with story(homes=(0,), **SPARSE) as run:
         run.keep_busy("trainer-0", 40)
@@ -147,6 +160,19 @@ def test_the_only_trainer_is_given_up_at_the_users_deadline_or_after_the_long_wa
         run.site.truth.undo_from = run.now + 5
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
         assert run.restores == [0]
+
+
+def test_a_later_commit_does_not_pass_for_that_of_an_undone_version():
+    with story(homes=(0,), waits={"wait_for_trainer_s": 2.0}, **SPARSE) as run:
+        run.keep_busy("trainer-0", 15)
+        run.leave("trainer-0")
+        machine = run.loop("trainer-0").driver.machine
+        run.site.truth.undo_from = run.now + 2
+        newcomer = run.add_trainer(stager=0)
+        run.until("the newcomer trains", lambda: run.restores and run.version > machine.version + 2, 12)
+        run.leave(newcomer)
+        run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 20)
+        assert not machine.has_left_nothing_unsaved and machine.saved_through == 0
 
 
 def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():

@@ -175,6 +175,7 @@ class ReplicaMachine:
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
+        self._undone: list[range] = []  # by the latest restores
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -249,8 +250,14 @@ class ReplicaMachine:
         return is_settled and self.committed >= self.leaves_at and self.is_checkpoint_intact is None
 
     @property
+    def saved_through(self) -> int:
+        """Numbers go on through a restore, so a later commit says nothing of a version that was undone."""
+        undone = (each.start - 1 for each in self._undone if self._was_trained and self.leaves_at in each)
+        return min(undone, default=self.committed)
+
+    @property
     def has_left_nothing_unsaved(self) -> bool:
-        return self.committed >= self.leaves_at or (self.dismissed and not self._was_trained)
+        return self.saved_through >= self.leaves_at or (self.dismissed and not self._was_trained)
 
     @property
     def next_retry(self) -> int | None:
@@ -347,8 +354,11 @@ class ReplicaMachine:
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version) if version > self.committed:
-                self.committed, self._changes.set_back = version, False
+            case Committed(version, (restored_at, checkpoint)):
+                if version > self.committed:
+                    self.committed, self._changes.set_back = version, False
+                if restored_at and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
+                    self._undone = [*self._undone, undone][-MAX_LOADS:]
             case Checked(intact):
                 self.is_checkpoint_intact = intact
             case Dismiss(error, final):

@@ -99,7 +99,7 @@ class TrainerSession:
         self.leaving = -1  # the version that it wants committed before it goes
         self._is_intact: bool | None = None  # the checkpoint, as it was last told since then
         self.dismissed = False
-        self._told_committed = -1
+        self._told_committed = Committed(-1)
         # Its replica.
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
@@ -227,7 +227,7 @@ class TrainerSession:
                 self.skips_ahead = self._should_skip(run, now)
                 if wanting_snapshot([self], run):
                     self.speed.joining.note_wanting(run.version, now)
-                effects = self._tell_committed(run) if run.committed > self._told_committed else []
+                effects = self._tell_committed(run)
                 effects += self._answer_orphan(run) + self._answer_leave(run)
                 return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
             case ev.MeanGrew():
@@ -488,8 +488,10 @@ class TrainerSession:
         return [MeanArrived(mean.base, mean.token, mean.offset, ranges)]
 
     def _tell_committed(self, run: RunFacts) -> Effects:
-        self._told_committed = run.committed
-        return [Committed(run.committed)]
+        told = self._told_committed
+        restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
+        self._told_committed = Committed(max(told.version, run.committed), restore)
+        return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
         if not (self.awaits_check and run.assignment):

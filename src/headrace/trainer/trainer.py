@@ -411,7 +411,7 @@ class Trainer:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             undone = "the run was restored without it, and its log says why."
             why = why or (undone if machine.has_version else changed)
-            raise ending.uncommitted(machine.leaves_at, self.committed, why)
+            raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
 
     def _is_model_in_use(self) -> bool:
         loop = self._loop_thread

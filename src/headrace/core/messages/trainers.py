@@ -218,6 +218,7 @@ class Leave(Message):
 
 class Committed(Message):
     version: int
+    restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
 
 
 class Checked(Message):
