@@ -6,8 +6,9 @@ from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Answer, Load, Outvoted, Save
+from headrace.core.messages import Answer, Load, Outvoted, Save, Snapshot, Unavailable, WantSnapshot
 from headrace.core.records import Phase
+from headrace.protocol.donor import AnswerReader, ReaderAsked
 from tests.protocol.script import KEEPERS, Run, story
 from tests.simulator import replicas
 
@@ -126,6 +127,17 @@ def test_a_late_majority_keeps_its_training(meanwhile):
             run.until("it is on its way", lambda: run.pointer.commit.overrules)
         run.restart(*{"nothing": [], "leader": [run.leader]}.get(meanwhile, [meanwhile]))
         only_what_was_built_on_it_is_undone(run, wrong)
+
+
+def test_a_joiner_is_not_given_the_state_that_is_being_saved_against_the_record():
+    """(C1) Until the restore, another digest is that version's."""
+    with two_miss_a_wrong_step((0, 1, 1)) as (run, wrong):
+        heal(run, "node-1")
+        run.next(Snapshot, lambda snapshot: snapshot.version == wrong, sender="stager-1")
+        stager = run.site.posts["stager-1"].program
+        asked, sessions = ReaderAsked("a joiner", WantSnapshot(wrong)), stager.trainers.sessions.values()
+        answers = stager._donor.machine.step(asked, stager.view.facts, sessions, stager.view.clock())
+        assert answers == [AnswerReader("a joiner", Unavailable())]
 
 
 def test_the_next_leader_finishes_an_overruling_though_the_majority_is_dead():
