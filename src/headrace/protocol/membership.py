@@ -28,7 +28,7 @@ from headrace.core.messages import Dismiss, Expelled, Message, StagerJoin, Statu
 from headrace.core.records import Joined, Lost, Phase
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.commit_log_events import Append, FileSegment, NoteLostNode, SetLayout
-from headrace.protocol.cuts import Gap, cover, other_sides
+from headrace.protocol.cuts import Gap, choose_culprits
 from headrace.protocol.effects import Notice
 from headrace.protocol.round import Reported
 
@@ -46,7 +46,6 @@ LATE = 1.25  # times the last gap between versions
 
 FIRST_QUARANTINE_S, LONGEST_QUARANTINE_S = 1.0, 4.0
 SAME_CUT_S = 3.0
-DOUBTING_STALLS = 3  # of one round: see `other_sides`
 IN_STEP_VERSIONS = 4
 
 
@@ -416,14 +415,7 @@ class Quarantine:
     ) -> set[int]:
         """Returns who is newly quarantined. Some of `offering`, who have gradients, are always left."""
         self._stalls = self._stalls + 1 if self._missed == version + 1 else 1
-        culprits: set[int] = set()
-        if self._stalls > 1:
-            culprits = other_sides(stage, gaps, rows, offering, trusts_hubs=self._stalls > DOUBTING_STALLS)
-        culprits |= cover(
-            [gap for gap in gaps if culprits.isdisjoint(gap)], offering - culprits, self._random
-        )
-        if offering <= culprits:
-            culprits = cover(gaps, offering, self._random)
+        culprits = choose_culprits(self._stalls, stage, gaps, rows, offering, self._random)
         is_same_cut = self._stalls > 1 or self.lately(now)
         if not is_same_cut or offering <= self._stagers | culprits:
             self._stagers, self._for_s = culprits, FIRST_QUARANTINE_S

@@ -30,6 +30,7 @@ SILENCE_S = 1.0
 LAST_JOIN_GAP_S = 1.0
 JOIN_TIMEOUT_S = 3.0
 STALE_LINK_S = 10.0
+MOST_MISSED_HEARTBEATS = 3  # by a relay that is only a little slower than the other
 
 
 class GroupRelay(Receiver):
@@ -228,7 +229,11 @@ class Uplink(Receiver):
         ]
         relays = self._relays if first == self._view.me else []
         if (status.term, status.heartbeat) != self._answered or not (links or relays):
-            links, relays = list(self._layouts), self._relays
+            # An answer tells the leader that its relay reaches us, so one whose assignments have stopped
+            # gets none. The leader would otherwise take the relay that we do hear for one too many.
+            oldest = status.heartbeat - MOST_MISSED_HEARTBEATS
+            links = [link for link in self._layouts if self._heartbeats.get(link, oldest) >= oldest]
+            relays = self._relays
         self._answered = status.term, status.heartbeat
         for link in links:
             if link.backlog < MAX_BACKLOG_BYTES:
