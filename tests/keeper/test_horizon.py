@@ -1,4 +1,4 @@
-"""The keep rate under overload, when the trainers' intake is not known for a while."""
+"""When a load counts as an overload, and the keep rate while the trainers' intake is not known."""
 
 from headrace.keeper.horizon import Flows, Horizon
 
@@ -15,8 +15,42 @@ def rates(horizon, began_s, seconds, **flows):
 
 def overloaded(**flows):
     horizon = Horizon(1.0, 0.0)
-    assert rates(horizon, 0, 20, intake=INTAKE, stock=2 * INTAKE, **flows)[-1] < 0.12
+    assert rates(horizon, 0, 20, intake=INTAKE, stock=2 * INTAKE, is_full=True, **flows)[-1] < 0.12
     return horizon
+
+
+HEAVY, LIGHT = {"intake": INTAKE, "stock": 20 * DEMAND}, {"intake": 0.0, "stock": 0.0}
+
+
+def test_a_load_is_shed_only_once_it_has_lasted():
+    found = rates(Horizon(1.0, 0.0), 0, 32, **HEAVY)
+    assert min(found[: 4 * 29]) == 1 and found[-1] < 0.12
+
+
+def test_a_backlog_that_was_cleared_is_forgotten():
+    horizon = Horizon(1.0, 0.0)
+    for began_s in range(0, 120, 30):
+        assert min(rates(horizon, began_s, 25, **HEAVY) + rates(horizon, began_s + 25, 5, **LIGHT)) == 1
+
+
+def test_bursts_add_up_while_their_backlog_stays():
+    horizon = Horizon(1.0, 0.0)
+    assert min(rates(horizon, 0, 20, **HEAVY)) == 1
+    assert min(rates(horizon, 20, 20, intake=2 * DEMAND, stock=20 * DEMAND)) == 1
+    assert rates(horizon, 40, 12, **HEAVY)[-1] < 0.12
+
+
+def test_a_run_that_has_long_been_light_is_given_longer_but_not_for_ever():
+    horizon = Horizon(1.0, 0.0)
+    rates(horizon, 0, 300, **LIGHT)
+    found = rates(horizon, 300, 125, **HEAVY)
+    assert min(found[: 4 * 119]) == 1 and found[-1] < 0.12
+
+
+def test_an_overload_is_not_proved_anew_when_its_rate_has_touched_one():
+    horizon = overloaded()
+    assert rates(horizon, 20, 10, **LIGHT)[-1] == 1
+    assert rates(horizon, 30, 4, **HEAVY)[-1] < 0.12
 
 
 def test_trainers_that_are_short_of_samples_get_more_soon_but_no_flood():

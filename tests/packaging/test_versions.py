@@ -21,7 +21,7 @@ STORED = [
     *(Manifest, Summary, Events, FixedSettings, Identity, HighWaterMark),
 ]
 # Add a line, and change none: each number that has been released stands for one form.
-MESSAGES = {4: "710419e1efd13d70"}
+MESSAGES = {4: "710419e1efd13d70", 5: "ac7bf660f0bf9082"}
 RECORDS = {3: "bb916638e1921fd7"}
 
 

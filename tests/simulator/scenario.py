@@ -191,11 +191,6 @@ def draw(seed: int) -> Scenario:
         if calm:  # a put has at least 2 samples, and misses halve the intake: the load must be light even so
             excess = scenario.put_samples * ranks / step_s / (load * intake / 2)
             scenario = dataclasses.replace(scenario, batch=math.ceil(batch * excess))
-    elif calm and scenario.put_samples * ranks / step_s * (1 - config.training.held_out_share) > intake:
-        # Puts of 2 samples overload so few trainers, and the default stock then sheds early, as it should.
-        # What must hold for such a load is that a stock which may fill its memory drops nothing.
-        staging = replace(config.staging, stock="memory")
-        scenario = dataclasses.replace(scenario, config=replace(config, staging=staging))
     if seed < CUTTING_FROM or (seed >= MISSING_FROM and seed % 4):  # ready-made samples are the ragged ones
         return scenario
     # A mesh goes in whole or not at all, so the ring must have room for a few.

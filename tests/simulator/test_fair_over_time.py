@@ -1,5 +1,6 @@
 """Buffers that could hold minutes of training, under overload, bursts, slow trainers and restarts."""
 
+from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import replace
@@ -8,8 +9,9 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from headrace.core.config import SimulationSettings
+from headrace.core.config import DropSettings, SimulationSettings
 from headrace.core.records import Phase
+from headrace.keeper.horizon import LEAST_PATIENCE_S
 from tests.simulator.checks import Checks
 from tests.simulator.scenario import draw
 from tests.simulator.site import Site
@@ -18,6 +20,7 @@ from tests.simulator.world import World
 
 TRAINERS, RANKS, BATCH, COMPUTE_S = 4, 4, 16, 0.3
 CAPACITY = TRAINERS * BATCH / 2 / (COMPUTE_S + 0.02)  # fresh samples a second
+SHEDS_AFTER_S = LEAST_PATIENCE_S + 6  # the first steps go by before the load and the intake are known
 
 
 class Run:
@@ -37,8 +40,14 @@ class Run:
         for post in self.site.of("rank"):
             post.program.swell = 1
 
-    def finish(self) -> None:
-        """Drains the run, and notes for each step what was offered, used, and used over its chance."""
+    def slow_down(self, times: float, seconds: float) -> None:
+        for slowness, for_s in (times, seconds), (1, 0):
+            for post in self.site.of("trainer"):
+                post.program.slowness = slowness
+            self.world.run(for_s)
+
+    def finish(self, since: float = 0) -> None:
+        """Drains the run. Notes what was offered, used, and used over its chance, of each step since then."""
         site, truth = self.site, self.site.truth
         site.stopping, site.resuming, began = True, False, self.world.now
         while truth.pointer.phase is not Phase.CLOSED and self.world.now < began + 200:
@@ -47,8 +56,9 @@ class Run:
         self.world.run(1)
         checks = Checks(site)
         assert not list(checks.violations())
+        self.ledger = checks.ledger
         self.dropped = checks.ledger.totals()["dropped"]
-        puts = {put_id: put for put_id, put in truth.puts.items() if put.at < began}
+        puts = {put_id: put for put_id, put in truth.puts.items() if since <= put.at < began}
         first = {rank: min(put_id.step for put_id in puts if put_id.rank == rank) for rank in range(RANKS)}
         steps = 1 + max(put_id.step - first[put_id.rank] for put_id in puts)
         self.offered, self.used, self.corrected = np.zeros((3, steps))
@@ -61,6 +71,13 @@ class Run:
                     self.used[put_id.step - first[put_id.rank]] += len(part.span)
                     self.corrected[put_id.step - first[put_id.rank]] += len(part.span) / part.chance
                     self.waits_s += [at - puts[put_id].at] * len(part.span)
+
+    def reasons_since(self, since: float) -> Counter[str]:
+        reasons: Counter[str] = Counter()
+        for put_id, put in self.site.truth.puts.items():
+            for fate, indices in self.ledger.fates(put_id) if put.at >= since else ():
+                reasons[fate.reason] += len(indices)
+        return reasons
 
     @property
     def batches(self) -> list:
@@ -76,6 +93,7 @@ def running(
     seed: int = 0,
     stock: str = "steps",
     faults: bool = False,
+    rank_weights: dict[str, float] | None = None,
 ) -> Iterator[Run]:
     scenario = replace(
         draw(0),
@@ -97,6 +115,7 @@ def running(
         scenario.config,
         run=structs.replace(scenario.config.run, keepers=scenario.config.run.keepers[:1], lost_after_s=2.0),
         simulation=SimulationSettings(RANKS),
+        drops=DropSettings("weighted", rank_weights=rank_weights) if rank_weights else scenario.config.drops,
         staging=structs.replace(
             scenario.config.staging, unseen_mb=4096.0, reservoir_mb=4.0, group_size=2, stock=stock
         ),
@@ -129,6 +148,7 @@ def distance(got: np.ndarray, among: np.ndarray) -> float:
 @pytest.mark.parametrize(("load", "slowness"), [(3, 1.6), (1.3, 1)])
 def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, slowness):
     with running(load, step_s=2) as run:
+        began = run.world.now
         run.world.run(1)
         run.site.of("trainer")[0].program.slowness = slowness
         run.world.run(59)
@@ -137,23 +157,44 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert np.percentile(run.waits_s, 99) <= 4 * 2
     assert run.drain_s <= 3 * 2
     assert run.used.sum() > 0.75 * CAPACITY * 60
-    assert run.dropped.get("buffer_full", 0) < 0.25 * run.dropped["keep_rate"]
+    reasons = run.reasons_since(began + SHEDS_AFTER_S)
+    assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
-def test_a_short_overload_is_all_trained_on_if_the_stock_may_fill_the_memory():
+def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory():
     for stock, is_all_used in ("steps", False), ("memory", True):
         with running(3, step_s=1, stock=stock) as run:
-            run.world.run(5)
+            run.world.run(SHEDS_AFTER_S)
             run.finish()
         assert (run.used == run.offered).all() == is_all_used
 
 
+def test_a_short_flood_is_trained_on_evenly_and_its_drain_has_an_end():
+    with running(20, step_s=1) as run:
+        run.world.run(5)
+        run.finish()
+    assert run.drain_s <= SHEDS_AFTER_S and distance(run.used, run.offered) <= 0.05
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+
+
+def test_the_drop_policy_holds_before_anything_is_shed():
+    with running(6, step_s=1, rank_weights={"0": 3}) as run:
+        run.world.run(6)
+        began = run.world.now
+        run.world.run(15)
+    fresh = fresh_by_rank([batch for batch in run.batches if batch[0] > began])
+    assert fresh[0] / fresh[1:].mean() == pytest.approx(3, rel=0.15)
+
+
 def test_a_burst_is_thinned_and_the_chances_correct_for_it():
     with running(3, step_s=2) as run:
+        run.world.run(SHEDS_AFTER_S)
+        began = run.world.now
         run.world.run(10)
         run.burst(5, seconds=6)
         run.world.run(14)
-        run.finish()
+        run.finish(since=began)
     assert np.percentile(run.waits_s, 99) <= 4 * 2
     assert distance(run.used, run.offered) > 0.2
     assert distance(run.corrected, run.offered) < 0.05
@@ -165,6 +206,31 @@ def test_a_light_load_loses_nothing_though_its_trainers_are_late_and_it_has_a_bu
         run.world.run(10)
         run.burst(5, seconds=3)
         run.world.run(10)
+        run.finish()
+    assert (run.used == run.offered).all() and (run.corrected == run.offered).all()
+
+
+def slow_first_batches(run: Run) -> None:
+    run.slow_down(7, seconds=20)
+    run.world.run(15)
+
+
+def a_busy_machine(run: Run) -> None:
+    run.world.run(15)
+    run.slow_down(5, seconds=10)
+    run.world.run(10)
+
+
+def bursts_up_to_the_end(run: Run) -> None:
+    for quiet_s in 1, 30:
+        run.world.run(quiet_s)
+        run.burst(8, seconds=4)
+
+
+@pytest.mark.parametrize("story", [slow_first_batches, a_busy_machine, bursts_up_to_the_end])
+def test_a_light_load_loses_nothing_to_what_passes(story):
+    with running(0.5, step_s=1, faults=True) as run:
+        story(run)
         run.finish()
     assert (run.used == run.offered).all() and (run.corrected == run.offered).all()
 
@@ -195,7 +261,7 @@ def test_in_a_drain_no_trainer_idles_while_a_slow_one_has_samples():
 
 def test_a_feeder_that_restarts_is_not_counted_twice_in_the_demand():
     with running(3, step_s=0.25) as run:
-        run.world.run(10)
+        run.world.run(SHEDS_AFTER_S + 4)
         run.site.posts["feeder-0"].process.exit()
         rates = []
         for _ in range(16):
@@ -227,7 +293,6 @@ def a_pause_and_the_death_of_all(run: Run) -> None:
 
 @pytest.mark.parametrize("accident", [three_deaths_and_a_pause, a_pause_and_the_death_of_all])
 def test_the_backlog_after_an_accident_is_not_taken_for_overload(accident):
-    """Real processes meet these accidents with `stock = "memory"`, since a busy machine can overload them."""
     with running(0.96, step_s=0.25, faults=True) as run:  # with less, the backlog stays within the reserve
         run.world.run(10)
         accident(run)

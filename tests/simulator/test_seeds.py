@@ -39,6 +39,7 @@ REGRESSIONS = {
     2050429: "a third start before a resumed run's feeder",
     2500177: "a dead stager that the monitor counted as answering",
     3014622: "a loop that fetches ahead and has missed, holding the last fresh samples of a drain",
+    3122400: "loops that fetch ahead, timed at nothing, whose peers' batches were cut to match",
 }
 
 

@@ -61,6 +61,7 @@ class Admission:
         self._horizon = Horizon(
             commit_log.log_state.keep_rate if config.staging.stock == "steps" else 1.0, clock()
         )
+        self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
         self.blocked_ms = self.burst_bytes = self._supply = 0.0
@@ -111,17 +112,18 @@ class Admission:
         return sum(report.open_ranks for report in self.reports.values())
 
     def demand_weights(self, statuses: dict[int, Status]) -> dict[int, float]:
-        # A stock cannot be corrected faster than steps arrive.
-        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2)
+        # A stock cannot be corrected faster than steps arrive. Nor should it be faster than it is used, or
+        # with a backlog most of each put would go to the one stager that lacks it.
+        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2, self.stocks.mean_wait_s)
         return balance.demand_weights(statuses, self.stocks, self._step_fill, even_in_s)
 
     def stocking(self, members: list[int]) -> Stocking:
-        intakes, running = self.stocks.intakes, self._commit_log.pointer.phase is Phase.RUNNING
+        intakes, is_current = self.stocks.intakes, self._commit_log.pointer.phase is self._steered_in
         return msgspec.structs.replace(
             self._horizon.stocking,
             intakes={member: intakes[member] for member in members if member in intakes},
             level_s=self.stocks.level_s,
-            limit_s=self._horizon.stocking.limit_s if running else 0.0,
+            limit_s=self._horizon.stocking.limit_s if is_current else 0.0,
         )
 
     def tick(self) -> None:
@@ -246,7 +248,10 @@ class Admission:
         offered = sum(report.burst_bytes for report in reports)
         self.burst_bytes = min(offered / len(statuses), MAX_AMOUNT)  # or no stager could decode it
         steps_s = [report.step_s for report in reports if report.step_s]
-        if self._commit_log.pointer.phase is Phase.RUNNING:
+        self._steered_in = self._commit_log.pointer.phase
+        if self._steered_in is not Phase.RUNNING:
+            self._horizon.drain(self._clock(), sum(self.stocks.intakes.values()))
+        else:
             flows = [(report.cycle_s, report.demand) for report in reports]
             held_out = self._config.training.held_out_share  # fills no buffer
             demand = (1 - held_out) * sum(rate for _, rate in flows)
@@ -275,6 +280,7 @@ class Admission:
                         cycle_s=self._rounds.cycle_s,
                         trainers=sum(status.active for status in fed),
                         staffed=len(fed) / len(statuses),
+                        is_full=self.throttle.rate < 1,
                     ),
                 )
             self._writer.step(SetKeepRate(self.keep_rate))

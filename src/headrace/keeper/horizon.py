@@ -1,11 +1,13 @@
 """Under overload, holds only a few simulation steps' worth of unseen samples, however large the buffers are.
 
 More than that only makes samples wait, makes a drain long, and lets the first steps crowd out later ones.
-So once the simulation is seen to offer more than training can use, the keep rate is steered so that a
-small reserve is left when the next step arrives, and stagers thin whatever a burst piles on top.
+So under overload the keep rate is steered so that a small reserve is left when the next step arrives, and
+stagers thin whatever a burst piles on top.
 
-Until then, and whenever training's rate is unknown, only memory limits the stock (see admission.py). That is
-why a light load loses nothing, even if it comes in bursts or its trainers come late.
+But a burst, a warm-up and a busy machine all begin just as an overload does, and a drop cannot be taken back.
+So a load above the intake is an overload only once it has lasted (`Patience`), or has filled the memory (see
+admission.py). Meanwhile nothing is dropped, and stagers serve the newest steps first. If the load passes,
+training catches up on the backlog. If it lasts, the backlog is thinned, and every step has had its share.
 
 A *period* is a step of the simulation, but at least long enough to ride out a pause or a few batches.
 """
@@ -15,6 +17,8 @@ from collections import deque
 from itertools import takewhile
 from statistics import fmean
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from headrace.core.messages import Stocking
 
@@ -26,11 +30,13 @@ RESERVE = 0.7  # the stock when it is lowest
 EXCESS = 1.0  # more than this, on top of the reserve and a step, is thinned
 THINNED_RESERVE = 0.25  # what a thinning leaves of the reserve. Later steps make it up, a little each.
 OVERDUE = 2.0  # samples that have waited this long are drawn first
+BACKLOG_AFTER = 1.0  # or, while the load is in doubt, those that have waited this long are drawn last
 CORRECT_OVER = 6.0  # the time in which a wrong stock is put right. Faster would favour some steps.
 LOAD_OVER = 16.0  # the load is judged over this long, so that a burst in a light load is no overload
-UNSURE_FOR = 4.0  # after trainers have joined, their rate may still be rising
+LEAST_PATIENCE = 4.0
 
-MARGIN, UNSURE_MARGIN = 1.1, 1.5  # by which the load must exceed the intake
+LEAST_PATIENCE_S, MOST_EARNED_S = 30.0, 120.0
+MARGIN = 1.1  # by which the load must exceed the intake, while the stock is not excessive
 AWAIT_TRAINERS_S = 60.0  # a stager with no trainer is expected to get one for this long after the last joined
 LEAST_SUPPLY = 0.7  # of the intake
 PROBING, LEAST_RATE = 2.0, 0.05  # while the intake is unknown: the rate's growth in a step, and its start
@@ -53,6 +59,34 @@ class Flows(NamedTuple):
     trainers: int = 1
     staffed: float = 1.0  # the share of the stagers that have a trainer
     cycle_s: float = 0.0  # from one version to the next, so with the exchange
+    is_full: bool = False  # memory holds no more
+
+
+class Patience:
+    """Tells a load that lasts from one that passes, by the time that it has spent above the intake.
+
+    That time adds up for as long as the backlog stays, so an overload that comes in bursts is found too.
+    A run that has long been light is given longer, up to a limit that keeps its drain short.
+    """
+
+    def __init__(self) -> None:
+        self._heavy_s = self._earned_s = 0.0
+        self._shed_at = float("-inf")
+
+    def note_heavy(self, seconds: float) -> None:
+        self._heavy_s += seconds
+
+    def note_light(self, seconds: float) -> None:
+        """Training has no backlog."""
+        self._heavy_s, self._earned_s = 0.0, min(self._earned_s + seconds, MOST_EARNED_S)
+
+    def note_shedding(self, now: float) -> None:
+        self._heavy_s, self._earned_s, self._shed_at = 0.0, 0.0, now
+
+    def is_spent(self, now: float, period_s: float) -> bool:
+        """An overload is not proved anew each time that its keep rate has touched 1."""
+        limit_s = max(LEAST_PATIENCE_S, LEAST_PATIENCE * period_s, self._earned_s)
+        return self._heavy_s >= limit_s or now - self._shed_at < limit_s
 
 
 class Horizon:
@@ -62,6 +96,9 @@ class Horizon:
         self.stocking = Stocking()  # what it asks of the stagers
         self._steer_from = now + TAKEOVER_S if rate < 1 else now
         self._trainers, self._joined_at = 0, now
+        self._patience, self._updated_at = Patience(), now
+        self._doubted_load = 0.0  # a load above the intake, of which nothing is shed yet
+        self._doubted_at = float("-inf")
         self._reserve = float("inf")  # in bytes, at the last intake that was known
         self._excessive_at = float("-inf")
         self._follows_latest = False
@@ -69,6 +106,7 @@ class Horizon:
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
 
     def update(self, now: float, flows: Flows) -> None:
+        elapsed_s, self._updated_at = now - self._updated_at, now
         if flows.trainers > self._trainers:
             self._joined_at = now
         self._trainers = flows.trainers
@@ -79,12 +117,38 @@ class Horizon:
         self.period_s, limit_s = period_s, step_s + (RESERVE + EXCESS) * period_s
         if flows.demand > 0 and now >= self._steer_from:
             self._steer(now, flows, excessive=flows.stock > limit_s * flows.intake > 0)
+        if self.rate < 1:
+            self._patience.note_shedding(now)
+        elif flows.trainers and self._least_stock(now - 1.1 * flows.step_s, flows.stock) < self._reserve:
+            self._doubted_load = 0.0
+            self._patience.note_light(elapsed_s)
+        elif self._doubted_load:
+            self._doubted_at = now
+            self._patience.note_heavy(elapsed_s)
         self.stocking = Stocking(
             overdue_s=OVERDUE * period_s if step_s else 0.0,
             limit_s=limit_s if self.rate < 1 else 0.0,
             reserve_s=THINNED_RESERVE * period_s,
             step_s=step_s,
+            # This outlasts the doubt, so that stagers can still tell the backlog when they come to thin it.
+            backlog_after_s=BACKLOG_AFTER * period_s if now - self._doubted_at < period_s else 0.0,
         )
+
+    def drain(self, now: float, intake: float) -> None:
+        """Call in place of `update` once the stream has ended. Only a load that was in doubt is thinned.
+
+        The trainers get the rest of the patience, in which they may yet warm up or finish the backlog.
+        """
+        elapsed_s, self._updated_at = now - self._updated_at, now
+        if self._doubted_load > intake > 0:
+            self._patience.note_heavy(elapsed_s)
+        is_overloaded = self._doubted_load > 0 and self._patience.is_spent(now, self.period_s)
+        limit_s = (RESERVE + EXCESS) * self.period_s if is_overloaded else 0.0
+        self.stocking = replace(self.stocking, limit_s=limit_s)
+
+    def _least_stock(self, since: float, default: float) -> float:
+        recent = takewhile(lambda reading: reading[0] > since, reversed(self._history))
+        return min((stock for _, _, stock in recent), default=default)
 
     def _steer(self, now: float, flows: Flows, excessive: bool) -> None:
         if flows.intake:
@@ -96,6 +160,7 @@ class Horizon:
         self._history.append((now, flows.demand, flows.stock))
         while now - self._history[0][0] > LOAD_OVER * self.period_s:
             self._history.popleft()
+        self._doubted_load = 0.0
         if not flows.intake:
             # If training has stopped, the rate stays, so that those steps are kept like the others.
             # If it is short of samples, the rate rises until the intake can be measured again. A jump to 1
@@ -103,16 +168,18 @@ class Horizon:
             if flows.stock < self._reserve:
                 self.rate = min(1.0, max(self.rate, LEAST_RATE) * PROBING**steps)
             return
-        since = max(now - 1.1 * flows.step_s, self._excessive_at)
-        recent = takewhile(lambda reading: reading[0] > since, reversed(self._history))
-        least = min((stock for _, _, stock in recent), default=self._reserve)
+        least = self._least_stock(max(now - 1.1 * flows.step_s, self._excessive_at), self._reserve)
         lacking = self._reserve - least
         # Starved trainers cannot measure their intake, so one that was measured too low would stay so.
         if self.rate >= 1 or least >= SHORT * self._reserve:
             self._tried_intake = 0.0
         elif least < DRY * self._reserve:
             self._tried_intake = min(max(self._tried_intake, flows.intake) * DRY_GROWTH**steps, flows.demand)
-        if self.rate < 1 or (lacking <= 0 and self._is_overloaded(now, flows, excessive)):
+        load = min(flows.latest_demand, fmean(d for _, d, _ in self._history)) if self.rate >= 1 else 0.0
+        is_heavy = lacking <= 0 and load > self._possible_intake(now, flows, excessive)
+        if is_heavy and not (flows.is_full or self._patience.is_spent(now, self.period_s)):
+            self._doubted_load = load
+        elif is_heavy or self.rate < 1:
             if self.rate >= 1:
                 log.info(
                     "Overload: %.3g bytes/s are offered, and training uses %.3g", flows.demand, flows.intake
@@ -120,16 +187,9 @@ class Horizon:
             supply = max(flows.intake, self._tried_intake) + lacking / (CORRECT_OVER * self.period_s)
             self.rate = min(1.0, max(supply, LEAST_SUPPLY * flows.intake) / self._expected_demand(flows))
 
-    def _is_overloaded(self, now: float, flows: Flows, excessive: bool) -> bool:
-        """The first drop needs clear evidence, since a light load must lose nothing."""
-        possible, since_s = flows.intake, now - self._joined_at
-        if since_s < UNSURE_FOR * self.period_s:
-            possible *= UNSURE_MARGIN
-        elif not excessive:
-            possible *= MARGIN
-        if since_s < AWAIT_TRAINERS_S:
-            possible /= flows.staffed
-        return min(flows.latest_demand, fmean(demand for _, demand, _ in self._history)) > possible
+    def _possible_intake(self, now: float, flows: Flows, excessive: bool) -> float:
+        possible = flows.intake if excessive else MARGIN * flows.intake
+        return possible / flows.staffed if now - self._joined_at < AWAIT_TRAINERS_S else possible
 
     def _expected_demand(self, flows: Flows) -> float:
         """After a burst the average stays high for several steps, and to go by it would starve training."""

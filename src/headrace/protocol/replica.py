@@ -202,6 +202,7 @@ class ReplicaMachine:
         self._drafts = self._gradients = 0
         self._suspension = Suspension.NONE
         self._began_at = self._compute_s = 0.0
+        self._spent_s = 0.0  # on a gradient, before it was suspended
         self._start_by = StartBy(-1, 0.0)
         self._on_time_until = 0.0
         self._sat_out: int | None = None  # the last version that it was too late for
@@ -288,7 +289,7 @@ class ReplicaMachine:
             case ev.OnVersionReturned() if self._on_time_until:
                 self._stay_on_time(now)
             case ev.LoopSuspended(mid_gradient):
-                return self._suspend(mid_gradient)
+                return self._suspend(mid_gradient, now)
             case ev.FillerWanted():
                 return self._give_filler()
             case ev.Overflowed(batch):
@@ -447,7 +448,7 @@ class ReplicaMachine:
 
     def _release(self, batch: int | None) -> BatchRef | None:
         """The loop has done with this batch and its gradient. None if the stager that served it has gone."""
-        self._suspension = Suspension.NONE
+        self._suspension, self._spent_s = Suspension.NONE, 0.0
         if batch in self._held:
             self._fillers = 0
         return None if batch is None else self._held.pop(batch, None)
@@ -471,8 +472,8 @@ class ReplicaMachine:
             self._held[taken.batch] = taken
         oldest = next(iter(self._held.values()))  # most likely the one computed on: only the step will tell
         if self._draft is None:
-            self._began_at = now
-            effects += self._open_draft(oldest, elapsed_s=0.0)
+            self._began_at = now - self._spent_s
+            effects += self._open_draft(oldest, elapsed_s=self._spent_s)
         effects += self._ask()  # it is served while we compute, and copied while the sum is under way
         effects += self._ask_for_evaluation(oldest)
         self._distrust()
@@ -504,7 +505,11 @@ class ReplicaMachine:
     def _stay_on_time(self, now: float) -> None:
         self._on_time_until = now + ON_TIME_SHARE * self._compute_s + ON_TIME_S
 
-    def _suspend(self, mid_gradient: bool) -> Effects:
+    def _suspend(self, mid_gradient: bool, now: float) -> Effects:
+        if (
+            mid_gradient and self._draft
+        ):  # the wait is no part of the gradient's time, but what came before is
+            self._spent_s = now - self._began_at
         if mid_gradient and self._suspension is Suspension.NONE:
             self._suspension = Suspension.WAITING
         self.exhausted = False

@@ -11,7 +11,7 @@ import heapq
 from array import array
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 
 import numpy as np
@@ -25,7 +25,7 @@ from headrace.core.messages.samples import Death
 from headrace.core.records import Batches, Reason
 from headrace.core.samples import Span
 from headrace.stager import deaths
-from headrace.stager.sampling import DrawOrder, Thresholds, threshold_for
+from headrace.stager.sampling import DrawOrder, Sieve, Thresholds, threshold_for
 
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
@@ -200,6 +200,7 @@ class ReplayBuffer:
         self._config, self._random, self._drop = config, random, drop
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
         self._order: DrawOrder[StoredBlock] = DrawOrder(random)  # those of them that are not open
+        self._backlog_after_s = 0.0
         self._thresholds = Thresholds()
         self._reservoir = Reservoir(usual.reservoir_bytes)
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
@@ -281,10 +282,40 @@ class ReplayBuffer:
 
     def hurry(self, born_before: float) -> None:
         """From now on, samples that were put before this time are drawn ahead of the others."""
-        self._order.hurry(born_before)
+        self._backlog_after_s = 0.0
+        self._order.set_overdue(born_before, last=False)
         for block in self._open:
             if block.born < born_before:
                 self._open[block] = HURRIED * len(block.span)
+
+    def postpone(self, now: float, after_s: float) -> None:
+        """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
+        self._backlog_after_s = after_s
+        self._order.set_overdue(now - after_s, last=True)
+        for block in list(filter(self._is_overdue, self._open)):
+            del self._open[block]
+            self._order.add(block, block.span.put, self._waits_from(block))
+
+    def thin_backlog_to(self, nbytes: float) -> None:
+        """Leave an even sample of it, whose chances stand for the rest."""
+        blocks = sorted(filter(self._is_overdue, self._unseen.blocks), key=lambda block: block.born)
+        total = sum(block.bytes_of(hi - lo) for block in blocks for lo, hi in block.unseen)
+        if total <= nbytes:
+            return
+        random, sieve = self._random.random, Sieve(nbytes / total, self._random)
+        for block in blocks:
+            chance, kept = sieve.share * self._chance(block), []
+            for draw in self._empty(block):
+                through, caught = sieve.split(draw.lo, draw.hi)
+                kept += through
+                for lo, hi in caught:
+                    self._drop(replace(draw, lo=lo, hi=hi), Reason.BUFFER_FULL)
+            if kept:  # as a block apart, since what is out in batches keeps the chance that it had
+                left = replace(block, unseen=kept, seen=[], used=0, stands_for=0.0, luck=random())
+                left.chance, left.thinnings = chance, self._thresholds.count
+                left.priority = (1 - random()) * chance / block.weight
+                self._count_ready(left, sum(hi - lo for lo, hi in kept))
+                self._add_unseen(left)
 
     def thin_to(self, nbytes: float) -> None:
         """Drop unseen blocks at random, so that about this much is left."""
@@ -407,8 +438,15 @@ class ReplayBuffer:
     def _add_unseen(self, block: StoredBlock) -> None:
         if block not in self._unseen:
             self._unseen.add(block)
-            self._order.add(block, block.span.put, block.born)
+            self._order.add(block, block.span.put, self._waits_from(block))
         self._evict_overflow()
+
+    def _waits_from(self, block: StoredBlock) -> float:
+        """What the drop policy favours joins the backlog that much later, and so is drawn more often."""
+        return block.born + (block.weight - 1) * self._backlog_after_s
+
+    def _is_overdue(self, block: StoredBlock) -> bool:
+        return self._order.is_overdue(self._waits_from(block))
 
     def _evict_overflow(self) -> None:
         for worst in self._unseen.overflow():
@@ -445,6 +483,7 @@ class ReplayBuffer:
             if not sizes:
                 break
             self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
+            sizes.sort(key=lambda each: each[0].span.put.rank)  # so that rounding errs by little in any region
             asked, total = wanted, sum(size for _, size in sizes)
             owed = self._random.randrange(total)  # rounds each part up or down at the right odds
             for block, size in sizes:
@@ -460,6 +499,8 @@ class ReplayBuffer:
         while len(opened) < min(MOST_OPEN, len(blocks)) and (
             len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
         ):
+            if self._order.has_only_postponed and not all(map(self._is_overdue, opened)):
+                break
             block = self._order.take()
             opened[block] = len(block.span)
 

@@ -5,7 +5,8 @@ samples travel together, so independent picks would mix worse than a shuffle of 
 rows, by kind and band of ranks, each row in order of arrival. The picks follow a sequence that covers a
 square evenly: one coordinate chooses the row, by its size, and the other the place in it. The sequence starts
 at random, so every block has the same chance. Random picks alone leave a few blocks waiting many times the
-mean, so `DrawOrder` picks among the blocks that are overdue, while there are any.
+mean, so `DrawOrder` picks among the blocks that are overdue, while there are any. While a backlog grows, they
+go last instead, or training would fall ever further behind the simulation (keeper/horizon.py).
 
 *Thinning* drops blocks by priority sampling, so that each survivor's chance of having been kept is known. A
 block that has come this far with chance c draws a priority uniformly from 0 to c / w, where w is its weight
@@ -106,15 +107,22 @@ class DrawOrder(Generic[Block]):
     def __init__(self, random: Random) -> None:
         self._recent: Strata[Block] = Strata(random)
         self._overdue: Strata[Block] = Strata(random)
-        self._overdue_before = -inf
+        self._overdue_before, self._overdue_last = -inf, False
         # The heap holds serial numbers, since an entry that outlives its block must not keep that in memory.
         self._by_age: list[tuple[float, int]] = []
         self._serials: dict[Block, int] = {}
         self._blocks: dict[int, tuple[Block, PutId, float]] = {}
         self._counter = count()
 
+    @property
+    def has_only_postponed(self) -> bool:
+        return self._overdue_last and not self._recent
+
+    def is_overdue(self, born: float) -> bool:
+        return born < self._overdue_before
+
     def add(self, block: Block, put: PutId, born: float) -> None:
-        if born < self._overdue_before:
+        if self.is_overdue(born):
             return self._overdue.add(block, put)
         self._recent.add(block, put)
         self._serials[block] = serial = next(self._counter)
@@ -132,13 +140,14 @@ class DrawOrder(Generic[Block]):
 
     def take(self) -> Block:
         """The next block to draw from. There must be at least one."""
-        block = (self._overdue or self._recent).pick()
+        first, second = (self._recent, self._overdue) if self._overdue_last else (self._overdue, self._recent)
+        block = (first or second).pick()
         self.discard(block)
         return block
 
-    def hurry(self, born_before: float) -> None:
+    def set_overdue(self, born_before: float, last: bool) -> None:
         """Blocks that were born before this time are overdue."""
-        self._overdue_before = born_before
+        self._overdue_before, self._overdue_last = born_before, last
         while self._by_age and self._by_age[0][0] < born_before:
             if waiting := self._blocks.get(heappop(self._by_age)[1]):
                 block, put, _ = waiting
@@ -162,6 +171,27 @@ class Thresholds:
     def lowest_since(self, count: int) -> float:
         """The lowest of the thresholds that were added after the first `count`."""
         return self._rising[bisect_left(self._rising, (count, 0.0))][1] if count < self.count else inf
+
+
+class Sieve:
+    """Lets the same share of each stretch of samples through, as nearly as whole samples allow.
+
+    It is for a share so small that to keep or drop whole blocks by chance would leave next to nothing of most
+    steps, and far too much of a few. Each sample's chance is still exactly that share.
+    """
+
+    def __init__(self, share: float, random: Random) -> None:
+        self.share, self._random = share, random
+        self._owed = random.random()
+
+    def split(self, lo: int, hi: int) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
+        """The ranges that pass, and the others. The first are one run, which may wrap round."""
+        count, self._owed = divmod(self._owed + self.share * (hi - lo), 1)
+        start = self._random.randrange(lo, hi) if count else lo
+        stop = start + int(count)
+        wrapped = lo + max(0, stop - hi)
+        through, caught = [(lo, wrapped), (start, min(stop, hi))], [(wrapped, start), (stop, hi)]
+        return [(a, b) for a, b in through if a < b], [(a, b) for a, b in caught if a < b]
 
 
 def threshold_for(nbytes: float, sizes: NDArray[np.float64], bounds: NDArray[np.float64]) -> float:

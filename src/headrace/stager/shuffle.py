@@ -39,6 +39,7 @@ MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afte
 REDIAL_S = 0.2
 LONGEST_WAY = 4  # of Block.counted_in
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
+BACKLOG_LEFT = 0.5  # of a thinned reserve
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -254,7 +255,9 @@ class Shuffler:
                 self._balances.pop(peer, None)
         self.buffer.expire(view.host.now())
         self._shuffle()
-        if overdue_s := self._stocking.overdue_s:
+        if after_s := self._stocking.backlog_after_s:
+            self.buffer.postpone(view.host.now(), after_s)
+        elif overdue_s := self._stocking.overdue_s:
             self.buffer.hurry(view.host.now() - overdue_s)
         if view.assignment is None or view.event_buffer.full:
             return
@@ -359,10 +362,15 @@ class Shuffler:
         self._on_samples()
 
     def _thin(self) -> None:
-        stocking = self._stocking
-        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
+        stocking, buffer = self._stocking, self.buffer
+        limit_bytes = self._bytes_for(stocking.limit_s)
+        if (
+            stocking.backlog_after_s and buffer.ready_bytes > limit_bytes > 0
+        ):  # its steps have had their share
+            buffer.thin_backlog_to(self._bytes_for(BACKLOG_LEFT * stocking.reserve_s))
+        if buffer.ready_bytes > limit_bytes > 0:
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
-            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+            buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
     def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""

@@ -35,6 +35,7 @@ class Stocking(Struct, array_like=True, frozen=True):
     limit_s: Amount = 0.0  # a larger stock is thinned, so that it lasts until the next step with a reserve
     reserve_s: Amount = 0.0
     step_s: Amount = 0.0
+    backlog_after_s: Amount = 0.0  # in place of `overdue_s`: older samples are drawn last and thinned first
 
 
 class Hello(Message):
