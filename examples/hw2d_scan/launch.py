@@ -26,7 +26,6 @@ def command(script, option):
 samples = options.members * (options.steps // EVERY + 1)
 settings = {
     "training": {"held_out_members": list(range(options.held_out)), "train_on_versions": options.train_on},
-    "staging": {"stock": "memory"},  # members put in bursts, after their spin-up: keep all that fits
 }
 with headrace.LocalRun(
     options.run,

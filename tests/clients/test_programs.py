@@ -163,8 +163,6 @@ def test_eight_mpi_ranks_in_fortran_feed_a_training_run(clients, tmp_path, accid
         tmp_path / "run",
         simulation=[*held_back, *mpirun, tmp_path / "build" / "stir"], ranks=8, mpi=True,
         training=[sys.executable, example / "train.py"], env=ENV,
-        # On a busy machine the trainer can fall behind, and by default the backlog would rightly be thinned.
-        settings={"staging": {"stock": "memory"}},
     ) as running:  # fmt: skip
         until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
         gate.touch()

@@ -80,8 +80,7 @@ def test_under_a_light_load_all_is_used_but_the_steps_that_have_no_target(rig):
 
 
 def test_a_feeder_that_is_killed_or_paused_loses_no_step_that_waits(rig):
-    # On a busy machine the trainer can fall behind, and by default the run would then rightly shed samples.
-    with running(rig, step_s=0.1, settings={"staging": {"stock": "memory"}}) as run:
+    with running(rig, step_s=0.1) as run:
         for _ in range(3):
             see_steps(rig, 6)
             replace_feeder(rig, run)

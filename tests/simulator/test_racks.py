@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from headrace.feeder.sender import Sender
+from tests.simulator.scenario import Scenario
 from tests.simulator.site import Site
 from tests.simulator.story import _await, _undisturbed
 from tests.simulator.test_cuts import mend_and_check, two_rows_of_two
@@ -28,10 +29,23 @@ def bias(mix: Counter[int]) -> float:
     return abs(mix[0] / mix.total() - 0.5)
 
 
+def two_racks(seed: int) -> Scenario:
+    sizes = {"stagers": 8, "homes": tuple(range(8)), "feeders": 2, "ranks": 2, "put_samples": 60}
+    return replace(two_rows_of_two(seed), racks=2, **sizes)
+
+
+@pytest.mark.parametrize("seed", [40, 60, 80, 100, 600, 620, 740, 760])
+def test_every_trainer_has_an_even_mix_from_its_first_seconds(seed: int):
+    scenario, world = two_racks(seed), World(seed, False)
+    site = Site(world, scenario, check_invariants=False)
+    with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
+        mixes = mixes_over(site, 10)
+    assert len(mixes) == 8 and max(map(bias, mixes.values())) < 0.15
+
+
 @pytest.mark.parametrize("seed", [0, 20, 200, 240])  # in the last two, some stagers join well after the first
 def test_the_shuffle_crosses_racks_and_training_outlives_one(seed: int):
-    sizes = {"stagers": 8, "homes": tuple(range(8)), "feeders": 2, "ranks": 2, "put_samples": 60}
-    scenario, world = replace(two_rows_of_two(seed), racks=2, **sizes), World(seed, False)
+    scenario, world = two_racks(seed), World(seed, False)
     site = Site(world, scenario)
     with scenario.scaled_down(site.truth.spec.nbytes), _undisturbed(world):
         windows = [mixes_over(site, 10) for _ in range(6)]

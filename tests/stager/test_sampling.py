@@ -4,7 +4,18 @@ from random import Random
 import pytest
 
 from headrace.core.samples import PutId
-from headrace.stager.sampling import Strata
+from headrace.stager.sampling import Sieve, Strata
+
+
+def test_a_sieve_gives_each_sample_its_share_and_no_stretch_more():
+    random, passed = Random(0), Counter()
+    for _ in range(4000):
+        sieve = Sieve(0.3, random)
+        for lo, hi in (0, 1), (1, 8), (8, 10):
+            through, caught = ([at for each in part for at in range(*each)] for part in sieve.split(lo, hi))
+            assert sorted(through + caught) == list(range(lo, hi)) and abs(len(through) - 0.3 * (hi - lo)) < 1
+            passed.update(through)
+    assert all(abs(passed[at] / 4000 - 0.3) < 0.03 for at in range(10))
 
 
 def stocked(puts, seed):

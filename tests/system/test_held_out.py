@@ -48,9 +48,7 @@ def check_kept_apart(rig, ledger):
 
 def test_the_ledger_and_status_give_the_losses_that_the_trainers_measured(rig):
     simulation = ["--steps=0", "--step-s=0.1"]
-    # The share that is held out is judged below, and shedding on a busy machine would lower it.
-    settings = SETTINGS | {"staging": SETTINGS["staging"] | {"stock": "memory"}}
-    with rig.launch(simulation, ["--evaluate"], ranks=2, trainers=2, stagers=2, settings=settings) as run:
+    with rig.launch(simulation, ["--evaluate"], ranks=2, trainers=2, stagers=2, settings=SETTINGS) as run:
         live = start(rig, run)
         until(lambda: len(rig.notes.read("put")) > 200)
         assert run.status()["samples"]["held_out"] > 0

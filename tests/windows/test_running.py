@@ -15,7 +15,7 @@ from tests.windows.simulate import AFTER, PASSES, TARGETS
 
 HERE = Path(__file__).parent
 HELD_OUT = {"held_out_share": 0.25, "held_out_steps": 24}
-SETTINGS = {"training": HELD_OUT | {"evaluate_every": 2, "replay_share": 0.0}, "staging": {"stock": "memory"}}
+SETTINGS = {"training": HELD_OUT | {"evaluate_every": 2, "replay_share": 0.0}}
 
 
 def due(rank, step, steps):

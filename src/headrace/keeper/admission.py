@@ -6,6 +6,7 @@ allows (`Throttle`), and what training could use within a few steps (horizon.py)
 """
 
 import logging
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable
@@ -112,9 +113,10 @@ class Admission:
         return sum(report.open_ranks for report in self.reports.values())
 
     def demand_weights(self, statuses: dict[int, Status]) -> dict[int, float]:
-        # A stock cannot be corrected faster than steps arrive. Nor should it be faster than it is used, or
-        # with a backlog most of each put would go to the one stager that lacks it.
-        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2, self.stocks.mean_wait_s)
+        # A stock cannot be corrected faster than steps arrive.
+        even_in_s = max(self._horizon.stocking.step_s, self._horizon.period_s / 2)
+        if self._horizon.stocking.backlog_after_s:  # all train on the newest steps, whoever has more backlog
+            even_in_s = math.inf
         return balance.demand_weights(statuses, self.stocks, self._step_fill, even_in_s)
 
     def stocking(self, members: list[int]) -> Stocking:

@@ -22,6 +22,7 @@ SMOOTHING = 0.05
 MIN_SCALE = 1 / 16
 SHORT_BATCH_AFTER_S = 1.0
 MIXED_AFTER_S = 0.7  # time for a handover to begin: see keeper/balance.py
+STOCKED, STOCKED_AFTER_S = 0.7, 1.5  # of what the others hold; and time for a handover to bring that
 # Without replays, the last versions of a drain would come from one or two trainers, and be noisier than the
 # rest. With no end to them, rounds of replays would outrun a slow trainer that holds the last fresh samples.
 DRAIN_VERSIONS = 24
@@ -50,8 +51,7 @@ class BatchServer:
             buffer.expire(view.host.now())
         for session in sorted(hungry, key=lambda session: session.wanted_at):
             waited_s = now - max(session.wanted_at, self._empty_at)
-            # The first blocks to reach a stager are all from one region, so it waits for more.
-            if not self._batches and buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S:
+            if not self._batches and self._awaits_a_mix(waited_s):
                 return
             is_due = waited_s > SHORT_BATCH_AFTER_S or view.assignment.last_samples or buffer.fill > 0.5
             is_enough = buffer.ready >= buffer.fresh_in(self.batcher.usual_size(session))
@@ -76,6 +76,18 @@ class BatchServer:
         for session in waiting:
             self._allowance.note_shortage(session)
         return [session for session in waiting if not self._allowance.can_fill(session)]
+
+    def _awaits_a_mix(self, waited_s: float) -> bool:
+        """The first blocks to reach a stager are all from one region, however many they are.
+
+        So it waits for more, and if the others have a stock, for its part of that.
+        """
+        assert self._view.assignment is not None
+        stocking, buffer = self._view.assignment.stocking, self._buffer
+        intake = stocking.intakes.get(self._view.me, math.inf)  # the leader may not know of our trainer yet
+        if stocking.level_s and buffer.ready_bytes < STOCKED * stocking.level_s * intake:
+            return waited_s < STOCKED_AFTER_S
+        return buffer.blocks < MOST_OPEN and waited_s < MIXED_AFTER_S
 
     def _would_stand_idle(self, session: TrainerSession) -> bool:
         """Fresh samples may yet come, so replays take their place only when this holds."""

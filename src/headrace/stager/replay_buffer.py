@@ -292,7 +292,10 @@ class ReplayBuffer:
         """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
         self._backlog_after_s = after_s
         self._order.set_overdue(now - after_s, last=True)
-        for block in list(filter(self._is_overdue, self._open)):
+        backlog = list(filter(self._is_overdue, self._open))
+        if self._order.has_only_postponed and len(backlog) == len(self._open):
+            return  # there is nothing to make way for
+        for block in backlog:
             del self._open[block]
             self._order.add(block, block.span.put, self._waits_from(block))
 
@@ -483,7 +486,9 @@ class ReplayBuffer:
             if not sizes:
                 break
             self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
-            sizes.sort(key=lambda each: each[0].span.put.rank)  # so that rounding errs by little in any region
+            sizes.sort(
+                key=lambda each: each[0].span.put.rank
+            )  # so that rounding errs by little in any region
             asked, total = wanted, sum(size for _, size in sizes)
             owed = self._random.randrange(total)  # rounds each part up or down at the right odds
             for block, size in sizes:
