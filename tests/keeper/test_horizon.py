@@ -1,5 +1,7 @@
 """When a load counts as an overload, and the keep rate while the trainers' intake is not known."""
 
+import pytest
+
 from headrace.keeper.horizon import Flows, Horizon
 
 INTAKE, DEMAND = 100.0, 1000.0
@@ -51,6 +53,17 @@ def test_an_overload_is_not_proved_anew_when_its_rate_has_touched_one():
     horizon = overloaded()
     assert rates(horizon, 20, 10, **LIGHT)[-1] == 1
     assert rates(horizon, 30, 4, **HEAVY)[-1] < 0.12
+
+
+@pytest.mark.parametrize(("intake", "is_thinned"), [(INTAKE, True), (2 * DEMAND, False)])
+def test_a_drain_thins_the_backlog_in_the_end_unless_the_trainers_have_warmed_up(intake, is_thinned):
+    horizon, limits_s = Horizon(1.0, 0.0), []
+    rates(horizon, 0, 10, **HEAVY)
+    horizon.update(10, Flows(**HEAVY, demand=1, latest_demand=1, step_s=2))  # the ranks are finishing
+    for now in range(11, 33):
+        horizon.drain(now, intake)
+        limits_s.append(horizon.stocking.limit_s)
+    assert not any(limits_s[:19]) and bool(limits_s[-1]) == is_thinned
 
 
 def test_trainers_that_are_short_of_samples_get_more_soon_but_no_flood():

@@ -96,10 +96,9 @@ class StagingSettings(Section, frozen=True):
     feeder_links: Annotated[int, Meta(ge=1, le=64)] = 16
     held_out_mb: Size = 0.0
     memory_mb: Size = 0.0  # for all that Headrace allocates on a trainer node
-    # "memory" sheds nothing until the buffers are full: in one ensemble, no window in place of 56%. It is off
-    # because a lasting overload then favours early steps (0.68 of the first was used, and 0.01 of the last).
-    # Turn it on for bursts, or to train on all of a short run. See journal/examples.md and
-    # journal/fair-over-time.md.
+    # "memory" sheds nothing until the buffers are full, however long an overload lasts. It is off because
+    # that favours early steps (0.68 of the first was used, and 0.01 of the last). Turn it on to train on all
+    # of a run that fits in memory. See journal/fair-over-time.md.
     stock: Literal["steps", "memory"] = "steps"  # what limits the unseen samples under overload
 
     def __post_init__(self) -> None:

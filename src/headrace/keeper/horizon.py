@@ -70,18 +70,21 @@ class Patience:
     """
 
     def __init__(self) -> None:
+        self.load = 0.0  # the last that added to the backlog; 0 if there is no such backlog
         self._heavy_s = self._earned_s = 0.0
         self._shed_at = float("-inf")
 
-    def note_heavy(self, seconds: float) -> None:
-        self._heavy_s += seconds
+    def note_heavy(self, seconds: float, load: float) -> None:
+        self.load, self._heavy_s = load, self._heavy_s + seconds
 
     def note_light(self, seconds: float) -> None:
         """Training has no backlog."""
-        self._heavy_s, self._earned_s = 0.0, min(self._earned_s + seconds, MOST_EARNED_S)
+        self.load = self._heavy_s = 0.0
+        self._earned_s = min(self._earned_s + seconds, MOST_EARNED_S)
 
     def note_shedding(self, now: float) -> None:
-        self._heavy_s, self._earned_s, self._shed_at = 0.0, 0.0, now
+        self.load = self._heavy_s = self._earned_s = 0.0
+        self._shed_at = now
 
     def is_spent(self, now: float, period_s: float) -> bool:
         """An overload is not proved anew each time that its keep rate has touched 1."""
@@ -97,8 +100,7 @@ class Horizon:
         self._steer_from = now + TAKEOVER_S if rate < 1 else now
         self._trainers, self._joined_at = 0, now
         self._patience, self._updated_at = Patience(), now
-        self._doubted_load = 0.0  # a load above the intake, of which nothing is shed yet
-        self._doubted_at = float("-inf")
+        self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
         self._reserve = float("inf")  # in bytes, at the last intake that was known
         self._excessive_at = float("-inf")
         self._follows_latest = False
@@ -106,7 +108,7 @@ class Horizon:
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
 
     def update(self, now: float, flows: Flows) -> None:
-        elapsed_s, self._updated_at = now - self._updated_at, now
+        tick_s, self._updated_at = now - self._updated_at, now
         if flows.trainers > self._trainers:
             self._joined_at = now
         self._trainers = flows.trainers
@@ -116,15 +118,11 @@ class Horizon:
         period_s = max(step_s, LEAST_PERIOD_S, LEAST_PERIOD_BATCHES * min(batch_s, LONGEST_S))
         self.period_s, limit_s = period_s, step_s + (RESERVE + EXCESS) * period_s
         if flows.demand > 0 and now >= self._steer_from:
-            self._steer(now, flows, excessive=flows.stock > limit_s * flows.intake > 0)
+            self._steer(now, tick_s, flows, excessive=flows.stock > limit_s * flows.intake > 0)
         if self.rate < 1:
             self._patience.note_shedding(now)
         elif flows.trainers and self._least_stock(now - 1.1 * flows.step_s, flows.stock) < self._reserve:
-            self._doubted_load = 0.0
-            self._patience.note_light(elapsed_s)
-        elif self._doubted_load:
-            self._doubted_at = now
-            self._patience.note_heavy(elapsed_s)
+            self._patience.note_light(tick_s)
         self.stocking = Stocking(
             overdue_s=OVERDUE * period_s if step_s else 0.0,
             limit_s=limit_s if self.rate < 1 else 0.0,
@@ -139,18 +137,19 @@ class Horizon:
 
         The trainers get the rest of the patience, in which they may yet warm up or finish the backlog.
         """
-        elapsed_s, self._updated_at = now - self._updated_at, now
-        if self._doubted_load > intake > 0:
-            self._patience.note_heavy(elapsed_s)
-        is_overloaded = self._doubted_load > 0 and self._patience.is_spent(now, self.period_s)
-        limit_s = (RESERVE + EXCESS) * self.period_s if is_overloaded else 0.0
-        self.stocking = replace(self.stocking, limit_s=limit_s)
+        tick_s, self._updated_at, patience = now - self._updated_at, now, self._patience
+        if patience.load > intake > 0:
+            patience.note_heavy(tick_s, patience.load)
+        self.stocking = replace(self.stocking, limit_s=0.0)
+        if patience.load and patience.is_spent(now, self.period_s):
+            limit_s, after_s = (RESERVE + EXCESS) * self.period_s, BACKLOG_AFTER * self.period_s
+            self.stocking = replace(self.stocking, limit_s=limit_s, backlog_after_s=after_s)
 
     def _least_stock(self, since: float, default: float) -> float:
         recent = takewhile(lambda reading: reading[0] > since, reversed(self._history))
         return min((stock for _, _, stock in recent), default=default)
 
-    def _steer(self, now: float, flows: Flows, excessive: bool) -> None:
+    def _steer(self, now: float, tick_s: float, flows: Flows, excessive: bool) -> None:
         if flows.intake:
             self._reserve = RESERVE * self.period_s * flows.intake
         if excessive:  # stagers thin that. If the keep rate made up for it too, they would run out.
@@ -160,7 +159,6 @@ class Horizon:
         self._history.append((now, flows.demand, flows.stock))
         while now - self._history[0][0] > LOAD_OVER * self.period_s:
             self._history.popleft()
-        self._doubted_load = 0.0
         if not flows.intake:
             # If training has stopped, the rate stays, so that those steps are kept like the others.
             # If it is short of samples, the rate rises until the intake can be measured again. A jump to 1
@@ -178,7 +176,8 @@ class Horizon:
         load = min(flows.latest_demand, fmean(d for _, d, _ in self._history)) if self.rate >= 1 else 0.0
         is_heavy = lacking <= 0 and load > self._possible_intake(now, flows, excessive)
         if is_heavy and not (flows.is_full or self._patience.is_spent(now, self.period_s)):
-            self._doubted_load = load
+            self._doubted_at = now
+            self._patience.note_heavy(tick_s, load)
         elif is_heavy or self.rate < 1:
             if self.rate >= 1:
                 log.info(
