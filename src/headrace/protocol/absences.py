@@ -7,7 +7,7 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
                           wait is shorter: `training.wait_for_node_s`, from when it fell silent. After a
-                          crash of the leader and of every stager, it is half of that.
+                          crash of the keepers and of every stager, it is half of that.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
 checkpoint. The checkpoint schedule restores nothing while a later version may be held, and the shutdown's
@@ -38,11 +38,15 @@ class Absences:
         self.awaited: list[Awaited] = []  # empty while some trainer holds the current version and answers
         self.is_patient = True  # neither a deadline nor the wait for trainers has run out
         self.has_given_up = False  # on the only trainers that there are
-        self._needed_at = now
+        self._needed_at = self._surveyed_at = now
         self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
-        self._crashed = set(self._inherited.values())  # until one of those stagers answers
+        self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+
+    def suspect_a_crash(self) -> None:
+        """For a leader that has itself just started. One that took over knows that not everything crashed."""
+        self._crashed = set(self._inherited.values())
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -58,6 +62,9 @@ class Absences:
             self._crashed = set()
         nodes = self._nodes = self._unreached(statuses)
         self._crashed &= nodes.keys()
+        for node in self._membership.joining & self._silent_from.keys() if nodes else ():
+            self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
+        self._surveyed_at = now
         self._silent_from = {node: self._silent_from.get(node, now) for node in nodes}
         self.awaited = []
         if has_replica:
