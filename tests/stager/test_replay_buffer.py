@@ -144,6 +144,15 @@ def test_a_greatest_age_takes_the_same_share_of_large_blocks_as_of_small_ones():
     assert used[True] / (400 * 12) == pytest.approx(used[False] / (400 * 300), rel=0.15)
 
 
+def test_even_a_batch_of_two_fresh_samples_has_both_of_two_equal_ranks():
+    shop = Shop()
+    for step in range(8):
+        for rank in 0, 1:
+            shop.add(rank, step, 100, 100, width=8)
+    for _ in range(50):
+        assert {rank for rank, _, _ in priorities(shop.buffer.draw(4))} == {0, 1}
+
+
 @pytest.mark.parametrize("apart", [1, 1000])
 def test_a_few_batches_mix_the_ranks_better_than_a_shuffle_though_samples_travel_in_blocks(apart):
     shop, offered = Shop(), np.array([1024] * 3 + [128] * 29)

@@ -289,7 +289,9 @@ class ReplicaMachine:
             case ev.OnVersionReturned() if self._on_time_until:
                 self._stay_on_time(now)
             case ev.LoopSuspended(mid_gradient):
-                return self._suspend(mid_gradient, now)
+                if mid_gradient and self._draft:  # its time leaves out the wait, but not what came before
+                    self._spent_s = now - self._began_at
+                return self._suspend(mid_gradient)
             case ev.FillerWanted():
                 return self._give_filler()
             case ev.Overflowed(batch):
@@ -505,11 +507,7 @@ class ReplicaMachine:
     def _stay_on_time(self, now: float) -> None:
         self._on_time_until = now + ON_TIME_SHARE * self._compute_s + ON_TIME_S
 
-    def _suspend(self, mid_gradient: bool, now: float) -> Effects:
-        if (
-            mid_gradient and self._draft
-        ):  # the wait is no part of the gradient's time, but what came before is
-            self._spent_s = now - self._began_at
+    def _suspend(self, mid_gradient: bool) -> Effects:
         if mid_gradient and self._suspension is Suspension.NONE:
             self._suspension = Suspension.WAITING
         self.exhausted = False

@@ -13,6 +13,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from random import Random
+from statistics import median_low
 
 import numpy as np
 
@@ -486,9 +487,7 @@ class ReplayBuffer:
             if not sizes:
                 break
             self._open[sizes[0][0]] = self._open.pop(sizes[0][0])  # the first decides who fits: take turns
-            sizes.sort(
-                key=lambda each: each[0].span.put.rank
-            )  # so that rounding errs by little in any region
+            sizes.sort(key=lambda each: each[0].span.put.rank)  # so that no region is rounded far
             asked, total = wanted, sum(size for _, size in sizes)
             owed = self._random.randrange(total)  # rounds each part up or down at the right odds
             for block, size in sizes:
@@ -501,8 +500,11 @@ class ReplayBuffer:
     def _open_more(self) -> None:
         """Small blocks count as fractions of one, or a batch could come from a single large block."""
         blocks, opened = self._unseen.blocks, self._open
+        # Picking until enough are open ends on a large block. Among few, that would keep small ones waiting.
+        sizes = [len(block.span) for block in blocks] if len(opened) < len(blocks) <= MOST_OPEN else [1]
+        opens_all = max(sizes) > MIX * median_low(sizes)
         while len(opened) < min(MOST_OPEN, len(blocks)) and (
-            len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
+            opens_all or len(opened) < MIX or 2 * sum(opened.values()) < MIX * max(opened.values())
         ):
             if self._order.has_only_postponed and not all(map(self._is_overdue, opened)):
                 break
