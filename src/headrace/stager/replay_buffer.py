@@ -31,6 +31,7 @@ from headrace.stager.sampling import DrawOrder, Sieve, Thresholds, threshold_for
 MIX = 16  # blocks that each half of a batch is drawn from
 MOST_OPEN = 4 * MIX  # blocks that are open, which means being drawn from, if many of them are small
 HURRIED = 4  # an open block that is overdue gives this many times its share
+OPEN_GRACE = 1.5  # times the wait after which other blocks join the backlog
 MOST_WEIGHED = 8192  # blocks of the reservoir that compete for one batch, which bounds the work
 BLOCK_OVERHEAD_BYTES = 1024  # our own objects, so that tiny blocks are bounded too
 
@@ -293,10 +294,12 @@ class ReplayBuffer:
         """From now on, samples that have waited this long are the backlog, and are drawn after the others."""
         self._backlog_after_s = after_s
         self._order.set_overdue(now - after_s, last=True)
-        backlog = list(filter(self._is_overdue, self._open))
-        if self._order.has_only_postponed and len(backlog) == len(self._open):
+        if self._order.has_only_postponed and all(map(self._is_overdue, self._open)):
             return  # there is nothing to make way for
-        for block in backlog:
+        for block in list(filter(self._is_overdue, self._open)):
+            # A small one has a while to be used up, or those that join the backlog soonest would lose most.
+            if len(block.span) <= MIX and self._waits_from(block) > now - OPEN_GRACE * after_s:
+                continue
             del self._open[block]
             self._order.add(block, block.span.put, self._waits_from(block))
 
