@@ -1,5 +1,6 @@
 import random
-from itertools import pairwise
+import tracemalloc
+from itertools import count, pairwise
 
 from hypothesis import given
 from hypothesis import strategies as st
@@ -76,3 +77,25 @@ def test_it_fills_up_while_nothing_is_confirmed_and_empties_again():
     assert not fullness[0] and fullness[-1]
     event_buffer.confirm(20, 0)
     assert not event_buffer.full and event_buffer.settled
+
+
+def test_a_full_one_takes_little_more_memory_than_its_bound_and_sends_a_little_at_a_time(monkeypatch):
+    monkeypatch.setattr("headrace.core.event_buffer.MAX_BYTES", most := 1 << 18)
+    monkeypatch.setattr("headrace.core.event_buffer.MOST_BYTES_AT_ONCE", most // 8)
+    event_buffer, steps = EventBuffer(1), count()
+    tracemalloc.start()
+    try:
+        while not event_buffer.full:
+            step = next(steps)
+            event_buffer.write(Superseded(step))
+            for rank in range(64):
+                event_buffer.note_put(rank, step, 1000, 1000, 0.1 * rank, 0.0)
+            event_buffer.batches_to_send(0)
+        nbytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert nbytes < 1.5 * most
+    event_buffer.resend(0)
+    sendings = list(iter(lambda: event_buffer.batches_to_send(0), []))
+    assert len(sendings) > 4
+    assert [batch.puts[0][1] for sending in sendings for batch in sending] == list(range(step + 1))

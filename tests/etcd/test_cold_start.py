@@ -17,7 +17,7 @@ from headrace.storage.etcd import custody, process
 from headrace.storage.etcd.recovery import StartupState, starters, startup_state_on_disk
 from headrace.storage.etcd.roll_call import go_on_without
 from headrace.storage.etcd.settings import data_directory
-from headrace.storage.etcd.wal import ENTRY, LogPosition, read_log
+from headrace.storage.etcd.wal import ENTRY, LogPosition, measure_log, read_log
 from tests.etcd.test_member import back_up, wipe
 
 
@@ -257,3 +257,40 @@ def test_a_lone_member_whose_log_is_far_behind_its_database_says_so(new_cluster,
     monkeypatch.setattr(process, "STUCK_AFTER_S", 1.0)
     alone.start(0)
     alone.until(lambda: "commits nothing" in alone.members[0].waiting)
+
+
+@pytest.mark.parametrize("copied_back", [False, True])
+def test_a_keeper_that_is_frozen_and_then_killed_is_current_unless_its_log_is_put_back(
+    new_cluster, monkeypatch, copied_back
+):
+    alone = new_cluster(1)
+    alone.start(0)
+    alone.put(b"first")
+    alone.until(lambda: is_current(alone, 0))
+    data, backup = data_directory(alone.run, 0), alone.run.directory / "backup"
+    monkeypatch.setattr(custody.Custody, "keep", lambda *_: None)  # its doorman is another process
+    alone.idle(custody.LAST_WRITES_S + 0.5)
+    copy(data, backup)  # which goes further than the keeper's last note
+    alone.put(b"written while its keeper is frozen")
+    alone.until(lambda: is_current(alone, 0) and noted_extent(alone) == measure_log(data))
+    alone.kill(0)
+    if copied_back:
+        subprocess.run(["cp", "-rT", "--sparse=always", backup, data], check=True)
+    assert is_current(alone, 0) != copied_back
+
+
+def test_a_doorman_renews_no_note_of_an_earlier_start(new_cluster, monkeypatch):
+    alone, _ = lone_member_after_a_crash(new_cluster)
+    note = alone.run.keeper_directory(0) / "etcd.custody"
+    monkeypatch.setattr(custody.Custody, "keep", lambda *_: None)  # as for a log that is in doubt
+    alone.idle(0.5)
+    before = note.read_bytes()
+    alone.start(0)
+    alone.put(b"second")
+    alone.idle(4 * custody.STAND_IN_AFTER_S)
+    assert note.read_bytes() == before
+
+
+def noted_extent(cluster):
+    note = custody.Custody(data_directory(cluster.run, 0), 0)._read()
+    return note and note.extent

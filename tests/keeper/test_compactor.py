@@ -4,10 +4,11 @@ import select
 import subprocess
 import sys
 
+import msgspec
 import psutil
 import pytest
 
-from headrace.core.records import CommitPointer
+from headrace.core.records import ArchiveRef, CommitPointer, FileRef
 from headrace.keeper import compactor
 from headrace.transport.host import RealHost
 from tests.ledger.book import Book
@@ -79,3 +80,25 @@ def test_nor_does_it_outlive_a_keeper_that_is_killed(tmp_path):
         assert len(keeper.children()) == 1
         keeper.kill()
         assert select.select([keeper.stderr], [], [], 30)[0]  # the pipe ends when both have let go of it
+
+
+STAND_IN = """
+import json, sys
+for line in sys.stdin:
+    file = ["archive", 1, 0, int(sys.argv[1])]  # its size is the niceness that was asked for
+    print(json.dumps([json.loads(ARCHIVE), [file]]), flush=True)
+"""
+
+
+def test_a_compactor_that_has_fallen_behind_is_no_longer_nice(tmp_path):
+    run, generations = stored(Book(), tmp_path / "run"), []
+    process = compactor.CompactorProcess(run, 0, host := RealHost(run))
+    archive = msgspec.json.encode(ArchiveRef(FileRef("archive", 1, 0, 0), through=5, keep_from=1)).decode()
+    process._command = [sys.executable, "-c", f"ARCHIVE = {archive!r}{STAND_IN}"]
+    host.after(60, host.stop)
+    for last in 5, 6, 6:
+        pointer = CommitPointer(segment=FileRef("segment", last, 0, 0))
+        process.start(pointer, lambda generation: (generations.append(generation), host.stop()))
+        host.run()
+    process.close()
+    assert [generation.files[0].nbytes for generation in generations] == [10, 10, 0]

@@ -13,12 +13,14 @@ from headrace.core.messages import (
     Assignment,
     Attach,
     Begin,
+    Committed,
     Gradient,
     Part,
     Reached,
     Save,
     Saved,
     Snapshot,
+    StartBy,
     Unavailable,
     Verdict,
     WantSnapshot,
@@ -152,3 +154,24 @@ def test_a_joiner_asks_again_with_more_patience_when_its_donor_is_silent_and_sto
     assert ended == catch_up.EndTransfer() and second.limit_s > first.limit_s
     assert catch_up.EndTransfer() in joiner.step(catch_up.DonorAnswered(Unavailable()), run, 2.0)
     assert joiner.source is None
+
+
+def test_nothing_piles_up_for_a_hung_trainer_and_it_is_told_the_latest_when_it_wakes():
+    session = session_at(0)
+    session.step(ev.UpdateAtHand(Decision(1), "vector", 0, 0), run_at(1), 0.0)
+
+    def assign(version: int, now: float) -> list[Any]:
+        run = replace(run_at(version, closes_in_s=1.0, heartbeat_s=0.04), committed=version - 1)
+        return session.step(ev.Reassigned(now), run, now)
+
+    assert [type(each) for each in assign(2, 1.0)] == [Committed, StartBy]
+    assert not any(assign(version, float(version)) for version in range(10, 100))
+    session.step(Reached(1, STATE, answers=True), run_at(100), 100.0)
+    assert assign(100, 100.0) == [Committed(99), StartBy(100, 101.0)]
+
+
+def test_a_trainer_that_hangs_through_the_close_finds_the_last_commit():
+    session, run = session_at(0), replace(run_at(9), committed=9)
+    session.step(ev.UpdateAtHand(Decision(1), "vector", 0, 0), run_at(1), 0.0)
+    told = session.step(ev.Reassigned(60.0), run, 60.0) + session.step(ev.RunClosed(False), run, 60.0)
+    assert told.count(Committed(9)) == 1

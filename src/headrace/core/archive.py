@@ -29,6 +29,9 @@ class ArchivePart(Struct, frozen=True, array_like=True):
     time: float  # of that segment
     shrunk: bool = False
 
+    def files(self) -> list[FileRef]:
+        return [self.claims, *self.events]
+
 
 class Manifest(Struct, frozen=True):
     through: FileRef  # the last segment that is in the archive
@@ -38,7 +41,7 @@ class Manifest(Struct, frozen=True):
     parts: list[ArchivePart]  # oldest first
 
     def files(self) -> list[FileRef]:
-        return [self.summary, *(file for part in self.parts for file in (part.claims, *part.events))]
+        return [self.summary, *(file for part in self.parts for file in part.files())]
 
 
 class Generation(NamedTuple):

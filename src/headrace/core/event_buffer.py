@@ -1,9 +1,12 @@
 """Buffers a feeder's or stager's rows for the ledger, and sends them to the leader in numbered batches.
 
-A batch is kept, and sent again now and then, until the leader says that it is durable.
+A batch is kept, and sent again now and then, until the leader says that it is durable. It is kept encoded,
+so that the bound is on the memory that it really takes: as objects, its figures take many times as much.
 """
 
 from collections import Counter, defaultdict, deque
+
+from msgspec import msgpack
 
 from headrace.core.records import (
     NOT_BLOCKED,
@@ -28,12 +31,16 @@ from headrace.core.records import (
 from headrace.core.samples import Span
 
 MAX_BYTES = 8 << 20
-BATCH_OVERHEAD_BYTES = 512
+BATCH_OVERHEAD_BYTES = 256
+MOST_OPEN_ROWS = 4096  # while there is no way to the leader
+MOST_BYTES_AT_ONCE = 1 << 20  # after an outage, the batches that have waited are sent a few at a time
 MAX_BLOCKED_MS = 1e12  # a damaged ring must not make an event batch that the keeper refuses
 FIRST_RESEND_S, LAST_RESEND_S = 2.0, 8.0
 _SUMMARIZED = (RankOpened, RankClosed, Evaluated, Relayed, TrainerEvent)
 # Ways by which samples have come, in one event batch. The leader must do no work for each block.
 MOST_PASSED_ON = 32
+
+_decode = msgpack.Decoder(EventBatch).decode
 
 
 class EventBuffer:
@@ -51,7 +58,7 @@ class EventBuffer:
         self._handoffs: dict[tuple[int, int, int, int], Handoff] = {}
         self._passed_on: Counter[Batches] = Counter()
         self._corrections: defaultdict[tuple[int, Batches], Counter[str]] = defaultdict(Counter)
-        self._waiting: deque[EventBatch] = deque()
+        self._waiting: deque[tuple[int, bytes]] = deque()  # with their numbers
         self._waiting_bytes = 0
         self._sent = 0
         self._resend_after_s = FIRST_RESEND_S
@@ -118,33 +125,43 @@ class EventBuffer:
             self._rows.append(SignedOff())
 
     def batches_to_send(self, now: float) -> list[EventBatch]:
-        """Closes the open batch. Returns the new batches, or all if none was confirmed for a while."""
+        """Closes the open batch. Returns the next batches: the first again, if none is being confirmed."""
         if not self._waiting:
             self._progress_at = now
-        if self._rows or ((self._handoffs or self._sightings) and not self.signed_off):
-            self._close_batch()
+        has_news = self._rows or ((self._handoffs or self._sightings) and not self.signed_off)
+        new = self._close_batch() if has_news else None
         if now - self._progress_at > self._resend_after_s:
             self._resend_after_s = min(2 * self._resend_after_s, LAST_RESEND_S)
             self.resend(now)
-        event_batches = [batch for batch in self._waiting if batch.number > self._sent]
-        self._sent = self.open_batch - 1
+        event_batches, nbytes = [], 0
+        for number, encoded in self._waiting:
+            if number > self._sent:
+                event_batches.append(new if new and new.number == number else _decode(encoded))
+                self._sent, nbytes = number, nbytes + len(encoded)
+                if nbytes >= MOST_BYTES_AT_ONCE:
+                    break
         return event_batches
+
+    def hold(self) -> None:
+        """Call it in place of `batches_to_send` while none can be sent. Only closed batches fill it."""
+        if len(self._rows) >= MOST_OPEN_ROWS:
+            self._close_batch()
 
     def resend(self, now: float) -> None:
         """The way to the keeper has changed, so what was sent may be gone."""
         self._sent, self._progress_at = self.durable, now
 
     def confirm(self, durable: int, now: float) -> None:
-        while self._waiting and self._waiting[0].number <= durable:
-            batch = self._waiting.popleft()
-            self._waiting_bytes -= len(batch.rows) + BATCH_OVERHEAD_BYTES
-            self.durable, self._progress_at, self._resend_after_s = batch.number, now, FIRST_RESEND_S
+        while self._waiting and self._waiting[0][0] <= durable:
+            number, encoded = self._waiting.popleft()
+            self._waiting_bytes -= len(encoded) + BATCH_OVERHEAD_BYTES
+            self.durable, self._progress_at, self._resend_after_s = number, now, FIRST_RESEND_S
 
     def _handoff(self, sender: int, receiver: int, link: int, offered_in: int = 0) -> Handoff:
         new = Handoff(sender, receiver, link, offered_in=offered_in)
         return self._handoffs.setdefault((sender, receiver, link, offered_in), new)
 
-    def _close_batch(self) -> None:
+    def _close_batch(self) -> EventBatch:
         # A rank that finished and opened again in one event batch is open.
         finished: dict[int, bool] = {}
         failed: set[int] = set()
@@ -190,8 +207,9 @@ class EventBuffer:
             failed_unasked=tuple(sorted(failed & self._unasked)),
             sightings=tuple(self._sightings.values()),
         )
-        self._waiting.append(batch)
-        self._waiting_bytes += len(batch.rows) + BATCH_OVERHEAD_BYTES
+        encoded = bytes(memoryview(msgpack.encode(batch)))  # without the room that the encoder had to spare
+        self._waiting.append((batch.number, encoded))
+        self._waiting_bytes += len(encoded) + BATCH_OVERHEAD_BYTES
         self._rows, self._puts, self.counts = [], {}, Counter()
         self._unexcused = NOT_BLOCKED
         self._unasked.clear()
@@ -200,3 +218,4 @@ class EventBuffer:
         self._passed_on.clear()
         self._corrections.clear()
         self.open_batch += 1
+        return batch

@@ -293,6 +293,12 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     settled_at: LeaderTime | None = None
 
     @property
+    def memory_bytes(self) -> int:
+        """Roughly what it takes as objects. Its figures may take far more than its packed rows."""
+        figures = self.puts, self.handoffs, self.corrections, self.passed_on, self.sightings, self.relayed
+        return len(self.rows) + 1024 + 200 * sum(map(len, figures))
+
+    @property
     def longest_unexcused(self) -> Blocked:
         raw = ((blocked_ms, step, rank) for rank, step, _, _, blocked_ms in self.puts)
         return self.unexcused or max(raw, default=NOT_BLOCKED)

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from headrace.core.columns import Bytes
-from headrace.core.event_buffer import BATCH_OVERHEAD_BYTES, EventBuffer
+from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import Host, Link, Receiver
 from headrace.core.messages import (
     Farewell,
@@ -33,6 +33,7 @@ FIRST_EVERY_S = 0.25
 FIRST_BACKOFF_S = 0.05
 MAX_REDIRECTS = 12
 MESSAGE_BYTES, MAX_RELAYED_BYTES = 256 << 10, 16 << 20
+BATCH_OVERHEAD_BYTES = 512
 
 
 class FeederUplink(Receiver):

@@ -3,6 +3,9 @@
 So it shares no interpreter lock and no memory with the keeper, which never loads its libraries, and if it
 crashes or is ended for taking too much memory, the keeper goes on. The kernel kills it when the keeper dies.
 It takes a second to start, so it is kept for as long as there is work every few seconds.
+
+On busy cores a low priority leaves it a tenth of a core, and segments would fill the disks. So one that has
+fallen behind makes way for another at the keeper's own priority.
 """
 
 import logging
@@ -26,6 +29,7 @@ log = logging.getLogger(__name__)
 
 LOOK_EVERY_S = 0.02
 IDLE_S = 15.0
+NICENESS = 10
 STUCK_S, LEAST_WORK_S = 30.0, 0.1  # with less processor time than the second in the first, it hangs
 # The compactor keeps well under this by design. The limit is for records that no honest writer makes, such
 # as an event batch that inflates to a gigabyte, which must not take the memory of the keeper's machine.
@@ -44,6 +48,7 @@ class CompactorProcess:
         self._command = [sys.executable, "-m", "headrace.ledger.compaction", str(run.directory), str(index)]
         self._host = host
         self._idle: Process | None = None
+        self._is_behind = self._hurries = False  # the latter is said of the latest process
         self._job: object = None  # stands for the latest call of `start`
         self._started: list[Process] = []  # and not yet seen to have exited
         self._closed, self._starting = False, threading.Lock()
@@ -51,7 +56,11 @@ class CompactorProcess:
     def start(self, pointer: CommitPointer, done: Callable[[Generation | None], None]) -> None:
         self._job = job = object()
         idle, self._idle = self._idle, None
-
+        if self._is_behind and not self._hurries:
+            self._end(idle)
+            idle = None
+        if idle is None:
+            self._hurries = self._is_behind
         pulse = _Pulse()
 
         def watch(process: Process | None, said: bytes = b"") -> None:
@@ -63,6 +72,9 @@ class CompactorProcess:
                     return self._host.after(LOOK_EVERY_S, lambda: watch(process, said))
             if generation := _parse(said):
                 self._idle = process
+                self._is_behind = (
+                    pointer.segment is not None and generation.archive.through < pointer.segment.number
+                )
                 self._host.after(IDLE_S, lambda: self.cancel() if self._job is job else None)
             else:
                 self._end(process)
@@ -91,7 +103,16 @@ class CompactorProcess:
             if process is None or process.poll() is not None:
                 # That goes by the thread that starts it, and the loop's workers last as long as the keeper.
                 process = subprocess.Popen(
-                    [sys.executable, "-I", "-S", "-c", DIE_WITH_PARENT, str(os.getpid()), *self._command],
+                    [
+                        sys.executable,
+                        "-I",
+                        "-S",
+                        "-c",
+                        DIE_WITH_PARENT,
+                        str(os.getpid()),
+                        *self._command,
+                        str(0 if self._hurries else NICENESS),
+                    ],
                     bufsize=0,
                     stdin=subprocess.PIPE,
                     stdout=subprocess.PIPE,

@@ -99,6 +99,10 @@ class Keeper(Receiver):
         return self._peers.pointer
 
     @property
+    def disk_hangs(self) -> bool:
+        return self._blobs.disk_hangs
+
+    @property
     def pointer_on_disk(self) -> CommitPointer:
         return self._peers.machine.noted
 
@@ -132,6 +136,7 @@ class Keeper(Receiver):
                 link.close()
 
     def _tick(self) -> None:
+        self._blobs.tick(self._peers.clock())
         leader, progress = self.leader, self._blobs.checkpoints.progress + self._ledger.progress
         resigned, deaf = bool(leader and leader.ended), bool(leader and leader.deaf)
         is_read = self._host.now() < max(self._awaits_readers_until, self._blobs.read_until + NEXT_FILE_S)

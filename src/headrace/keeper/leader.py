@@ -46,6 +46,7 @@ from headrace.protocol.checkpoint_schedule import (
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
+    RestorePhase,
     ScheduleEffect,
     ScheduleEvent,
 )
@@ -101,6 +102,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.02
 UNCALLED_S = 2.0
+HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
 
 Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace
 LeaderEffect = MembershipEffect | CoordinatorEffect | ScheduleEffect | ShutdownEffect
@@ -485,6 +487,8 @@ class Leader:
         status |= {"etcd_leader": self._store.leader, "error": error or None}
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
+        if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:
+            status["waiting_for"] = HUNG_DISK.format(self._peers.index)
         status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on

@@ -89,6 +89,7 @@ class MetricsCollector:
             commit_log.log_state.segments,
             commit_log.log_state.phase,
         )
+        self._asked_at, self._loaded = clock(), list[Segment]()  # the last read of `_load`, and those before
         self._load(commit_log.pointer.segment, [])
 
     def hear(self, stager: int, metrics: StagerMetrics) -> None:
@@ -105,6 +106,9 @@ class MetricsCollector:
         return self._history.pack() if self._history and self._recent.last else b""
 
     def tick(self) -> None:
+        # The commit log keeps its news for us meanwhile, so a read that hangs is not waited for.
+        if self._history is None and self._clock() > self._asked_at + LONGEST_LOAD_S:
+            self._load(None, self._loaded)
         history, commit_log, now = self._history, self._commit_log, self._clock()
         if history is None:
             return
@@ -138,6 +142,8 @@ class MetricsCollector:
         """Walks back to the last segment that has the metrics history. Training does not wait for this."""
 
         def read(data: Bytes | None, denied: bool) -> None:
+            if self._history is not None:
+                return
             if data is None and not denied and self._clock() < self._began_at + LONGEST_LOAD_S:
                 return self._host.after(MEASURE_EVERY_S, lambda: self._load(file, segments))
             if data is None or self._commit_log.stopped:
@@ -150,7 +156,9 @@ class MetricsCollector:
             self._load(None if found else segment.previous, [segment, *segments])
 
         if file and len(segments) < LONGEST_LOAD_SEGMENTS:
+            self._asked_at, self._loaded = self._clock(), segments
             return self._blobs.get(file, read)
+        self._loaded = []
         entries: list[Entry] = [entry for segment in segments for entry in segment.entries]
         self._history = MetricsHistory.recall(entries)
         if len(segments) > SAVE_EVERY_SEGMENTS:  # or short terms would each walk further back

@@ -196,8 +196,8 @@ def _take_requests(requests: SimpleQueue[bytes]) -> None:
     os._exit(0)
 
 
-def main(directory: str, keeper: str) -> None:
-    os.nice(10)
+def main(directory: str, keeper: str, niceness: str = "10") -> None:
+    os.nice(int(niceness))
     if not NATIVE:
         print("The ledger's native decoder was not built, so compaction is slow.", file=sys.stderr)
     collect_garbage_rarely()

@@ -265,7 +265,7 @@ class CommitLog:
         for batch in batches:
             is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
             if is_next and self._unfiled_bytes < MAX_UNFILED_BYTES:
-                self._unfiled_bytes += len(batch.rows)
+                self._unfiled_bytes += batch.memory_bytes
                 self._append(self._rank_order.settle(batch, clocks) if clocks and batch.sightings else batch)
 
     def _file_segment(self, wall: float) -> list[LogEffect]:

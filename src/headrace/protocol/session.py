@@ -152,8 +152,12 @@ class TrainerSession:
 
     def is_active(self, run: RunFacts, now: float) -> bool:
         """It takes part, and has not been silent for long while it owed a message."""
+        return not self.dismissed and not self._is_hung(run, now) and not self.is_candidate(run)
+
+    def _is_hung(self, run: RunFacts, now: float) -> bool:
+        """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
-        return not self.dismissed and not (is_silent and self.obliged) and not self.is_candidate(run)
+        return is_silent and (self.obliged or self.dismissed)
 
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
@@ -194,9 +198,11 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
-                effects = self._tell_committed(run) if run.committed > self._told_committed else []
-                effects += self._answer_orphan(run) + self._answer_leave(run)
-                return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
+                is_reading = not self._is_hung(run, now)
+                is_awaited = run.closing or self.leaving > self._told_committed
+                effects = self._tell_new_commit(run) if is_reading or is_awaited else []
+                effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
+                return effects + self._set_deadline(run, node_time) if is_reading else effects
             case ev.MeanGrew():
                 return self._tell_of_mean(event)
             case ev.SlotLent():
@@ -233,7 +239,7 @@ class TrainerSession:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
-                return self._dismiss(final=_final(run))
+                return self._tell_new_commit(run) + self._dismiss(final=_final(run))
             case ev.LinkLost():
                 return self._on_link_lost()
         return []
@@ -451,6 +457,9 @@ class TrainerSession:
     def _tell_committed(self, run: RunFacts) -> Effects:
         self._told_committed = run.committed
         return [Committed(run.committed)]
+
+    def _tell_new_commit(self, run: RunFacts) -> Effects:
+        return self._tell_committed(run) if run.committed > self._told_committed else []
 
     def _answer_leave(self, run: RunFacts) -> Effects:
         if not (self.awaits_check and run.assignment):

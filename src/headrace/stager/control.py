@@ -238,7 +238,9 @@ class Uplink(Receiver):
 
     def send_event_batches(self, metrics: StagerMetrics | None) -> None:
         event_buffer, way = self._view.event_buffer, self._quickest
-        if way and ((event_batches := event_buffer.batches_to_send(self._view.clock())) or metrics):
+        if way is None:
+            event_buffer.hold()
+        elif (event_batches := event_buffer.batches_to_send(self._view.clock())) or metrics:
             if event_batches:
                 self._batch_links.add(way)
             send = way.pass_up if isinstance(way, GroupRelay) else way.send

@@ -190,6 +190,7 @@ class Shuffler:
         self.eval_buffer = EvalBuffer(view)
         self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
+        self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise
         self._inlets: dict[Link, Inlet] = {}
         self._outlets: dict[int, Outlet] = {}
         self._dials = 0
@@ -200,7 +201,8 @@ class Shuffler:
     @property
     def held_samples(self) -> int:
         passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
-        return self.buffer.ready + self.buffer.served + passing + sum(a.columns.count for a in self._queue)
+        queued = sum(arrival.columns.count for arrival in (*self._queue, *self._unrecorded))
+        return self.buffer.ready + self.buffer.served + passing + queued
 
     @property
     def window(self) -> int:
@@ -233,7 +235,8 @@ class Shuffler:
     def receive(self, arrival: Arrival) -> None:
         self.gate.note_arrival(arrival.block.age_s, len(arrival.columns.data))
         if arrival.block.hop > 1:
-            self._keep(arrival)
+            self._unrecorded.append(arrival)
+            self._keep_unrecorded()
         else:
             arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
@@ -252,6 +255,7 @@ class Shuffler:
             if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
                 self._balances.pop(peer, None)
+        self._keep_unrecorded()
         self.buffer.expire(view.host.now())
         self._shuffle()
         if overdue_s := self._stocking.overdue_s:
@@ -267,11 +271,16 @@ class Shuffler:
 
     def close(self) -> None:
         """The run is over: drop everything."""
-        while self._queue:
-            self._keep(self._queue.popleft())
+        for queue in self._queue, self._unrecorded:
+            while queue:
+                self._keep(queue.popleft())
         self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
         while self._outlets:
             self._outlets.popitem()[1].close()
+
+    def _keep_unrecorded(self) -> None:
+        while self._unrecorded and not self._view.event_buffer.full:
+            self._keep(self._unrecorded.popleft())
 
     def _shuffle(self) -> None:
         view = self._view

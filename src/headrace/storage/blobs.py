@@ -25,21 +25,32 @@ from headrace.core.messages import (
     WantFile,
 )
 from headrace.core.records import FileRef
-from headrace.storage.interfaces import Disk, PeerView
+from headrace.storage.hung_disk import NoWriter, WatchedDisk
+from headrace.storage.interfaces import ChunkWriter, Disk, PeerView
 
 RETRY_S = 0.1
 MOST_WAITING = 4  # segments that peers have handed in, and that our disk has yet to write
 
 # The bytes; whether every keeper has said that it has none; and whether they are on our disk.
 ReadDone = Callable[[Bytes | None, bool, bool], None]
+Found = Callable[[Bytes | None, bool], None]  # the first two of those
 
 
 class BlobStore:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
-        self._host, self._disk, self._peers = host, disk, peers
+        self._host, self._disk, self._peers = host, WatchedDisk(host, disk), peers
         self.checkpoints = CheckpointFiles(host, disk, peers)  # the methods here hold a file in memory
         self._writing: set[FileServer] = set()
         self.read_until = float("-inf")  # by when the last file that a reader asked for should have arrived
+
+    @property
+    def disk_hangs(self) -> bool:
+        return self._disk.hangs or self.checkpoints.disk.hangs
+
+    def tick(self, now: float) -> None:
+        """Call it often, with a time that leaves out this process's pauses."""
+        self._disk.tick(now)
+        self.checkpoints.disk.tick(now)
 
     def put(
         self, file: FileRef, data: Bytes, done: Callable[[], None], abandoned: Callable[[], bool]
@@ -48,14 +59,21 @@ class BlobStore:
         Replication(self._host, self._disk, self._peers, file, data, done, abandoned).attempt()
 
     def get(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
-        """Our own copy, or else a peer's, which then replaces ours.
+        """Our own copy, or else a peer's, which then replaces ours. A peer's will do if our disk hangs.
 
         With None comes whether every keeper has said that it has no good copy.
         """
-        self._read(file, lambda data, denied, stored: done(data, denied))
+
+        def usual(found: Found) -> None:
+            self._read(file, lambda data, denied, stored: found(data, denied))
+
+        def around(found: Found) -> None:
+            self._download(file, found, list(self._peers.fresh().values()), denials=0)
+
+        self._disk.search(file, usual, around, done)
 
     def keep(self, file: FileRef, done: Callable[[Bytes | None, bool], None]) -> None:
-        """As `get`, but None also if a peer's copy could not be written on our disk."""
+        """As `get`, but it waits for our disk, and gives None if a peer's copy could not be written there."""
         self._read(file, lambda data, denied, stored: done(data if stored else None, denied))
 
     def _read(self, file: FileRef, done: ReadDone) -> None:
@@ -63,23 +81,29 @@ class BlobStore:
 
         def read(data: Bytes | None) -> None:
             if data is None:
-                self._fetch(file, done, untried, denials=1)
+                self._download(file, downloaded, untried, denials=1)
             else:
                 done(data, False, True)
 
-        self._disk.read(file, read)
-
-    def _fetch(self, file: FileRef, done: ReadDone, untried: list[str], denials: int) -> None:
         def downloaded(data: Bytes | None, denied: bool) -> None:
             if data is None:
-                self._fetch(file, done, untried, denials + denied)
+                done(None, denied, False)
             else:
                 self._disk.write(file, data, lambda stored: done(data, False, stored))
+
+        self._disk.read(file, read)
+
+    def _download(self, file: FileRef, done: Found, untried: list[str], denials: int) -> None:
+        def downloaded(data: Bytes | None, denied: bool) -> None:
+            if data is None:
+                self._download(file, done, untried, denials + denied)
+            else:
+                done(data, False)
 
         if untried:
             Download(self._host, untried.pop(), file, downloaded)
         else:
-            done(None, denials > len(self._peers.others), False)
+            done(None, denials > len(self._peers.others))
 
     def serve(self, link: Link, message: Message, payload: Bytes) -> None:
         link.receiver = FileServer(self._host, self._disk, self._writing, self._note_reader)
@@ -94,7 +118,7 @@ class Replication:
     """One file on its way to enough disks. Closures that call each other would keep its bytes in a cycle."""
 
     host: Host
-    disk: Disk
+    disk: WatchedDisk
     peers: PeerView
     file: FileRef
     data: Bytes
@@ -136,7 +160,7 @@ class FileServer(Receiver):
     """Serves one link on which files are asked for or handed in."""
 
     def __init__(
-        self, host: Host, disk: Disk, writing: "set[FileServer]", on_reader: Callable[[FileRef], None]
+        self, host: Host, disk: WatchedDisk, writing: "set[FileServer]", on_reader: Callable[[FileRef], None]
     ) -> None:
         """`writing` is shared by all the servers of one disk."""
         self._host, self._disk, self._writing = host, disk, writing
@@ -148,6 +172,8 @@ class FileServer(Receiver):
         if self._reading or link.backlog:  # one file at a time, or they would pile up unread
             return link.close()
         if isinstance(message, WantFile):
+            if self._disk.is_clogged(message.file):
+                return link.close()
             self._reading = True
             return self._disk.read(message.file, partial(self._hand_out, link, message))
         if not isinstance(message, FileChunk) or not 0 < message.file.nbytes <= MAX_FILE_BYTES:
@@ -204,11 +230,12 @@ class FileUpload(Transfer):
 # Checkpoints.
 
 ShareSource = tuple[str, int]  # an address, and the stager that is there, or 0 for a keeper
+Begin = Callable[[FileRef], ChunkWriter]
 
 
 class CheckpointFiles:
     def __init__(self, host: Host, disk: Disk, peers: PeerView) -> None:
-        self._host, self._disk, self._peers = host, disk, peers
+        self._host, self.disk, self._peers = host, WatchedDisk(host, disk), peers
         self._collection: CheckpointCopy | None = None
         self._furthest: tuple[FileRef | None, int] = None, 0  # the most bytes of a peer's copy written here
         self.progress = 0  # grows whenever such a copy gets further than any before it
@@ -221,7 +248,7 @@ class CheckpointFiles:
         if earlier := self._collection:
             earlier.fail()
         copy = self._collection = CheckpointCopy(
-            self._host, self._disk, request.file, lambda _, synced: done(synced)
+            self._host, self.disk.begin, request.file, lambda _, synced: done(synced)
         )
 
         def verified(good: bool) -> None:
@@ -230,37 +257,50 @@ class CheckpointFiles:
             else:
                 copy.start(request.sources, only_to_store=True)
 
-        if request.file in self._disk.checkpoints():
-            self._disk.verify(request.file, verified)
+        if request.file in self.disk.checkpoints() and not self.disk.hangs_on_reading(request.file):
+            self.disk.verify(request.file, verified)
         else:
             verified(False)
         return copy
 
     def find(self, file: FileRef, done: Callable[[bool, bool], None]) -> None:
-        """Reads our own copy through, or else a peer's, which then replaces ours.
+        """Reads our own copy through, or else a peer's, which then replaces ours unless our disk hangs.
 
         `done` hears whether a good one was read, and if not, whether every keeper has said that it has none.
         """
-        self.keep(file, lambda found, denied, stored: done(found, denied))
+
+        def usual(found: Callable[[bool, bool], None]) -> None:
+            self.keep(file, lambda good, denied, stored: found(good, denied))
+
+        def around(found: Callable[[bool, bool], None]) -> None:
+            untried = list(self._peers.fresh().values())
+            self._ask(file, lambda good, *_: found(good, False), untried, 0, lambda _: NoWriter(self._host))
+
+        self.disk.search(file, usual, around, done)
 
     def keep(self, file: FileRef, done: Callable[[bool, bool, bool], None]) -> None:
-        """As `find`, and `done` also hears whether a good copy is now on our disk."""
-        untried = list(self._peers.fresh().values())
-        self._disk.verify(
-            file, lambda good: done(True, False, True) if good else self._ask(file, done, untried, 1)
+        """As `find`, but it waits for our disk, and `done` also hears whether a good copy is now there."""
+        untried, begin = list(self._peers.fresh().values()), self.disk.begin
+        self.disk.verify(
+            file, lambda good: done(True, False, True) if good else self._ask(file, done, untried, 1, begin)
         )
 
     def _ask(
-        self, file: FileRef, done: Callable[[bool, bool, bool], None], untried: list[str], denials: int
+        self,
+        file: FileRef,
+        done: Callable[[bool, bool, bool], None],
+        untried: list[str],
+        denials: int,
+        begin: Begin,
     ) -> None:
         def copied(outcome: Outcome, synced: bool) -> None:
             if outcome == "whole":
                 done(True, False, synced)
             else:
-                self._ask(file, done, untried, denials + (outcome == "denied"))
+                self._ask(file, done, untried, denials + (outcome == "denied"), begin)
 
         if untried:
-            copy = CheckpointCopy(self._host, self._disk, file, copied, partial(self._on_written, file))
+            copy = CheckpointCopy(self._host, begin, file, copied, partial(self._on_written, file))
             copy.start([(untried.pop(), 0)], only_to_store=False)
         else:
             done(False, denials > len(self._peers.others), False)
@@ -275,8 +315,10 @@ class CheckpointFiles:
         elif isinstance(message, Collect):
             answer = partial(_answer, link, message.file)
             link.receiver = CancelOnHangUp(self.collect(message, answer))
+        elif self.disk.is_clogged(message.file):
+            link.close()
         else:
-            link.receiver = ChunkServer(self._disk)
+            link.receiver = ChunkServer(self.disk)
             link.receiver.on_message(link, message, payload)
 
 
@@ -290,13 +332,13 @@ class CheckpointCopy:
     def __init__(
         self,
         host: Host,
-        disk: Disk,
+        begin: Begin,
         file: FileRef,
         done: Callable[[Outcome, bool], None],
         on_written: Callable[[int], None] = lambda nbytes: None,
     ) -> None:
         """`done` hears how the reading went, and whether the file is synced here."""
-        self._host, self._disk, self.file = host, disk, file
+        self._host, self._begin, self.file = host, begin, file
         self._on_written, self._written_bytes = on_written, 0
         self._done: Callable[[Outcome, bool], None] | None = done
         self._fetch: Fetch | None = None
@@ -313,7 +355,7 @@ class CheckpointCopy:
         for link, (_, stager) in zip(links, sources, strict=True):
             if stager:
                 link.send(Hello(0, stager, "catch_up"))
-        self._only_to_store, self._writer = only_to_store, self._disk.begin(self.file)
+        self._only_to_store, self._writer = only_to_store, self._begin(self.file)
         self._fetch = Fetch(self._host, self.file, links, self._take, self._fetched)
 
     def fail(self) -> None:
@@ -364,7 +406,7 @@ class CancelOnHangUp(Receiver):
 class ChunkServer(Receiver):
     """Serves one link. A chunk is not checked here: its reader holds the whole file against its name."""
 
-    def __init__(self, disk: Disk) -> None:
+    def __init__(self, disk: WatchedDisk) -> None:
         self._disk, self._reading = disk, 0
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:

@@ -19,7 +19,7 @@ import re
 import time
 import weakref
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
 
@@ -195,9 +195,10 @@ class FileDisk:
         return self._noted
 
     def listing(self, kind: LedgerKind, done: Callable[[list[FileRef]], None]) -> None:
-        self._queues["listing"].add(lambda: list_files(self._directory, kind), done)
+        # Not sorted, which would hold the interpreter's lock for longer the more there are.
+        self._queues["listing"].add(lambda: list(_scan(self._directory, kind)), done)
 
-    def prune(self, kind: LedgerKind, below: int, keep: list[FileRef]) -> None:
+    def prune(self, kind: LedgerKind, below: int, keep: Collection[FileRef]) -> None:
         self._queues["listing"].add(
             lambda: _prune(self._directory / kind, below, keep, self._damaged), lambda _: None
         )
@@ -315,20 +316,24 @@ class FileWriter:
 
 
 def list_files(directory: Path, kind: Kind) -> list[FileRef]:
-    files = []
+    return sorted(_scan(directory, kind), key=lambda file: (file.number, file.digest))
+
+
+def _scan(directory: Path, kind: Kind) -> Iterator[FileRef]:
     with contextlib.suppress(OSError), os.scandir(directory / kind) as entries:
         for entry in entries:
             with contextlib.suppress(OSError):  # it has just been deleted
                 if (match := NAME.fullmatch(entry.name)) and entry.is_file():
                     file = FileRef(kind, int(match[1]), int(match[2], 16), entry.stat().st_size)
-                    files += [file] if file.name == entry.name else []
-    return sorted(files, key=lambda file: (file.number, file.digest))
+                    if file.name == entry.name:
+                        yield file
 
 
-def _prune(directory: Path, below: int, keep: list[FileRef], damaged: DamagedFiles) -> None:
+def _prune(directory: Path, below: int, keep: Collection[FileRef], damaged: DamagedFiles) -> None:
+    kept = {file.name for file in keep}
     with contextlib.suppress(OSError):
-        for name in set(os.listdir(directory)).difference(file.name for file in keep):
-            if (match := NAME.fullmatch(name)) and int(match[1]) < below:
+        for name in os.listdir(directory):
+            if name not in kept and (match := NAME.fullmatch(name)) and int(match[1]) < below:
                 damaged.set_aside(directory / name)
                 _unlink(directory / name)
 

@@ -1,6 +1,6 @@
 """What a keeper needs beyond a Host: etcd, a disk, its peers and a compactor. I/O answers by callback."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal, NamedTuple, Protocol
 
 from headrace.core.archive import Generation
@@ -102,9 +102,9 @@ class Disk(Protocol):
         """What head.json held when the keeper started."""
 
     def listing(self, kind: LedgerKind, done: Callable[[list[FileRef]], None]) -> None:
-        """Going by names and sizes."""
+        """Going by names and sizes, in any order. The list is the caller's."""
 
-    def prune(self, kind: LedgerKind, below: int, keep: list[FileRef]) -> None:
+    def prune(self, kind: LedgerKind, below: int, keep: Collection[FileRef]) -> None:
         """Delete every file whose number is below that, except for those to keep."""
 
     def mark(self, mark: Mark, done: Callable[[bool], None]) -> None:

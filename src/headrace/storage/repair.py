@@ -10,18 +10,17 @@ pointer there names that, and etcd or a leader has confirmed the pointer. Whoeve
 of a record, therefore still has one.
 """
 
-import bisect
 import logging
 from collections.abc import Callable
+from itertools import chain
 
-import msgspec
 from pyroaring import BitMap
 
-from headrace.core.archive import Manifest
 from headrace.core.columns import Bytes
 from headrace.core.config import MB, LedgerSettings
 from headrace.core.host import Host
 from headrace.core.records import ArchiveRef, CommitPointer, FileRef, Phase, previous_segment
+from headrace.storage.archive_files import FileSet, Work, in_slices, named_by, paced, take_listing
 from headrace.storage.blobs import BlobStore
 from headrace.storage.interfaces import Disk, Mark, PeerView
 
@@ -107,7 +106,7 @@ class CheckpointRepair:
 
 LEDGER_TICK_S = 0.25
 MARK_EVERY_S, MARK_EVERY_BYTES = 10.0, 16 * MB
-# Going through a manifest takes the loop a microsecond or two for each file. So the more files there are, the
+# Going through a manifest takes the loop some microseconds for each file. So the more files there are, the
 # more generations a keeper lets pass, and that work stays the same small share of its time.
 REST_FOR_A_FILE_S = 0.001
 # So that a reader who has just been given the commit pointer before can finish with its files.
@@ -122,8 +121,9 @@ class LedgerRepair:
         self._good = BitMap()  # segments' numbers
         self._to_check: list[FileRef] = []
         self._archive: ArchiveRef | None = None  # the latest whose manifest has been read
-        self._files: list[FileRef] = []  # of that archive
-        self._found_at_start: set[FileRef] = set()  # of the archive and behind the mark, by name and size
+        self._files = FileSet()  # of that archive
+        self._found_at_start = FileSet()  # of the archive, by name and size
+        self._trusted_to = 0  # the generation up to which those were behind the mark
         self._lacking: dict[FileRef, None] = {}  # those of `_files` that are to be fetched, in turn
         self._swept: ArchiveRef | None = None  # the last for which deleting has been set in motion
         self._reported: set[FileRef] = set()  # as being on no keeper
@@ -154,9 +154,10 @@ class LedgerRepair:
                 self._good = BitMap()  # only the chain has their names
 
         def listed_archive(present: list[FileRef]) -> None:
+            in_slices(self._host, self._look_for_gone(files, present), looked)
+
+        def looked(any_gone: bool) -> None:
             self._listings -= 1
-            gone = set(files).difference(present)
-            self._lacking |= dict.fromkeys(file for file in self._files if file in gone)
 
         self._listings += 2
         self._disk.listing("segment", listed_segments)
@@ -170,10 +171,12 @@ class LedgerRepair:
         marked = BitMap(range(noted.first_segment, last + 1))
         if marked <= BitMap(file.number for file in segments if file.number <= last):
             self._good = marked
-        self._disk.listing("archive", self._start)
+        self._disk.listing(
+            "archive", lambda present: in_slices(self._host, take_listing(present), self._start)
+        )
 
-    def _start(self, archived: list[FileRef]) -> None:
-        self._found_at_start = {file for file in archived if file.number <= self._mark.archive_to}
+    def _start(self, archived: FileSet) -> None:
+        self._found_at_start, self._trusted_to = archived, self._mark.archive_to
         self._started = True
         self._tick()
 
@@ -229,27 +232,51 @@ class LedgerRepair:
             if data is not None:
                 self.progress += 1
                 if latest and file == latest.manifest and latest != self._archive:
-                    self._take_manifest(latest, msgspec.msgpack.decode(data.data, type=Manifest))
+                    self._fetching = True
+                    return in_slices(self._host, self._take_manifest(latest, data), taken)
                 return self._fetch()
             if wanted:
                 self._lacking[file] = None  # at the back of the line
             if denied and latest == self._peers.pointer.archive:
                 self._report(file)
 
+        def taken(_: None) -> None:
+            self._fetching = False
+            self._fetch()
+
         self._fetching = True
         self._blobs.keep(file, fetched)
 
-    def _take_manifest(self, archive: ArchiveRef, manifest: Manifest) -> None:
+    def _take_manifest(self, archive: ArchiveRef, manifest: Bytes) -> Work[None]:
         # A manifest names no file of an earlier generation that the manifests in between did not.
         known, found = self._archive.manifest.number if self._archive else 0, self._found_at_start
-        self._archive, self._files = archive, [*manifest.files(), archive.manifest]
-        self._lacking = dict.fromkeys(
-            file
-            for file in self._files
-            if (file.number > known and file not in found) or (self._lacking and file in self._lacking)
-        )
-        self._found_at_start = set()
-        self._next_manifest_at = self._host.now() + len(self._files) * REST_FOR_A_FILE_S
+        files, lacking = FileSet(), dict[FileRef, None]()
+
+        def take(file: FileRef) -> None:
+            files.add(file)
+            if file.number > known and not (file.number <= self._trusted_to and file in found):
+                lacking[file] = None
+
+        yield from paced(chain(named_by(manifest.data), [archive.manifest]), take)
+        # Only now, as damage may have been found meanwhile. These are few, unless a disk is being refilled.
+        lacking |= dict.fromkeys(file for file in self._lacking if file in files)
+        self._archive, self._files, self._lacking = archive, files, lacking
+        self._next_manifest_at = self._host.now() + len(files) * REST_FOR_A_FILE_S
+        self._found_at_start = FileSet()
+
+    def _look_for_gone(self, files: FileSet, listing: list[FileRef]) -> Work[bool]:
+        """Whether any of these is not in the listing. Those that are still wanted will be fetched."""
+        present, any_gone = (yield from take_listing(listing)), False
+
+        def look(file: FileRef) -> None:
+            nonlocal any_gone
+            if file not in present:
+                any_gone = True
+                if file in self._files:
+                    self._lacking[file] = None
+
+        yield from paced(iter(files), look)
+        return any_gone
 
     def _on_damage(self, file: FileRef) -> None:
         """The scrubber found no good copy here, and got none from another keeper."""
@@ -283,11 +310,12 @@ class LedgerRepair:
 
         # A file may have gone, or been found damaged, since it was read.
         def check(present: list[FileRef]) -> None:
-            missing = set(files).difference(present) | set(files).intersection(self._lacking)
-            if not missing:
+            in_slices(self._host, self._look_for_gone(files, present), checked)
+
+        def checked(any_gone: bool) -> None:
+            if not any_gone and not any(file in files for file in self._lacking):
                 return delete()
             self._sweeping, self._swept = False, None
-            self._lacking |= dict.fromkeys(file for file in self._files if file in missing)
 
         self._sweeping, self._swept = True, archive
         self._host.after(DELETE_AFTER_S, lambda: self._disk.listing("archive", check))
@@ -342,9 +370,8 @@ class Scrubber:
         self._host, self._blobs, self._on_damage = host, blobs, on_damage
         self._bytes_per_s = settings.scrub_mb_s * MB
         self.next = resume_at  # None between passes
-        self._pointer, self._archive = CommitPointer(), list[FileRef]()
-        # The archive's files, in order, once this pass has come to them.
-        self._pass: list[FileRef] | None = None
+        self._pointer, self._archive = CommitPointer(), FileSet()
+        self._pass: FileSet | None = None  # the archive's files, once this pass has come to them
         self._whole_pass = self._busy = self._finished_one = False
         self._rest_until, self._read_bytes, self._started_at = 0.0, 0, host.now()
 
@@ -358,7 +385,7 @@ class Scrubber:
         self._whole_pass = self._finished_one = False
         self._rest_until, self._read_bytes, self._started_at = 0.0, 0, self._host.now()
 
-    def tick(self, pointer: CommitPointer, archive: list[FileRef]) -> None:
+    def tick(self, pointer: CommitPointer, archive: FileSet) -> None:
         """Call it often, with the latest commit pointer and the files of its archive."""
         self._pointer, self._archive = pointer, archive
         if self._busy or self._host.now() < self._rest_until:
@@ -392,10 +419,5 @@ class Scrubber:
     def _archived_after(self, file: FileRef | None) -> FileRef | None:
         """A pass may name a file that has been replaced since it began. Nobody minds if that one is gone."""
         if self._pass is None:
-            self._pass = sorted(self._archive, key=_order)
-        place = bisect.bisect_right(self._pass, _order(file), key=_order) if file else 0
-        return self._pass[place] if place < len(self._pass) else None
-
-
-def _order(file: FileRef) -> tuple[int, int]:
-    return file.number, file.digest
+            self._pass = self._archive
+        return self._pass.after(file)

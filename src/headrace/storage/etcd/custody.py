@@ -9,6 +9,9 @@ to be current, it writes this note several times a second. The next keeper belie
 - the log goes at least as far as the note says, and nothing in the directory was changed after it; and
 - the note is recent, since a file system that is rolled back as a whole brings back an old note that fits.
 
+A keeper may be paused while its etcd writes on. etcd's doorman then renews the note in its place, but only
+one that the keeper wrote for this very start of etcd. So this module must stay light enough for the doorman.
+
 The note also says whose log this is, which exposes a directory that was copied from another keeper.
 """
 
@@ -21,13 +24,12 @@ import msgspec
 from msgspec.structs import replace
 
 from headrace.core.checksums import seal_json, unseal_json
-from headrace.core.run import Run
-from headrace.storage.etcd.settings import data_directory
 from headrace.storage.etcd.wal import LogExtent, LogPosition, measure_log
 
 LAST_WRITES_S = 1.0  # etcd goes on writing between the last note and the crash
 BELIEVED_FOR_S = 600.0
 NOTE_BYTES = 512
+STAND_IN_AFTER_S = 0.35  # a keeper that runs renews the note sooner
 
 
 class CustodyNote(msgspec.Struct, frozen=True):
@@ -39,35 +41,38 @@ class CustodyNote(msgspec.Struct, frozen=True):
     extent: LogExtent
     # By the file system's clock. The file's own time will not do, as a plain `cp` makes an old note's new.
     noted_at: float = 0.0
+    start: str = ""  # names the start of etcd for which it was written
 
 
 class Custody:
     """Nothing is synced: the note counts only until the next boot, and without it a keeper only waits."""
 
-    def __init__(self, run: Run, index: int) -> None:
-        self._index, self._data = index, data_directory(run, index)
-        self._path = run.keeper_directory(index) / "etcd.custody"
+    def __init__(self, data: Path, index: int, start: str = "") -> None:
+        """`data` is etcd's directory. Whoever writes the note gives a new `start` for each start of etcd."""
+        self.index, self.data, self.start = index, data, start
+        self._path = data.with_name("etcd.custody")
         self._written: CustodyNote | None = None
+        self._renewed_at = 0.0  # by the keeper, as its stand-in saw it
 
     def is_owner(self, log: LogPosition) -> bool | None:
         """Whether that log is this keeper's own. None if there is no note to tell."""
         note = self._read()
-        return None if note is None else (note.keeper, note.member_id) == (self._index, log.member_id)
+        return None if note is None else (note.keeper, note.member_id) == (self.index, log.member_id)
 
     def is_unbroken(self, log: LogPosition) -> bool:
         with contextlib.suppress(OSError):
             if not (note := self._read()):
                 return False
-            now = replace(self._as_it_is(log), noted_at=note.noted_at)
-            changed_at = max(path.stat().st_ctime for path in (self._data, *self._data.rglob("*")))
+            now = replace(self._as_it_is(log.member_id), noted_at=note.noted_at, start=note.start)
+            changed_at = max(path.stat().st_ctime for path in (self.data, *self.data.rglob("*")))
             is_recent = note.noted_at > max(changed_at - LAST_WRITES_S, time.time() - BELIEVED_FOR_S)
             return is_recent and now.extent >= note.extent and replace(now, extent=note.extent) == note
         return False
 
-    def keep(self, log: LogPosition) -> None:
-        """Call it often, for as long as that log is known to be current."""
+    def keep(self, member_id: int) -> None:
+        """Call it often, for as long as that member's log is known to be current."""
         with contextlib.suppress(OSError):
-            note, last = self._as_it_is(log), self._written
+            note, last = self._as_it_is(member_id), self._written
             if last and (note.inode != last.inode or note.extent < last.extent):  # it was changed under us
                 return
             # In place, so that neither a kill nor a full disk empties it.
@@ -77,14 +82,24 @@ class Custody:
                 file.write(seal_json(msgspec.json.encode(note)).ljust(NOTE_BYTES))
             self._written = note
 
+    def stand_in(self) -> None:
+        """Call it often, for as long as this start of etcd lasts. It does nothing while the keeper runs."""
+        note, last = self._read(), self._written
+        is_of_this_start = note is not None and note.start == self.start
+        # An earlier note of this start is a copy that has been put back.
+        if note and is_of_this_start and (not last or note.noted_at > last.noted_at):
+            self._written, self._renewed_at = note, time.monotonic()
+        elif last and time.monotonic() > self._renewed_at + STAND_IN_AFTER_S:
+            self.keep(last.member_id)
+
     def give_up(self) -> None:
         self._path.unlink(missing_ok=True)
 
-    def _as_it_is(self, log: LogPosition) -> CustodyNote:
-        boot, data = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), self._data.stat()
-        extent = measure_log(self._data, self._written.extent if self._written else None)
+    def _as_it_is(self, member_id: int) -> CustodyNote:
+        boot, data = Path("/proc/sys/kernel/random/boot_id").read_text().strip(), self.data.stat()
+        extent = measure_log(self.data, self._written.extent if self._written else None)
         inode = data.st_dev, data.st_ino
-        return CustodyNote(self._index, log.member_id, boot, inode, data.st_ctime_ns, extent)
+        return CustodyNote(self.index, member_id, boot, inode, data.st_ctime_ns, extent, start=self.start)
 
     def _read(self) -> CustodyNote | None:
         with contextlib.suppress(OSError, ValueError, msgspec.MsgspecError):

@@ -5,7 +5,8 @@ builds crashes on a stranger's certificate. So it listens only on Unix sockets, 
 doorman does the TLS handshake, and carries the bytes of those who have shown the run's certificate.
 
 This file is a program. It forks the doorman and then becomes etcd, and either ends when the other does. It is
-no thread of the keeper, whose pauses must not cut etcd off. It imports nothing of Headrace, to stay small.
+no thread of the keeper, whose pauses must not cut etcd off. For the same reason it stands in for a paused
+keeper in renewing the note of custody. To stay small, it imports nothing else of Headrace.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ import socket
 import ssl
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -32,6 +34,7 @@ MAX_HANDSHAKE_BYTES = 8 << 10  # a true caller's takes 1 to 3 KB
 GIVE_UP_S = 20  # on a link to a machine that has vanished
 CHUNK_BYTES = 1 << 16
 COMPLAIN_EVERY_S = 10.0
+CUSTODY_EVERY_S = 0.2
 PREFIX, STALE_AFTER_S = "headrace-etcd-", 60.0
 READABLE = select.EPOLLIN | select.EPOLLET
 
@@ -267,7 +270,23 @@ def _clear_stale(directory: Path) -> None:
                     os.close(lock)
 
 
-def main(routes: list[tuple[str, int, str]], credentials: list[str], etcd: list[str]) -> None:
+def _keep_custody(lifeline: int, libraries: list[str], data: str, index: int, start: str) -> None:
+    """Until etcd ends. It has a thread of its own, so that a slow disk holds up no caller."""
+    sys.path += libraries
+    from headrace.storage.etcd.custody import Custody
+
+    custody = Custody(Path(data), index, start)
+    while not select.select([lifeline], [], [], CUSTODY_EVERY_S)[0]:
+        custody.stand_in()
+
+
+def main(
+    routes: list[tuple[str, int, str]],
+    credentials: list[str],
+    custody: tuple[str, int, str] | None,
+    libraries: list[str],
+    etcd: list[str],
+) -> None:
     ports, context = {_bind(host, port): name for host, port, name in routes}, _context(*credentials)
     # etcd takes only a bare name for a Unix socket. The keeper's directory will not do: it may be on a file
     # system that has no sockets, and people copy it.
@@ -283,6 +302,10 @@ def main(routes: list[tuple[str, int, str]], credentials: list[str], etcd: list[
     _signal_on_hang_up(doormans, signal.SIGCONT)  # or a stopped doorman would keep the ports
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
+    if custody:
+        threading.Thread(
+            target=_keep_custody, args=(doormans.fileno(), libraries, *custody), daemon=True
+        ).start()
     try:
         _clear_stale(Path(private).parent)
         Doorman(ports, context, doormans.fileno()).run()

@@ -15,6 +15,7 @@ import json
 import logging
 import os
 import re
+import secrets
 import shutil
 import signal
 import subprocess
@@ -24,6 +25,9 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
+import xxhash
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -107,6 +111,8 @@ NOT_THE_DATAS_FAULT = (
 RUNTIME = {"GOMAXPROCS": "4", "GOGC": "50"}
 
 BARE_PYTHON = [sys.executable, "-I", "-S"]
+# Where the doorman, which is such a Python, finds custody.py and what that imports.
+LIBRARIES = [str(Path(__file__).parents[3]), *(str(Path(p.__path__[0]).parent) for p in (msgspec, xxhash))]
 
 # Runs between fork and exec. It is a program of its own because preexec_fn can deadlock beside threads.
 DIE_WITH_PARENT = """
@@ -135,6 +141,7 @@ class EtcdProcess:
         index: int,
         joining: list[str] | None,
         relocation: Relocation | None = None,
+        custody: Custody | None = None,
     ) -> None:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
@@ -144,6 +151,8 @@ class EtcdProcess:
         places = {
             "routes": doorman_routes(run, index, aliases),
             "credentials": [str(path.absolute()) for path in credentials],
+            "custody": custody and [str(custody.data.absolute()), custody.index, custody.start],
+            "libraries": LIBRARIES,
         }
         behind_doorman = [*BARE_PYTHON, doorman.__file__, json.dumps(places), str(binary)]
         with (
@@ -370,14 +379,14 @@ class EtcdSupervisor:
         return [other.peer_url for other in peer.members()]
 
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
-        custody = Custody(self._run, self._index)
+        custody = Custody(self._data, self._index, start=secrets.token_hex(8))
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
         if not self._log:
             custody.give_up()
             if self._data.exists():
                 shutil.rmtree(self._data)
-        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
+        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, custody=custody)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
         began = time.monotonic()
@@ -420,7 +429,7 @@ class EtcdSupervisor:
 
     def _keep(self, custody: Custody) -> None:
         if self._current and (own := self._state().log):
-            custody.keep(own)
+            custody.keep(own.member_id)
 
     def _become_voter(self) -> bool:
         if not (peer := self._find_quorum()) or not (own := self._state().log):

@@ -43,7 +43,8 @@ def learner_mark(run: Run, index: int) -> Path:
 
 
 def startup_state_on_disk(run: Run, index: int, running: bool = False) -> StartupState:
-    data, custody = data_directory(run, index), Custody(run, index)
+    data = data_directory(run, index)
+    custody = Custody(data, index)
     if log := read_log(data):
         has_history = log.term > FOUNDING_TERM
     else:
