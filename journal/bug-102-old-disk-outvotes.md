@@ -20,4 +20,4 @@ so it needs all of them at its start. The roll call's answer and `Unavailable` h
 **Tried by a second tester.** The loss came back if the backup was put over the files with a plain `cp -r`. That keeps every inode and gives the old note a new time, so the old log passed for current,
 and a write that two members had acknowledged was lost. The note now has its own time inside its checksum (`test_a_backup_that_is_copied_over_the_files_in_place_is_not_taken_for_current`). The test of custody used to touch the note to renew it, and now writes that time.
 With one keeper of three gone, the others came back by themselves after kills, terminations and a close. They do not if one of them was frozen for over a second while its etcd ran on, and was then killed:
-its note is then older than its files, as after a copy. `status` asks for `go-on`. That cost stays.
+its note is then older than its files, as after a copy. `status` asks for `go-on`. That was [bug 750](bug-750-frozen-then-killed-keeper.md).

@@ -5,7 +5,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from headrace.core.config import MB, Config, SimulationSettings, StagingSettings, TrainingSettings
-from headrace.core.memory_budget import PROCESS_BYTES, Models, divide_trainer_node, ring_bytes
+from headrace.core.memory_budget import (
+    PROCESS_BYTES,
+    Models,
+    batch_room_bytes,
+    divide_trainer_node,
+    ring_bytes,
+)
 
 GB = 1024 * MB
 
@@ -54,3 +60,15 @@ def test_sizes_that_are_set_stand_whatever_the_node_has():
 @pytest.mark.parametrize("ranks", [1, 8, 128])
 def test_rings_leave_room_for_the_feeder(ranks):
     assert 48 * GB < ranks * ring_bytes(Config(), 256 * GB, ranks) < 64 * GB - PROCESS_BYTES
+
+
+@given(st.integers(128, 100_000), st.sampled_from([0, 20]), st.sampled_from([0, 20]), st.floats(0, 1))
+def test_batches_that_have_room_fit_the_setting_too(memory_mb, unseen_mb, reservoir_mb, share):
+    config = Config(
+        staging=StagingSettings(unseen_mb=unseen_mb, reservoir_mb=reservoir_mb, memory_mb=memory_mb)
+    )
+    models = Models(1024, 3072, trainers=2)
+    models = models._replace(batch_bytes=int(share * batch_room_bytes(config, 256 * GB, models)))
+    budget = divide_trainer_node(config, 256 * GB, models)
+    if not budget.error:
+        assert total_bytes(budget._replace(held_out_bytes=0), models) + models.batch_bytes <= memory_mb * MB

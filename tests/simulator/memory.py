@@ -44,6 +44,9 @@ class Memory:
     def warm(self, nbytes: int) -> None:
         """A first touch takes no simulated time."""
 
+    def cool(self, nbytes: int) -> None:
+        """Nothing is warm."""
+
     def age(self) -> None:
         """The poison already stands for whatever may become of a free page."""
 

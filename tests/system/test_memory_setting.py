@@ -6,6 +6,7 @@ import psutil
 import pytest
 
 import headrace
+from headrace.core.memory_budget import PROCESS_BYTES
 from tests.system.rig import ENV, until
 from tests.system.test_memory import MIB, shared_bytes
 
@@ -65,3 +66,22 @@ def test_a_model_that_cannot_fit_is_refused_at_the_start(tmp_path, width, by_wei
         assert "raise staging.memory_mb from 160" in log
         assert ("in __init__" in log) == by_weights_alone
         assert run.status().get("version", -1) == -1
+
+
+def test_large_batches_take_their_room_from_the_buffers_and_are_cut_to_fit(tmp_path):
+    training = TRAINING.replace("batches(32):", "batches(4096):\n    print(batch['x'].nbytes, flush=True)")
+    with headrace.LocalRun(
+        tmp_path,
+        simulation=[sys.executable, "-c", SIMULATION, "512"],
+        training=[sys.executable, "-c", training, "1"],
+        env=ENV,
+        settings={"staging": {"memory_mb": 320}},
+    ) as run:
+        until(lambda: run.status().get("version", 0) > 20, "for training")
+        until(lambda: buffers(run)["unseen"]["mb"], "for the buffer's size")
+        lines = (tmp_path / "logs/trainer-0.log").read_text().splitlines()
+        batch_bytes = max(int(line) for line in lines if line.isdigit())
+        buffers_bytes = 2 * buffers(run)["unseen"]["mb"] * MIB  # the reservoir is as large
+        assert batch_bytes > 16 * MIB
+        assert PROCESS_BYTES + buffers_bytes + 5 * batch_bytes < 320 * MIB
+        assert "raise staging.memory_mb" in (tmp_path / "logs/stager-0.log").read_text()

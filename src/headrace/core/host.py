@@ -113,6 +113,9 @@ class Memory(Protocol):
     def warm(self, nbytes: int) -> None:
         """This much will soon be in use. A page's first touch costs ten times its copy, so do that now."""
 
+    def cool(self, nbytes: int) -> None:
+        """No more than this stays warm. The rest may be given back once it is idle."""
+
     def age(self) -> None:
         """Advance the count of how long free pages have been idle."""
 

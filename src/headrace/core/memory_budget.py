@@ -3,8 +3,11 @@
 On a trainer node the copies of the model come first, since training cannot do without them, and samples get
 the rest. A buffer whose size is set in run.toml keeps that size. Everything here is a ceiling: memory is
 touched only when the load needs it.
+
+Large batches take their room from the buffers, down to a quarter of those. Beyond that a limit cuts them.
 """
 
+import math
 from typing import NamedTuple
 
 from headrace.core.config import MB, Config
@@ -28,6 +31,8 @@ LEAST_SAMPLE_BYTES = 32 * MB
 SAMPLE_OVERHEAD = (
     1.25  # blocks on their way through, the gaps between blocks, and trainers' copies of batches
 )
+BATCH_SHARE = 0.1  # of the samples' memory: the half of that overhead which is for batches
+LEAST_BUFFER_SHARE, LEAST_BATCH_ROOM_BYTES = 0.25, 8 * MB
 LEAST_RING_BYTES = MB
 
 
@@ -38,6 +43,7 @@ class Models(NamedTuple):
     state_bytes: int = 0
     trainers: int = 0
     stepping_ahead: int = 0  # how many of them
+    batch_bytes: int = 0  # all that their batches take: see batch_copies
 
     @property
     def nbytes(self) -> int:
@@ -61,6 +67,15 @@ def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Bu
 
     A figure in run.toml is a limit. The default share is only an aim, which a large model may exceed.
     """
+    return _divide(config, node_bytes, models)[0]
+
+
+def batch_room_bytes(config: Config, node_bytes: float, models: Models) -> float:
+    """The most that `Models.batch_bytes` may be."""
+    return _divide(config, node_bytes, models)[1] if config.staging.memory_mb else math.inf
+
+
+def _divide(config: Config, node_bytes: float, models: Models) -> tuple[Budget, float]:
     staging, vector = config.staging, max(1, models.vector_bytes)
     limit = staging.memory_mb * MB or node_bytes
     aim = staging.memory_mb * MB or TRAINER_NODE_SHARE * node_bytes
@@ -80,9 +95,22 @@ def divide_trainer_node(config: Config, node_bytes: float, models: Models) -> Bu
     affordable = LEAST_UPDATES + int(max(0, limit - least) / 2 / vector / max(1, models.trainers))
     backlog = min(max(log, JOINING_UPDATES), affordable)
     left = aim - taken - settled - models.trainers * backlog * models.vector_bytes
+    kept = max(SAMPLE_OVERHEAD * LEAST_SAMPLE_BYTES, LEAST_BUFFER_SHARE * left) if open_buffers else 0.0
+    batch_room = max(LEAST_BATCH_ROOM_BYTES, left + settled - (1 - BATCH_SHARE) * (kept + settled))
+    beside_batches = (left + settled - models.batch_bytes) / (1 - BATCH_SHARE) - settled
+    left = max(min(left, kept), min(left, beside_batches))
     each = max(LEAST_SAMPLE_BYTES, left / SAMPLE_OVERHEAD) / max(1, open_buffers)
     error = _too_large(config, least, limit, models) if least > limit else ""
-    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error)
+    return Budget(unseen or each, reservoir or each, held_out, log, backlog, error), batch_room
+
+
+def batch_copies(outstanding: int) -> int:
+    """How many times a batch's bytes a trainer takes. It always asks for one ahead.
+
+    The stager keeps each outstanding batch's blocks, though they have left its buffer. The trainer has a copy
+    of each, and its loop still holds the batch before.
+    """
+    return 2 * max(2, outstanding) + 1
 
 
 def ring_bytes(config: Config, node_bytes: float, ranks: int, tables_bytes: int = 0) -> int:

@@ -90,12 +90,16 @@ def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
         compactor.close()
         member.stop()
     # With nobody to ask, a keeper takes an earlier close on its disk for the run's end.
-    if keeper.incomplete or is_outdated(run, keeper.pointer):
+    if is_incomplete := keeper.incomplete or is_outdated(run, keeper.pointer):
         print(
             f"The run has closed, but the copy in {run.keeper_directory(index)} is not whole: "
             "make room on its disk or put back what this log names, and start all the keepers together.",
             file=sys.stderr,
         )
+    if keeper.disk_hangs:  # Python's own exit would wait for the threads that the disk holds
+        print("This keeper's disk hangs: mend that before it is started again.", file=sys.stderr, flush=True)
+        os._exit(INCOMPLETE if is_incomplete else 0)
+    if is_incomplete:
         sys.exit(INCOMPLETE)
 
 

@@ -3,17 +3,21 @@
 `BatchServer` chooses the moment, `Batcher` the size, and `ReplayAllowance` limits the replays.
 """
 
+import logging
 import math
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from random import Random
 
+from headrace.core.config import MB
 from headrace.protocol.session import TrainerSession
 from headrace.protocol.session_events import BatchServed, ServedBatch
 from headrace.stager import deaths
 from headrace.stager.replay_buffer import MOST_OPEN, Draw, ReplayBuffer, fits, lay_out
 from headrace.stager.view import View
+
+log = logging.getLogger(__name__)
 
 TOLERANCE = 0.1  # a batch that would take this share too long is left whole, since predictions err as much
 OVERDRAW = 1.5  # times the room in a batch, so that a gap left by a large sample can be filled by small ones
@@ -34,7 +38,7 @@ class BatchServer:
 
     def __init__(self, view: View, buffer: ReplayBuffer) -> None:
         self._view, self._buffer = view, buffer
-        self.batcher = Batcher(view, buffer)
+        self.batcher = Batcher(view, buffer, lambda each: view.most_batch_bytes(len(each.batches) + 1))
         self._allowance = ReplayAllowance(view, buffer, self.batcher)
         self._batches = 0
         self._empty_at = 0.0  # when the buffer was last seen with nothing to serve
@@ -91,6 +95,7 @@ class BatchServer:
         filled_share, scale = 1 - buffer.ready / wanted if fill else 0.0, self.batcher.scale(session)
         draws, nbytes = self.batcher.draw(session, fill)
         self._allowance.charge(draws)
+        view.make_room_for_batch(nbytes, len(session.batches) + 1)
         parts, schemas = lay_out(draws, view.memory, buffer.schemas)
         self._batches += 1
         batch = ServedBatch(parts, draws, _count(draws), nbytes, view.clock())
@@ -105,10 +110,17 @@ class Batcher:
     in the next batch: every sample that is drawn is used, a batch or two later at worst, whatever its size.
     """
 
-    def __init__(self, view: View, buffer: ReplayBuffer) -> None:
-        self._view, self._buffer = view, buffer
+    def __init__(
+        self,
+        view: View,
+        buffer: ReplayBuffer,
+        room_bytes: Callable[[TrainerSession], float] = lambda _: math.inf,
+    ) -> None:
+        """`room_bytes` gives what the node's memory allows a trainer's next batch."""
+        self._view, self._buffer, self._room_bytes = view, buffer, room_bytes
         self._carried: list[Draw] = []  # fresh ones are back in the buffer, and may be evicted meanwhile
         self._sample_bytes = 0.0  # on average, of those drawn lately
+        self._has_warned = False
 
     def full_s(self, session: TrainerSession) -> float:
         """What this trainer would need for a usual batch that is not cut for time; 0 if that is not known."""
@@ -133,7 +145,18 @@ class Batcher:
 
         least_bytes = MIN_SCALE * self._full_samples(session) * self._sample_bytes
 
+        room_bytes = self._room_bytes(session)
+        if not self._has_warned and room_bytes < min(
+            session.size * self._sample_bytes, session.max_bytes or math.inf
+        ):
+            self._has_warned = True
+            log.warning(
+                "Batches are cut to %.1f MB, to fit in memory: raise staging.memory_mb", room_bytes / MB
+            )
+
         def allowed(samples: int, nbytes: int) -> bool:
+            if nbytes > room_bytes and samples > FEWEST_SAMPLES:
+                return False
             return samples <= session.size and (
                 samples == 1 or not session.max_bytes or nbytes <= session.max_bytes
             )
@@ -180,12 +203,10 @@ class Batcher:
         return self._sample_bytes or buffer.ready_bytes / max(1, buffer.ready)
 
     def _full_samples(self, session: TrainerSession) -> float:
-        mean = self._mean_bytes()
-        return (
-            min(session.size, max(1.0, session.max_bytes / mean))
-            if session.max_bytes and mean
-            else session.size
-        )
+        if not (mean := self._mean_bytes()):
+            return session.size
+        asked = max(1.0, session.max_bytes / mean) if session.max_bytes else math.inf
+        return min(session.size, asked, max(FEWEST_SAMPLES, self._room_bytes(session) / mean))
 
     def _is_too_long(self, session: TrainerSession, predicted_s: float) -> bool:
         view = self._view

@@ -25,8 +25,16 @@ class EvalBuffer:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
         self._pool = BlockPool(view.budget.held_out_bytes, lambda block: block.luck)
-        # The samples that each trainer may be reading, and the version that they are for.
-        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw]]] = WeakKeyDictionary()
+        # The samples that each trainer may be reading, the version that they are for, and since when.
+        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
+
+    def awaits_score(self, session: TrainerSession) -> bool:
+        """Whether it may still be evaluating. One that is silent for long is not waited for."""
+        if session not in self._lent:
+            return False
+        version, _, lent_at = self._lent[session]
+        patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
+        return session.version == version and self._view.clock() < lent_at + patience_s
 
     def claim(self, span: Span, columns: Columns) -> bool:
         """Take the block if it is held out, and say whether it was."""
@@ -46,17 +54,19 @@ class EvalBuffer:
     ) -> EvalBatch | None:
         """A trainer reads an evaluation only at its version, so either message frees the one that it had."""
         view, events, version = self._view, self._view.event_buffer, message.version
-        lent_for, draws = self._lent.pop(session, (-1, []))
-        if view.closing or events.signed_off or events.full or not 0 <= version <= view.version:
+        lent_for, draws, _ = self._lent.pop(session, (-1, [], 0.0))
+        if events.signed_off or events.full or not 0 <= version <= view.version:
             return None
         if isinstance(message, EvalLoss):
             if lent_for == version and math.isfinite(message.loss):
                 events.write(Evaluated(version, sum(len(draw.span) for draw in draws), message.loss))
             return None
+        if view.closing:
+            return None
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
         if not (draws := self.draw(math.ceil(session.scale * min(message.size, MAX_COUNT)))):
             return None
-        self._lent[session] = version, draws
+        self._lent[session] = version, draws, view.clock()
         return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
 
     def draw(self, size: int) -> list[Draw]:

@@ -125,7 +125,9 @@ class Stager(Receiver):
         self._joiner.on_assignment()
         if view.closing and not view.event_buffer.signed_off:
             self._shuffler.close()
-            view.event_buffer.sign_off()
+            # The ledger takes nothing after the close, which waits for this.
+            if not any(map(self._shuffler.eval_buffer.awaits_score, self.trainers.sessions.values())):
+                view.event_buffer.sign_off()
         if assignment.phase is Phase.CLOSED:
             view.host.after(FAREWELL_S, lambda: self._end(False))
         if before is None or (assignment.term, assignment.heartbeat) != (before.term, before.heartbeat):
@@ -163,8 +165,9 @@ class Stager(Receiver):
     def _tick(self) -> None:
         view, buffer = self.view, self._shuffler.buffer
         view.host.after(TICK_S, self._tick)
+        has_shrunk = view.budget.unseen_bytes < buffer.capacity
         buffer.resize(view.budget.unseen_bytes, view.budget.reservoir_bytes)
-        self._warm()
+        self._warm(has_shrunk)
         self._idle_memory.tick()
         self._uplink.tick(has_trainers=bool(self.trainers.active()))
         self._reducer.links.tick()
@@ -182,7 +185,7 @@ class Stager(Receiver):
             self._events_due_at = view.clock() + EVENTS_EVERY_S
             self._uplink.send_event_batches(self._sampler.read())
 
-    def _warm(self) -> None:
+    def _warm(self, has_shrunk: bool) -> None:
         """Touch memory before it is needed, or page faults would slow a run's first rounds several times.
 
         It keeps one step ahead of what the buffers hold, so a light load leaves large buffers untouched.
@@ -193,6 +196,8 @@ class Stager(Receiver):
             nbytes = min(SLACK * min(room, self._shuffler.buffer.nbytes + burst), WARM_STEPS * burst)
             if model := view.layout.model:
                 nbytes += (budget.log_updates + 1 + len(self.trainers.sessions)) * model.nbytes
+            if has_shrunk:  # what the buffers have given up is needed elsewhere
+                view.memory.cool(int(nbytes))
             view.memory.warm(int(nbytes))
 
     def _lacks(self) -> int:

@@ -11,7 +11,13 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.host import AwakeClock, Host, Link, Memory, Receiver
 from headrace.core.layout import Layout, Member, Routes
-from headrace.core.memory_budget import USUAL_NODE_BYTES, Models, divide_trainer_node
+from headrace.core.memory_budget import (
+    USUAL_NODE_BYTES,
+    Models,
+    batch_copies,
+    batch_room_bytes,
+    divide_trainer_node,
+)
 from headrace.core.messages import Assignment, Hello, Lane
 from headrace.core.records import Phase
 from headrace.core.trace import Recorder
@@ -38,7 +44,7 @@ class View:
         self.catch_up_from = Arrivals(self.clock, 10 * TICK_S)  # long enough to span a lost packet or two
         self.event_buffer = EventBuffer(me)
         self._node_bytes, self._models = node_bytes, Models()
-        self.budget = divide_trainer_node(config, node_bytes, self._models)
+        self._divide_memory(self._models)
         self.assignment: Assignment | None = None
         self.version = -1
         self.recorder = Recorder(host.now, lambda: self.version)
@@ -70,9 +76,23 @@ class View:
         models = Models(*map(max, models, self._models))
         budget = divide_trainer_node(self.config, self._node_bytes, models)
         if not budget.error:
-            self._models, self.budget = models, budget
+            self._divide_memory(models)
             self.facts = replace(self.facts, budget=budget)
         return budget.error
+
+    def _divide_memory(self, models: Models) -> None:
+        self._models = models
+        self.budget = divide_trainer_node(self.config, self._node_bytes, models)
+        self._batch_room_bytes = batch_room_bytes(self.config, self._node_bytes, models)
+
+    def most_batch_bytes(self, outstanding: int) -> float:
+        """For a trainer that will then have so many batches."""
+        return self._batch_room_bytes / (batch_copies(outstanding) * max(1, self._models.trainers))
+
+    def make_room_for_batch(self, nbytes: int, outstanding: int) -> None:
+        needed = nbytes * batch_copies(outstanding) * max(1, self._models.trainers)
+        if needed > self._models.batch_bytes:
+            self.make_room_for(Models(batch_bytes=needed))
 
     def adopt(self, assignment: Assignment, layout: Layout) -> None:
         moved = layout.epoch != self.layout.epoch
@@ -82,8 +102,7 @@ class View:
             self.group = next(g for g, group in enumerate(layout.groups) if self.members[self.me] in group)
         if layout.model and layout.model.nbytes != self._models.vector_bytes:
             # A stager sums and keeps a log even if it has no trainer.
-            self._models = self._models._replace(vector_bytes=layout.model.nbytes)
-            self.budget = divide_trainer_node(self.config, self._node_bytes, self._models)
+            self._divide_memory(self._models._replace(vector_bytes=layout.model.nbytes))
         if layout.model and (
             moved or self.assignment is None or assignment.suspected != self.assignment.suspected
         ):

@@ -226,8 +226,8 @@ class Trainer:
 
         A sample that is larger than `max_bytes` comes alone. With ragged samples, give a generous `size` and
         let the bytes be the limit. A batch is also cut short if this trainer would otherwise finish more than
-        a tenth later than the others. What does not fit goes first in the next batch, so large samples are
-        used as often as small ones.
+        a tenth later than the others, or if it would not fit in `staging.memory_mb`. What does not fit goes
+        first in the next batch, so large samples are used as often as small ones.
         """
         limits = batch_limits(size, max_bytes)
         self._check_open()

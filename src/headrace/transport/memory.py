@@ -199,6 +199,9 @@ class Arena:
             self._warmer = threading.Thread(target=_touch, args=(self._map, offsets), daemon=True)
             self._warmer.start()
 
+    def cool(self, nbytes: int) -> None:
+        self._warmed = min(self._warmed, nbytes // WARM_BYTES * WARM_BYTES)
+
     def age(self) -> None:
         if not self._keeping:
             self._collect()

@@ -1,0 +1,15 @@
+# Bug 823: each manifest held a keeper's loop for longer, and on busy cores compaction fell behind
+
+**How it showed.** With a day's 38,000 parts, a keeper answered nobody for many times as long as with an hour's. Beside other work, the compactor could not keep up, and segments filled the disks.
+
+**Who found it.** The project's own developers.
+
+**Cause.** A manifest lists every part. The keeper decoded it, compared it with its directory and sorted it for the scrubber, each in one turn of its loop. The compactor always ran at low priority.
+
+**Fix.** `storage/archive_files.py` does that work 256 files at a time, and keeps the files packed in sorted pages. The longest turn is 2 ms after an hour, and 3 ms after a day.
+A thread would not have helped, as msgspec holds the interpreter's lock while it decodes. A compactor that ends with segments left over is replaced by one at the keeper's own priority.
+
+**Cost.** Going through a manifest takes more processor time in all, and it is still done more rarely the longer the manifest is. A compactor that is behind competes for its core.
+The manifest still lists every part, so the compactor's own work on it grows with the run. The format is unchanged.
+
+**Test.** `tests/storage/test_archive_files.py`, and `test_a_compactor_that_has_fallen_behind_is_no_longer_nice` in `tests/keeper/test_compactor.py`.

@@ -1,0 +1,28 @@
+"""A trainer is still evaluating when the run closes."""
+
+import pytest
+
+from headrace.core.messages import EvalLoss
+from headrace.core.records import Phase
+from tests.protocol.script import story
+
+
+@pytest.mark.parametrize("answers", [True, False])
+def test_the_close_waits_a_while_for_a_score(answers):
+    with story(waits={"held_out_share": 0.3, "evaluate_every": 1}) as run:
+        run.next(EvalLoss, sender="trainer-1")
+        score = run.hold(EvalLoss, sender="trainer-1")
+        run.until("it has evaluated", lambda: score.caught)
+        run.stop(drain=False)
+        run.until("the run is closing", lambda: run.pointer.phase is Phase.CLOSING)
+        run.wait(1.0)
+        assert run.pointer.phase is Phase.CLOSING
+        if answers:
+            score.release()
+            version = run.next(EvalLoss, sender="trainer-1").message.version
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 1.0 if answers else 6.0)
+        checks = run.close_and_audit()
+        if answers:
+            taken = [each for each in run.site.truth.evaluations if each.version == version]
+            (recorded,) = (each for each in checks.ledger.held_out_losses() if each.version == version)
+            assert recorded.samples == sum(len(part.span) for each in taken for part in each.parts)
