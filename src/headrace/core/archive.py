@@ -28,6 +28,10 @@ class ArchivePart(Struct, frozen=True, array_like=True):
     last_segment: int
     time: float  # of that segment
     shrunk: bool = False
+    index: FileRef | None = None  # each rank's steps, if ranks are not in step: see ledger/step_index.py
+
+    def files(self) -> list[FileRef]:
+        return [self.claims, *self.events, *([self.index] if self.index else [])]
 
     def files(self) -> list[FileRef]:
         return [self.claims, *self.events]
