@@ -17,7 +17,14 @@ numbers = st.integers(0, 3) | st.integers(0, 2**63 - 1)
 files = st.builds(FileRef, st.just("archive"), numbers, numbers, numbers)
 ranges = st.none() | st.tuples(st.integers(-(2**63), 300), numbers)
 parts = st.builds(
-    ArchivePart, files, st.lists(files, max_size=20).map(tuple), ranges, ranges, *[numbers] * 3, st.floats()
+    ArchivePart,
+    files,
+    st.lists(files, max_size=20).map(tuple),
+    ranges,
+    ranges,
+    *[numbers] * 3,
+    st.floats(),
+    index=st.none() | files,
 )
 
 

@@ -33,9 +33,6 @@ class ArchivePart(Struct, frozen=True, array_like=True):
     def files(self) -> list[FileRef]:
         return [self.claims, *self.events, *([self.index] if self.index else [])]
 
-    def files(self) -> list[FileRef]:
-        return [self.claims, *self.events]
-
 
 class Manifest(Struct, frozen=True):
     through: FileRef  # the last segment that is in the archive

@@ -138,7 +138,7 @@ class EventBuffer:
             if number > self._sent:
                 event_batches.append(new if new and new.number == number else _decode(encoded))
                 self._sent, nbytes = number, nbytes + len(encoded)
-                if nbytes >= MOST_BYTES_AT_ONCE:
+                if nbytes > MOST_BYTES_AT_ONCE + len(self._waiting[-1][1]):  # more than has just been added
                     break
         return event_batches
 

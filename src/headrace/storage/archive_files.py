@@ -79,7 +79,7 @@ class FileSet:
         """A page, and the offset in it of the first record that is greater."""
         page, size = self._pages[index := bisect_right(self._firsts, record)], RECORD.size
         return index, size * bisect_right(
-            range(0, len(page), size), record, key=lambda at: page[at : at + size]
+            range(0, len(page), size), record, key=lambda at: bytes(page[at : at + size])
         )
 
 
