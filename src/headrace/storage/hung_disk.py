@@ -30,7 +30,7 @@ Search = Callable[[Callable[[T, bool], None]], None]
 
 
 @dataclass(eq=False)
-class _Job:
+class _DiskJob:
     nbytes: int
     due_at: float
 
@@ -40,7 +40,7 @@ class WatchedDisk:
 
     def __init__(self, host: Host, disk: Disk) -> None:
         self._host, self._disk = host, disk
-        self._jobs: defaultdict[str, list[_Job]] = defaultdict(list)  # by queue, oldest first
+        self._jobs: defaultdict[str, list[_DiskJob]] = defaultdict(list)  # by queue, oldest first
         self._detours: list[_Detour[Any]] = []
         self._complain_at = self.now = 0.0
 
@@ -100,7 +100,7 @@ class WatchedDisk:
     def watch(self, queue: str, nbytes: int, done: Callable[[T], None]) -> Callable[[T], None]:
         """Returns the callback to give the disk in place of `done`."""
         jobs = self._jobs[queue]
-        job = _Job(nbytes, self.now + transfer_time_s(nbytes + sum(earlier.nbytes for earlier in jobs)))
+        job = _DiskJob(nbytes, self.now + transfer_time_s(nbytes + sum(earlier.nbytes for earlier in jobs)))
         jobs.append(job)
 
         def answered(result: T) -> None:
