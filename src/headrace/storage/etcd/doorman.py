@@ -283,7 +283,7 @@ def _keep_custody(lifeline: int, libraries: list[str], data: str, index: int, st
 def main(
     routes: list[tuple[str, int, str]],
     credentials: list[str],
-    custody: tuple[str, int, str] | None,
+    custody: tuple[str, int, str],
     libraries: list[str],
     etcd: list[str],
 ) -> None:
@@ -302,10 +302,7 @@ def main(
     _signal_on_hang_up(doormans, signal.SIGCONT)  # or a stopped doorman would keep the ports
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.SIG_IGN)
-    if custody:
-        threading.Thread(
-            target=_keep_custody, args=(doormans.fileno(), libraries, *custody), daemon=True
-        ).start()
+    threading.Thread(target=_keep_custody, args=(doormans.fileno(), libraries, *custody), daemon=True).start()
     try:
         _clear_stale(Path(private).parent)
         Doorman(ports, context, doormans.fileno()).run()

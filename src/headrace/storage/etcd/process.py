@@ -141,17 +141,17 @@ class EtcdProcess:
         index: int,
         joining: list[str] | None,
         relocation: Relocation | None = None,
-        custody: Custody | None = None,
     ) -> None:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
+        self.custody = custody = Custody(data_directory(run, index), index, start=secrets.token_hex(8))
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         aliases = relocation.aliases if relocation else ()
         credentials = write_credentials(run, index, aliases)
         places = {
             "routes": doorman_routes(run, index, aliases),
             "credentials": [str(path.absolute()) for path in credentials],
-            "custody": custody and [str(custody.data.absolute()), custody.index, custody.start],
+            "custody": [str(custody.data.absolute()), custody.index, custody.start],
             "libraries": LIBRARIES,
         }
         behind_doorman = [*BARE_PYTHON, doorman.__file__, json.dumps(places), str(binary)]
@@ -379,14 +379,13 @@ class EtcdSupervisor:
         return [other.peer_url for other in peer.members()]
 
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
-        custody = Custody(self._data, self._index, start=secrets.token_hex(8))
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
         if not self._log:
-            custody.give_up()
+            Custody(self._data, self._index).give_up()
             if self._data.exists():
                 shutil.rmtree(self._data)
-        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining, custody=custody)
+        self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
         self._damaged.clear()
         self._running, self._hopeless, self.waiting, votes = True, False, "", False
         began = time.monotonic()
@@ -399,12 +398,12 @@ class EtcdSupervisor:
                     self._give_way_after_s *= 2  # this one may only be slow, and the other stuck for good
                     break
                 child.trim_log()
-                self._keep(custody)
+                self._keep(child.custody)
                 votes = votes or self._become_voter()
                 self.waiting = "" if votes else self._explain_stall(time.monotonic() - began)
         finally:
             child.kill()
-            self._keep(custody)
+            self._keep(child.custody)
             self._child, self._running = None, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data() or self._damaged.is_set()
