@@ -26,6 +26,7 @@ from headrace.core.messages import (
     Unavailable,
     WantTrace,
 )
+from headrace.core.messages.rounds import FORGOTTEN
 from headrace.core.records import Phase, Version
 from headrace.core.trace import Recorder
 from headrace.keeper.admission import Admission
@@ -34,6 +35,7 @@ from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, Tracer, describe
+from headrace.keeper.old_verdicts import OldVerdicts
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.checkpoint import StartCollecting, StopCollecting
 from headrace.protocol.checkpoint_schedule import (
@@ -46,6 +48,7 @@ from headrace.protocol.checkpoint_schedule import (
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
+    RestorePhase,
     ScheduleEffect,
     ScheduleEvent,
 )
@@ -101,6 +104,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.02
 UNCALLED_S = 2.0
+HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
 
 Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace
 LeaderEffect = MembershipEffect | CoordinatorEffect | ScheduleEffect | ShutdownEffect
@@ -208,6 +212,7 @@ class Leader:
             self._settle_orphan,
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
+        self._old_verdicts = OldVerdicts(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
@@ -274,7 +279,8 @@ class Leader:
     def _settle_orphan(self, trainer: int, gradient: int, base: int) -> int | None:
         """See `OrphanSettled`. None if it is too soon to say."""
         effects = self._rounds.step(OrphanReported(trainer, gradient, base), self._clock())
-        return next((effect.version for effect in effects if isinstance(effect, OrphanSettled)), None)
+        version = next((effect.version for effect in effects if isinstance(effect, OrphanSettled)), None)
+        return self._old_verdicts.verdict(trainer, gradient, base + 1) if version == FORGOTTEN else version
 
     def _on_published(self) -> None:
         assert self.commit_log.published is not None
@@ -416,7 +422,7 @@ class Leader:
                 case Broadcast():
                     announce = True
                 case Invite(stager):
-                    self._broadcaster.invite(stager)
+                    self._broadcaster.relays.invite(stager)
                 case RefuseJoin(answer):
                     assert asker is not None
                     asker.send(answer)
@@ -491,6 +497,8 @@ class Leader:
         status |= {"etcd_leader": self._store.leader, "error": error or None}
         status["stop_pending"] = self.commit_log.is_stop_pending
         status["waiting_for"] = self._checkpoints.waiting_for or None
+        if self._checkpoints.restore_phase is RestorePhase.READING and self._blobs.disk_hangs:
+            status["waiting_for"] = HUNG_DISK.format(self._peers.index)
         status["unchecked_checkpoint"] = self._checkpoints.unchecked
         trains_on = bool(self.commit_log.log_state.training_on_from)
         status["training_on"] = status["phase"] == "draining" and trains_on

@@ -19,6 +19,9 @@ LONGEST_DELAY_S = (
     1.5  # a heartbeat that is later than this met a cut, and says nothing of the network's speed
 )
 DELAY_HALF_LIFE_S = 30.0
+USUAL_DELAY_S = 0.1  # a busy machine delays a heartbeat by up to this. Any more is a hiccup of the network.
+HICCUPS = 3  # so many within that half-life are a habit
+WARY_S = 0.6  # after any one of them. A pause of the leader in that time costs no more than this.
 
 
 # Events.
@@ -100,6 +103,30 @@ class PointerCopied:
 PeersEffect = SendHeartbeats | WriteNote | PointerCopied
 
 
+class RecurringDelay:
+    """The longest recent delay, but only while hiccups keep coming. One alone says nothing of the next.
+
+    A hiccup holds up every link at once, so delays that overlap count as one.
+    """
+
+    def __init__(self) -> None:
+        self._longest_s = 0.0
+        self._hiccups_at: deque[float] = deque(maxlen=HICCUPS)
+
+    def seconds(self, now: float) -> float:
+        is_habit = len(self._hiccups_at) == HICCUPS and now - self._hiccups_at[0] < DELAY_HALF_LIFE_S
+        may_be_starting = now - max(self._hiccups_at, default=float("-inf")) < WARY_S
+        return self._longest_s if is_habit or may_be_starting else 0.0
+
+    def note(self, delay_s: float, now: float) -> None:
+        self._longest_s = max(self._longest_s, delay_s)
+        if delay_s > USUAL_DELAY_S and now - delay_s > max(self._hiccups_at, default=float("-inf")):
+            self._hiccups_at.append(now)
+
+    def fade(self, factor: float) -> None:
+        self._longest_s *= factor
+
+
 class Peers:
     """`now` counts only the time in which this process was running, so a pause accuses nobody."""
 
@@ -113,7 +140,7 @@ class Peers:
         self.leader_is_deaf = False
         self.has_heard_a_leader = False  # since this process began
         self.longest_gap_s = 0.0  # between its heartbeats, of late
-        self.longest_delay_s = 0.0  # that the network has lately added to any keeper's heartbeat
+        self._delays = RecurringDelay()
         self._own = Advertise()
         self._heard: dict[int, tuple[Heartbeat, float]] = {}  # each keeper's last, and when it came
         self._progress: dict[int, int] = {}  # the most that each has told of, as a restart begins at 0
@@ -125,6 +152,10 @@ class Peers:
     def sync_s(self) -> float:
         """What one sync takes on our disk. A note takes two: of the file, and of its directory."""
         return median(self._notes_s or [0.0]) / 2
+
+    def recurring_delay_s(self, now: float) -> float:
+        """What the network has lately added to keepers' heartbeats, again and again."""
+        return self._delays.seconds(now)
 
     def fresh(self, now: float) -> list[int]:
         """The other keepers that have been heard from lately."""
@@ -170,7 +201,7 @@ class Peers:
     def step(self, event: PeersEvent, now: float) -> list[PeersEffect]:
         match event:
             case PeersTicked():
-                self.longest_delay_s *= 0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S)
+                self._delays.fade(0.5 ** (HEARTBEAT_S / DELAY_HALF_LIFE_S))
                 return [*self._note(), SendHeartbeats()]
             case HeartbeatHeard(heartbeat, same_link):
                 return self._on_heartbeat(heartbeat, same_link, now) + self._count_copies()
@@ -197,7 +228,7 @@ class Peers:
             # Neither the sender's pauses nor ours count, or each would make the next one cost more.
             last, heard_at = self._heard[heartbeat.keeper]
             if (delay_s := now - heard_at - (heartbeat.sent_at - last.sent_at)) < LONGEST_DELAY_S:
-                self.longest_delay_s = max(self.longest_delay_s, delay_s)
+                self._delays.note(delay_s, now)
         self._heard[heartbeat.keeper] = heartbeat, now
         self._progress[heartbeat.keeper] = max(heartbeat.progress, self._progress.get(heartbeat.keeper, 0))
         effects: list[PeersEffect] = []

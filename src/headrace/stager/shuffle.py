@@ -39,6 +39,7 @@ MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afte
 REDIAL_S = 0.2
 LONGEST_WAY = 4  # of Block.counted_in
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
+BACKLOG_LEFT = 0.5  # of a thinned reserve
 GIVE_DOWN_TO = 0.9  # of the level, so that many who are just above it can stock one that is empty
 
 
@@ -190,6 +191,7 @@ class Shuffler:
         self.eval_buffer = EvalBuffer(view)
         self.gate = Gate(view, self._on_gate_open, self._reassure_feeders)
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
+        self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise
         self._inlets: dict[Link, Inlet] = {}
         self._outlets: dict[int, Outlet] = {}
         self._dials = 0
@@ -200,7 +202,8 @@ class Shuffler:
     @property
     def held_samples(self) -> int:
         passing = sum(len(span) for outlet in self._outlets.values() for span, _, _ in outlet.unanswered)
-        return self.buffer.ready + self.buffer.served + passing + sum(a.columns.count for a in self._queue)
+        queued = sum(arrival.columns.count for arrival in (*self._queue, *self._unrecorded))
+        return self.buffer.ready + self.buffer.served + passing + queued
 
     @property
     def window(self) -> int:
@@ -233,7 +236,8 @@ class Shuffler:
     def receive(self, arrival: Arrival) -> None:
         self.gate.note_arrival(arrival.block.age_s, len(arrival.columns.data))
         if arrival.block.hop > 1:
-            self._keep(arrival)
+            self._unrecorded.append(arrival)
+            self._keep_unrecorded()
         else:
             arrival.stays = arrival.block.direct and self._wants_more()
             self._queue.append(arrival)
@@ -252,9 +256,12 @@ class Shuffler:
             if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
                 self._balances.pop(peer, None)
+        self._keep_unrecorded()
         self.buffer.expire(view.host.now())
         self._shuffle()
-        if overdue_s := self._stocking.overdue_s:
+        if after_s := self._stocking.backlog_after_s:
+            self.buffer.postpone(view.host.now(), after_s)
+        elif overdue_s := self._stocking.overdue_s:
             self.buffer.hurry(view.host.now() - overdue_s)
         if view.assignment is None or view.event_buffer.full:
             return
@@ -267,11 +274,16 @@ class Shuffler:
 
     def close(self) -> None:
         """The run is over: drop everything."""
-        while self._queue:
-            self._keep(self._queue.popleft())
+        for queue in self._queue, self._unrecorded:
+            while queue:
+                self._keep(queue.popleft())
         self.buffer.drop_born_before(float("inf"), Reason.RUN_ENDED)
         while self._outlets:
             self._outlets.popitem()[1].close()
+
+    def _keep_unrecorded(self) -> None:
+        while self._unrecorded and not self._view.event_buffer.full:
+            self._keep(self._unrecorded.popleft())
 
     def _shuffle(self) -> None:
         view = self._view
@@ -359,10 +371,15 @@ class Shuffler:
         self._on_samples()
 
     def _thin(self) -> None:
-        stocking = self._stocking
-        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
+        stocking, buffer = self._stocking, self.buffer
+        limit_bytes = self._bytes_for(stocking.limit_s)
+        if (
+            stocking.backlog_after_s and buffer.ready_bytes > limit_bytes > 0
+        ):  # its steps have had their share
+            buffer.thin_backlog_to(self._bytes_for(BACKLOG_LEFT * stocking.reserve_s))
+        if buffer.ready_bytes > limit_bytes > 0:
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
-            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+            buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
     def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
