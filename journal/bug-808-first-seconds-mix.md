@@ -27,6 +27,7 @@ And a stager that joined a running stream began at once if it had 64 blocks, tho
 
 **Fix.** A batch's parts are rounded in order of rank, as was tried before. The small blocks that this seemed to harm had 0.89 of their share without it, and 0.88 with it, over 32 seeds: picking blocks until
 enough are open always ends on a large one, so small ones waited longer. A few blocks that are mostly small are now all opened, and the share is 1.00.
+Replays are evenly spaced round a circle that is in order of rank.
 A stager that joins also holds its first batch until it has 0.7 of what the others hold, for up to 1.5 s. Over 12 seeds, the worst bias of a restarted stager's first ten batches fell from 0.50 to 0.23.
 
 **Wrong guess.** That rounding errors should be carried from batch to batch, block by block. That was no better.
@@ -35,4 +36,4 @@ A stager that joins also holds its first batch until it has 0.7 of what the othe
 
 **Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s.
 
-**Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_two_fresh_samples_has_both_of_two_equal_ranks` in `tests/stager/test_replay_buffer.py`.
+**Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_four_has_two_equal_ranks_equally` in `tests/stager/test_replay_buffer.py`.

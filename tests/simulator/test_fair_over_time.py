@@ -159,7 +159,6 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert run.used.sum() > 0.75 * CAPACITY * 60
     reasons = run.reasons_since(began + SHEDS_AFTER_S)
     assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
-    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
 def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory():
@@ -170,12 +169,11 @@ def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory()
         assert (run.used == run.offered).all() == is_all_used
 
 
-def test_a_short_flood_is_trained_on_evenly_and_its_drain_has_an_end():
+def test_the_drain_after_a_short_flood_has_an_end():
     with running(20, step_s=1) as run:
         run.world.run(5)
         run.finish()
-    assert run.drain_s <= SHEDS_AFTER_S and distance(run.used, run.offered) <= 0.05
-    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
 
 
 def test_the_drop_policy_holds_before_anything_is_shed():

@@ -144,13 +144,31 @@ def test_a_greatest_age_takes_the_same_share_of_large_blocks_as_of_small_ones():
     assert used[True] / (400 * 12) == pytest.approx(used[False] / (400 * 300), rel=0.15)
 
 
-def test_even_a_batch_of_two_fresh_samples_has_both_of_two_equal_ranks():
+def test_even_a_batch_of_four_has_two_equal_ranks_equally():
     shop = Shop()
     for step in range(8):
         for rank in 0, 1:
             shop.add(rank, step, 100, 100, width=8)
     for _ in range(50):
-        assert {rank for rank, _, _ in priorities(shop.buffer.draw(4))} == {0, 1}
+        draws = shop.buffer.draw(4)
+        shop.buffer.mark_used(draws, 1)
+        assert [rank for rank, _, _ in priorities(draws)].count(0) == len(priorities(draws)) / 2
+
+
+def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps():
+    shop, stands_for = Shop(), Counter()
+    for step in range(10):
+        shop.add(0, step, 1000, 100, width=8)
+    shop.buffer.postpone(now=9, after_s=0.5)
+    shop.buffer.thin_backlog_to(90 * 8)
+    drawn = []
+    while shop.buffer.ready:
+        drawn += shop.buffer.draw(20)
+    for draw in drawn:
+        stands_for[draw.span.put.step] += len(draw.span) / draw.chance
+    assert {step for _, step, _ in priorities(drawn)[:1000]} == {9}
+    assert stands_for == pytest.approx(dict.fromkeys(range(10), 1000))
+    assert len(set(priorities(drawn + [draw for draw, _ in shop.dropped]))) == 10_000
 
 
 @pytest.mark.parametrize("apart", [1, 1000])

@@ -150,13 +150,15 @@ class Reservoir(BlockPool):
     def __init__(self, capacity: float) -> None:
         super().__init__(capacity, lambda block: block.luck)
         self._counts = array("q")  # of seen samples, in the order of `blocks`
-        self.samples = 0  # their sum
+        self._ranks = array("H")  # likewise. Sixteen bits are sorted in linear time.
+        self.samples = 0  # the counts' sum
 
     def note_seen(self, block: StoredBlock, lo: int, hi: int) -> None:
         if block not in self:  # what was seen of it before has been let go
             block.seen = []
             self.add(block)
             self._counts.append(0)
+            self._ranks.append(block.span.put.rank % (1 << 16))
         self._counts[self._place[block.luck]] += hi - lo
         self.samples += hi - lo
         if block.seen and block.seen[-1][1] == lo:
@@ -165,26 +167,34 @@ class Reservoir(BlockPool):
 
     def remove(self, block: StoredBlock) -> None:
         self.samples -= self._counts[self._place[block.luck]]
-        self._counts[self._place[block.luck]] = self._counts[-1]
-        self._counts.pop()
+        for column in self._counts, self._ranks:
+            column[self._place[block.luck]] = column[-1]
+            column.pop()
         super().remove(block)
 
     def draw(self, wanted: int, schemas: dict[str, bytes], random: Random) -> list[Draw]:
-        """Cut the circle into equal arcs and take some, so that each sample has the same chance."""
+        """Cut the circle into equal arcs and take some, so that each sample has the same chance.
+
+        The circle is in order of rank, and the arcs are evenly spaced, so that each batch has the whole mix.
+        """
         if not wanted or not self.blocks:
             return []
         stride = -(-len(self.blocks) // max(MOST_WEIGHED, 2 * wanted))
         first = random.randrange(stride)
-        ends = np.frombuffer(self._counts, np.int64)[first::stride].cumsum().data
+        order = np.frombuffer(self._ranks, np.uint16)[first::stride].argsort(kind="stable")
+        ends = np.frombuffer(self._counts, np.int64)[first::stride][order].cumsum().data
         total, each = ends[-1], -(-wanted // MIX)
         turn, arcs = random.randrange(total), range(0, total, each)
+        needed = -(-wanted // each)
+        spaced = [arcs[number * len(arcs) // needed] for number in range(needed)]
+        spares = random.sample(arcs, min(len(arcs), 3 * MIX))  # in case of misfits
         draws = []
-        for at in random.sample(arcs, min(len(arcs), 3 * MIX)):  # with spares, in case of misfits
+        for at in dict.fromkeys(spaced + spares):
             stop = min(at + each, total)
             while wanted and at < stop:
                 point = (at + turn) % total
                 place = bisect_right(ends, point)
-                block = self.blocks[first + place * stride]
+                block = self.blocks[first + int(order[place]) * stride]
                 lo, hi = _run_from(block.seen, ends[place] - point)
                 count = min(hi - lo, stop - at, wanted)
                 at += count

@@ -362,15 +362,12 @@ class Shuffler:
         self._on_samples()
 
     def _thin(self) -> None:
-        stocking, buffer = self._stocking, self.buffer
-        limit_bytes = self._bytes_for(stocking.limit_s)
-        if (
-            stocking.backlog_after_s and buffer.ready_bytes > limit_bytes > 0
-        ):  # its steps have had their share
-            buffer.thin_backlog_to(self._bytes_for(BACKLOG_LEFT * stocking.reserve_s))
-        if buffer.ready_bytes > limit_bytes > 0:
+        stocking = self._stocking
+        if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
+            if stocking.backlog_after_s:  # the backlog's steps have had their share
+                self.buffer.thin_backlog_to(self._bytes_for(BACKLOG_LEFT * stocking.reserve_s))
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
-            buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
+            self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
     def _hand_over(self, consumers: list[int], keep_bytes: float) -> None:
         """Pass unseen samples to stagers whose trainers want them, as far as their windows allow."""
