@@ -1,4 +1,4 @@
-"""The library in a simulation's rank. It starts no thread, uses no network and waits for nobody."""
+"""The library in a simulation's rank. It starts no thread and uses no network. No put waits for anybody."""
 
 import mmap
 import operator
@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial, wraps
-from random import SystemRandom
+from random import Random
 from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
@@ -25,7 +25,8 @@ from headrace.producer.budget import Stopwatch, core_waits_s, work_done
 from headrace.producer.gather import CHUNK_BYTES
 from headrace.producer.rank import Rank, Receipt, checked_step
 from headrace.producer.room import Footprint
-from headrace.ring.endings import leave_ending
+from headrace.producer.share import RingShare
+from headrace.ring.endings import leave_bytes, leave_ending
 from headrace.ring.handover import Doorbell, create_ring_file
 from headrace.ring.layout import (
     CLOSED_NS,
@@ -46,6 +47,7 @@ from headrace.transport.memory import MADV_POPULATE_WRITE
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
+ANSWER_S = 0.04  # that a close waits for its feeder.
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
@@ -131,9 +133,13 @@ class Producer:
                 finally:
                     lock.release()
 
-        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, SystemRandom(), remind)
+        share = RingShare(opened, node, doorbell, self._data_at).most_bytes
+        # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
+        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share)
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._leave_ending = partial(leave_ending, opened, node)
+        is_member = opened.config.simulation.ranks_per_member > 0
+        self._leave_bytes = partial(leave_bytes, opened, node) if is_member else None
         self._refusal = ""
         self._footprint = Footprint()
         _open_producers.add(self)
@@ -167,8 +173,9 @@ class Producer:
         if operator.index(nbytes) < 0:
             raise ValueError(f"Reserve 0 bytes or more, not {nbytes}.")
         writer = self._rank.writer
-        writer.note_reserved(min(len(writer.data), operator.index(nbytes)))
-        nbytes = min(len(writer.data), operator.index(nbytes) + CHUNK_BYTES)
+        self._rank.heed_share()
+        writer.note_reserved(min(writer.most_bytes, operator.index(nbytes)))
+        nbytes = min(writer.most_bytes, operator.index(nbytes) + CHUNK_BYTES)
         writer.grow(nbytes)
         self._footprint.reserve(nbytes)
         try:
@@ -230,7 +237,6 @@ class Producer:
         self._rank.declare(kind, declared)
         self._rank.spend()
 
-    @_alone
     def put(self, /, step: int, kind: str | None = None, **fields: Any) -> Receipt:
         """Offer one step's arrays for training. They may be changed again as soon as this returns.
 
@@ -244,26 +250,24 @@ class Producer:
             **fields: Arrays, by name. Unless the kind is declared, the first axis indexes samples. A single
                 number arrives with each sample. For a kind that is cut, `origin` places this put alone.
         """
-        return self._put(step, kind, fields, ())
+        return self._put_part(step, kind, fields, ())
 
     @_alone
-    def _put_part(self, step: int, kind: str, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
-        """For a bridge, which puts a part of a larger array. Only parts of one `layout` are paired."""
-        return self._put(step, kind, fields, layout)
+    def _put_part(
+        self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]
+    ) -> Receipt:
+        """A bridge puts parts of a larger array. Only parts of one `layout` are paired."""
+        return self._rank.put(step, kind, fields, layout, self._after_put)
 
-    def _put(self, step: int, kind: str | None, fields: dict[str, Any], layout: Sequence[int]) -> Receipt:
-        if self._rank.is_out_of_time(step):  # it keeps nothing, and the doorbell would let busy threads in
-            return self._rank.put(step, kind, fields, layout)
-        receipt = self._rank.put(step, kind, fields, layout)
-        if (puts := self._rank.budget.puts) < RINGING_PUTS or not puts % RINGING_PUTS:
+    def _after_put(self) -> float:
+        if (puts := self._rank.budget.puts + 1) < RINGING_PUTS or not puts % RINGING_PUTS:
             self._doorbell.ring(self._stopwatch.may_sleep)
-        self._footprint.note(step, self._rank.writer.extents.top, self._stopwatch.since)
+        self._footprint.note(self._rank.step or 0, self._rank.writer.extents.top, self._stopwatch.since)
         if self._rank.budget.left_s > SHRINK_S and (spare := self._footprint.give_back()):
             self._stopwatch.may_sleep()
             with suppress(OSError):  # memory that is locked stays, as the simulation asked
                 self._memory.madvise(mmap.MADV_REMOVE, self._data_at + spare.start, len(spare))
-        self._rank.spend()
-        return receipt
+        return self._rank.spend()
 
     @_alone
     def relayed(self, stream: int, number: int, step: int | None) -> None:
@@ -303,9 +307,13 @@ class Producer:
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+            has_feeder = self._doorbell.ring(self._stopwatch.may_sleep)
+            self._stopwatch.may_sleep()
             # The note comes before the last offer, so that a feeder that starts now gets one or the other.
-            if not self._doorbell.ring(self._stopwatch.may_sleep) and not writer.refused:
+            if not self._doorbell.is_answered(min(give_up_at, began + ANSWER_S)) and not writer.refused:
                 self._leave_ending(writer.last_words)
+                if has_feeder and self._leave_bytes:
+                    self._leave_bytes(self._doorbell.resident_bytes)
             while not self._doorbell.ring(self._stopwatch.may_sleep) and time.monotonic() < give_up_at:
                 self._stopwatch.may_sleep(False)  # so short a nap is never taken for a freeze
                 time.sleep(RETRY_S)
@@ -326,12 +334,12 @@ class Producer:
             raise HeadraceError(self._refusal)
         if self._busy:
             raise HeadraceError("This call interrupts another: let a signal's handler only set a flag.")
-        if self._rank.writer.refused == OTHER_SETTINGS:
+        if (refused := self._rank.writer.refused) == OTHER_SETTINGS:
             raise HeadraceError(
                 "Give this rank the run.toml that the run began with: its feeder has another seed or "
                 "ranks_per_member, and takes nothing from it."
             )
-        if self._rank.writer.refused:
+        if refused:
             raise HeadraceError(
                 "Install the same Headrace as the feeder runs: it reads rings of another version."
             )

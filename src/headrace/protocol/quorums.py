@@ -16,7 +16,7 @@ class Missing(NamedTuple):
     """Corrects the number of voters that the statuses show."""
 
     voters: int = 0
-    away: int = 0  # of those, trainers that have been silent for so long that a moment more will not help
+    away: int = 0  # of all voters, those so long silent, or so far behind, that a moment more will not help
 
 
 NOBODY = Missing()
@@ -79,6 +79,14 @@ def count_voters(status: Status) -> int:
     return max(status.replicas, status.active - status.blank)
 
 
+def count_lagging(status: Status, version: int) -> int:
+    """The voters that have yet to answer the version before, so that a moment more will not help."""
+    lagging = sum(
+        each.is_active and not each.is_past and each.version < version - 1 for each in status.computed
+    )
+    return max(0, min(lagging - status.blank, count_voters(status)))
+
+
 def absent_voters(statuses: list[Status], version: int, restored_at: int, wait_s: float) -> list[Absent]:
     """The absent trainers that could vote if they came back.
 
@@ -111,8 +119,8 @@ class Copies:
     """Whether an attempt's result would outlive any one node, and so may be decided.
 
     A copy is a stager that has the whole result, or a group whose owners each have their own slices of it.
-    Such a group needs nobody else to finish, and does so while the decision is being made durable. Two
-    stagers or two groups are enough; one of each is not, since the stager may be in the group.
+    Two stagers or two groups are enough; one of each is not, since the stager may be in the group.
+    Copies do not outlive a cut that parts them from every replica, so one must also be at hand.
     """
 
     def __init__(self, routes: Routes) -> None:
@@ -130,6 +138,10 @@ class Copies:
     def in_stagers(self, needed: int) -> int:
         """The result's digest, if so many stagers agree on it; else 0."""
         return _agreed(self._wholes.values(), needed)
+
+    def is_at_hand(self, with_replicas: list[int], digest: int) -> bool:
+        """Whether one of these stagers has the whole result, if there are any."""
+        return not with_replicas or digest in map(self._wholes.get, with_replicas)
 
     def in_groups(self) -> int:
         """The same, if two groups do."""

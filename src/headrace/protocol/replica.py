@@ -175,6 +175,7 @@ class ReplicaMachine:
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
+        self._undone: list[range] = []  # by the latest restores
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -250,8 +251,14 @@ class ReplicaMachine:
         return is_settled and self.committed >= self.leaves_at and self.is_checkpoint_intact is None
 
     @property
+    def saved_through(self) -> int:
+        """Numbers go on through a restore, so a later commit says nothing of a version that was undone."""
+        undone = (each.start - 1 for each in self._undone if self._was_trained and self.leaves_at in each)
+        return min(undone, default=self.committed)
+
+    @property
     def has_left_nothing_unsaved(self) -> bool:
-        return self.committed >= self.leaves_at or (self.dismissed and not self._was_trained)
+        return self.saved_through >= self.leaves_at or (self.dismissed and not self._was_trained)
 
     @property
     def next_retry(self) -> int | None:
@@ -350,8 +357,11 @@ class ReplicaMachine:
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version) if version > self.committed:
-                self.committed, self._changes.set_back = version, False
+            case Committed(version, (restored_at, checkpoint)):
+                if version > self.committed:
+                    self.committed, self._changes.set_back = version, False
+                if restored_at and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
+                    self._undone = [*self._undone, undone][-MAX_LOADS:]
             case Checked(intact):
                 self.is_checkpoint_intact = intact
             case Dismiss(error, final):
@@ -659,19 +669,19 @@ class ReplicaMachine:
         )
         return [self._go_blank(answers), ev.WarnUser(text)]
 
-    def _on_mismatch(self, outvoted: bool) -> Effects:
-        """The replica is not what an Update or a Keep takes it for."""
+    def _on_mismatch(self, outvoted: bool, got: int) -> Effects:
+        """The replica is not what an Update or a Keep takes it for. `got` is the digest that it reached."""
         self._outvotes += outvoted
         effects: Effects = []
         if outvoted and self._outvotes.bit_count() == 1:  # ever more rarely
             text = (
-                f"Version {self.version} came out otherwise here than on most trainers "
+                f"Version {self.version} came out otherwise here than on those that voted first "
                 f"(time {self._outvotes}), so it will be reloaded. If that recurs, a step hook or the "
                 "scheduler is not reproducible, or this node is faulty."
             )
             effects.append(ev.WarnUser(text))
         if outvoted:
-            self._outvoted = [Outvoted(self.version)]
+            self._outvoted = [Outvoted(self.version, got, self._loaded)]
         return [*effects, *self._outvoted, self._go_blank(answers=True)]
 
     def _go_blank(self, answers: bool) -> Reached:
@@ -687,9 +697,9 @@ class ReplicaMachine:
             or decision.version != self.version + 1  # I12: a trainer moves by one version
             or decision.base_state != self._state  # I3: a replica that lost the vote is not built on
         ):
-            return self._on_mismatch(outvoted=self.has_version and decision.version == self.version + 1)
+            return self._on_mismatch(self.has_version and decision.version == self.version + 1, self._state)
         if decision.fingerprint not in (0, self._fingerprint):  # I3: other hyperparameters give other bits
-            return self._on_mismatch(outvoted=False)
+            return self._on_mismatch(outvoted=False, got=self._state)
         self.integrity = Integrity.CHANGING
         return [ev.ApplyUpdate(update)]
 
@@ -715,7 +725,7 @@ class ReplicaMachine:
         if state == message.state:
             return self._reach(message.version, state, "load")
         is_current = self.has_version and message.version == self.version
-        return self._on_mismatch(outvoted=is_current and reported != message.state)
+        return self._on_mismatch(outvoted=is_current and reported != message.state, got=reported)
 
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
         self.version, self._state, self.integrity = version, state, Integrity.VERIFIED
@@ -740,7 +750,8 @@ class ReplicaMachine:
 
     def _start_save(self, request: Save) -> Effects:
         """The share is copied in the background only if the loop is about to compute."""
-        self._save = request, self.version if self.has_version else -1, self._state
+        dissent = next((each.version for each in self._outvoted if each.state == self._state), -1)
+        self._save = request, self.version if self.has_version else dissent, self._state
         in_step = self._gradients > 0 and self.outcome is None
         return [ev.StartSave(request, wait=in_step or self._saves_at_once or not self.has_version)]
 

@@ -15,6 +15,7 @@ import json
 import logging
 import os
 import re
+import secrets
 import shutil
 import signal
 import subprocess
@@ -24,6 +25,9 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
+
+import msgspec
+import xxhash
 
 from headrace.core.errors import HeadraceError
 from headrace.core.run import Run
@@ -107,6 +111,8 @@ NOT_THE_DATAS_FAULT = (
 RUNTIME = {"GOMAXPROCS": "4", "GOGC": "50"}
 
 BARE_PYTHON = [sys.executable, "-I", "-S"]
+# Where the doorman, which is such a Python, finds custody.py and what that imports.
+LIBRARIES = [str(Path(__file__).parents[3]), *(str(Path(p.__path__[0]).parent) for p in (msgspec, xxhash))]
 
 # Runs between fork and exec. It is a program of its own because preexec_fn can deadlock beside threads.
 DIE_WITH_PARENT = """
@@ -138,12 +144,15 @@ class EtcdProcess:
     ) -> None:
         """`joining` lists the peer URLs of a live cluster. It matters only to a member with no log."""
         self.log_path = run.keeper_directory(index) / "etcd.log"
+        self.custody = custody = Custody(data_directory(run, index), index, start=secrets.token_hex(8))
         env = RUNTIME | {k: v for k, v in os.environ.items() if not _would_mislead(k.upper())}
         aliases = relocation.aliases if relocation else ()
         credentials = write_credentials(run, index, aliases)
         places = {
             "routes": doorman_routes(run, index, aliases),
             "credentials": [str(path.absolute()) for path in credentials],
+            "custody": [str(custody.data.absolute()), custody.index, custody.start],
+            "libraries": LIBRARIES,
         }
         behind_doorman = [*BARE_PYTHON, doorman.__file__, json.dumps(places), str(binary)]
         with (
@@ -370,11 +379,10 @@ class EtcdSupervisor:
         return [other.peer_url for other in peer.members()]
 
     def _live(self, joining: list[str] | None, roll_call: RollCall) -> None:
-        custody = Custody(self._run, self._index)
         # A new member has nothing to forget, and a live quorum holds all that an old one acknowledged.
         self._current |= not self._log or joining is not None
         if not self._log:
-            custody.give_up()
+            Custody(self._data, self._index).give_up()
             if self._data.exists():
                 shutil.rmtree(self._data)
         self._child = child = EtcdProcess(self._binary, self._run, self._index, joining)
@@ -390,12 +398,12 @@ class EtcdSupervisor:
                     self._give_way_after_s *= 2  # this one may only be slow, and the other stuck for good
                     break
                 child.trim_log()
-                self._keep(custody)
+                self._keep(child.custody)
                 votes = votes or self._become_voter()
                 self.waiting = "" if votes else self._explain_stall(time.monotonic() - began)
         finally:
             child.kill()
-            self._keep(custody)
+            self._keep(child.custody)
             self._child, self._running = None, False
         if not self._stopping.is_set():
             self._rejected = child.rejected_its_data() or self._damaged.is_set()
@@ -420,7 +428,7 @@ class EtcdSupervisor:
 
     def _keep(self, custody: Custody) -> None:
         if self._current and (own := self._state().log):
-            custody.keep(own)
+            custody.keep(own.member_id)
 
     def _become_voter(self) -> bool:
         if not (peer := self._find_quorum()) or not (own := self._state().log):
