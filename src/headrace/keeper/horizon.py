@@ -15,7 +15,7 @@ A *period* is a step of the simulation, but at least long enough to ride out a p
 import logging
 from collections import deque
 from itertools import takewhile
-from statistics import fmean
+from statistics import fmean, median_low
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -103,6 +103,7 @@ class Horizon:
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
         self._reserve = float("inf")  # in bytes, at the last intake that was known
         self._excessive_at = float("-inf")
+        self._steps_s: deque[float] = deque(maxlen=64)  # the latest readings
         self._follows_latest = False
         self._tried_intake = 0.0  # what is supplied in place of the measured one, since the stock ran dry
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
@@ -113,6 +114,10 @@ class Horizon:
             self._joined_at = now
         self._trainers = flows.trainers
         step_s = min(flows.step_s, LONGEST_S)
+        if step_s:
+            self._steps_s.append(step_s)
+            if now - self._doubted_at < self.period_s:  # one odd reading must not decide what is thinned
+                step_s = median_low(self._steps_s)
         # The stock must outlast whole rounds. With a light load those wait for samples, and say nothing.
         batch_s = max(flows.batch_s, flows.cycle_s if self.rate < 1 else 0.0)
         period_s = max(step_s, LEAST_PERIOD_S, LEAST_PERIOD_BATCHES * min(batch_s, LONGEST_S))
