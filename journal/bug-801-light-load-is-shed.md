@@ -19,15 +19,16 @@ trained on. If it lasts, an even sample of an eighth of a period is left of it (
 |---|---|---|
 | 0.5x, trainers five times slower for 10 s | 401 dropped | none |
 | 0.5x, trainers seven times slower for the first 22 s of 42 | 884 dropped | none |
-| 3x: bias by time; wait, p99; drain | 0.027; 5.3 s; 3.1 s | 0.027; 5.3 s; 2.8 s |
+| 3x: bias by time; wait, p99; drain | 0.027; 5.3 s; 3.1 s | 0.041; 7.4 s; 4.5 s |
 | 3x: dropped at the ranks, of all that was shed | 0.94 | 0.44 |
-| 3x: bias by single steps, weighted by `1 / chance` | 0.047 | 0.13 |
+| 3x: bias by single steps, weighted by `1 / chance` | 0.047 | 0.12 |
 | 20x for 5 s: drain | 3 s | 29 s |
 
 **Wrong guesses.**
 
 - *That the order of picks was enough.* The first steps come in large blocks, which were open already and were drawn to their ends: the bias was 0.10. They now make way.
-- *That the backlog could be thinned like any stock.* Whole blocks kept by chance made the sum of `1 / chance` up to a fifth off. With the sieve it is within 5%.
+- *That the backlog could be thinned like any stock.* Whole blocks kept by chance made the sum of `1 / chance` up to a fifth off. With the sieve it is within 3%.
+- *That the latest reading of a step's length would do.* It doubled for a second, just as a backlog was thinned, and the bias was 0.078. The median is used while the load is in doubt.
 - *That new samples should still go to the stager with the least stock.* One that had restarted then got 60% of each put, and trained on one rank.
   While the load is in doubt they go by intake alone.
 
@@ -36,6 +37,7 @@ trained on. If it lasts, an even sample of an eighth of a period is left of it (
 - An overload's first 30 s are copied and sent in full, and held up to `unseen_mb`. A stager's crash in that time loses more.
 - A run that ends in that time drains for the rest of it, where it took a few seconds. If the leader changes in that drain, all of the backlog is trained on.
 - The few samples that stand for the backlog have weights of a hundred times the usual or more. The weighted sum is unbiased, but noisier by step.
+- A steady overload of 60 s is nearer its bounds. Over eight seeds at 3x, the bias by time was 0.031 to 0.056, and the wait 5.2 to 8.5 s: one seed broke each bound.
 - `Stocking` has one more field, so the protocol's number is 5.
 
 **What is left.** What lasts for longer than the patience is an overload, whatever follows it. No finite wait can avoid that; `stock = "memory"` is the endless one.

@@ -32,8 +32,8 @@ A stager that joins also holds its first batch until it has 0.7 of what the othe
 
 **Wrong guess.** That rounding errors should be carried from batch to batch, block by block. That was no better.
 
-**What is left.** A trainer has only some 160 samples in those ten seconds, so chance alone takes about one seed in a hundred to the bound. An independent shuffle would break it more often.
+**What is left.** A trainer has only some 160 samples in those ten seconds, so chance still shows: over 65 seeds the worst bias was 0.12, and its mean 0.06.
 
-**Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s.
+**Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s. Each batch sorts the reservoir's blocks, 8,192 at most; that was not timed.
 
 **Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_four_has_two_equal_ranks_equally` in `tests/stager/test_replay_buffer.py`.
