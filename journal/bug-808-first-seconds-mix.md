@@ -1,4 +1,4 @@
-# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank
+# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank (partly fixed)
 
 **How it showed.** With two equal ranks, a trainer's mix over the first ten seconds was outside 0.35 to 0.65 for one simulator seed in eight. The test's own two seeds passed by luck, and one failed
 once another fix had changed the order of events.
@@ -32,7 +32,9 @@ A stager that joins also holds its first batch until it has 0.7 of what the othe
 
 **Wrong guess.** That rounding errors should be carried from batch to batch, block by block. That was no better.
 
-**What is left.** A trainer has only some 160 samples in those ten seconds, so chance still shows: over 65 seeds the worst bias was 0.12, and its mean 0.06.
+**What is left.** Over 65 seeds the worst bias was 0.12. But once other changes had moved the seeds' events, two of 40 broke the bound again, with 0.17 and 0.21. In both, the trainer's fresh samples were
+themselves about two thirds of one rank for seconds on end, so its stager's stock was probably uneven. Stagers deal blocks along a row by bytes, whatever their rank, and drawing the newest steps first
+([801](bug-801-light-load-is-shed.md)) leaves fewer blocks to even that out. Dealing each feeder's blocks in turn has not been tried.
 
 **Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s. Each batch sorts the reservoir's blocks, 8,192 at most; that was not timed.
 
