@@ -27,4 +27,4 @@ The table is from before that last rule.
 **Cost.** The side that is kept need not be the largest, and after four stalls it is at most a row. A round that stalls twice for unrelated reasons may leave a whole row out for a few seconds.
 The leader has up to six links to a row while members are silent, and each of those relays links to its row.
 
-**Test.** `test_one_that_hears_its_relays_but_cannot_answer_them_is_called_directly` and `test_a_split_across_the_rows_is_settled_in_a_few_stalls` in `tests/simulator/test_healthy_stagers.py`.
+**Test.** `test_one_that_hears_its_relays_but_cannot_answer_them_is_called_directly`, `test_one_that_can_answer_its_relays_but_not_hear_them_stays_in_touch` and `test_a_split_across_the_rows_is_settled_in_a_few_stalls` in `tests/simulator/test_healthy_stagers.py`.

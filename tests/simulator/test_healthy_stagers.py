@@ -36,13 +36,12 @@ def test_one_that_hears_its_relays_but_cannot_answer_them_is_called_directly():
         mend_and_check(site, 0)
 
 
-def test_one_that_can_answer_its_relays_but_not_hear_them_stays_in_touch():
-    with grid(8) as site:
-        keeper = site.posts[f"keeper-{site.truth.pointer.keeper}"]
-        relays = {end.peer.process.machine for end in keeper.process.ends if end.up}
-        deaf, *others = next(row for row in rows(site) if row[0] not in relays)  # the last choice for a relay
-        site.network.cuts.append((frozenset(others), frozenset([deaf])))
-        (view,) = (post.program.view for post in site.of("stager") if post.machine == deaf)
+@pytest.mark.parametrize("column", range(4))  # two of these are relays to begin with
+def test_one_that_can_answer_its_relays_but_not_hear_them_stays_in_touch(column: int):
+    with grid(4, slices=1) as site:
+        (row,) = rows(site)
+        site.network.cuts.append((frozenset(row), frozenset([row[column]])))
+        (view,) = (post.program.view for post in site.of("stager") if post.machine == row[column])
         site.world.run(2)
         for _ in range(10):
             before = view.assignment.heartbeat
