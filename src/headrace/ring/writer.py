@@ -5,8 +5,10 @@ has the put's rows. Both come back in any order, so a block stuck on a frozen st
 """
 
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Sequence
 from typing import Any, NamedTuple
+
+from msgspec import Struct
 
 from headrace.core.columns import checksum
 from headrace.core.extents import Extents
@@ -15,6 +17,7 @@ from headrace.ring.endings import LastWords
 from headrace.ring.layout import ChunkEntry, Ending, Entry, Geometry, OpenEntry, PutEntry, Ring, TallyEntry
 
 MAX_WAITING_RELAYED = 1 << 16  # beyond this, the oldest steps are reported as skipped
+_NO_EXTENTS: dict[int, "Loan"] = {}  # shared, since extents are only ever taken out
 
 
 class WrittenChunk(NamedTuple):
@@ -26,14 +29,20 @@ class WrittenChunk(NamedTuple):
     nbytes: int
 
 
-@dataclass(slots=True)
-class PublishedEntry:
+class Loan(Struct, gc=False):  # thousands of tuples would set off Python's garbage collector
+    """The data that a published chunk ties up."""
+
+    offset: int
+    nbytes: int
+
+
+class PublishedEntry(Struct, gc=False):
     """An entry, with the slots and data that it ties up."""
 
     serial: int
     slot: int
-    chunk_slots: list[int]
-    extents: dict[int, tuple[int, int]]  # by chunk slot, until freed
+    chunk_slots: tuple[int, ...]
+    extents: dict[int, Loan]  # by chunk slot, until freed
     staged: bool = False  # copied from the slot when that is reused
 
 
@@ -46,6 +55,7 @@ class RingWriter:
         header[ring.SLOTS], header[ring.NAMES_BYTES] = geometry
         self._ring.header_floats[ring.KEEP_RATE] = 1.0
         self.data = self._ring.data
+        self.most_bytes = len(self.data)  # less, if its node turns out to have other rings
         self.extents = Extents(0)
         self._free_slots: list[int] = []
         self._slots_used = self._names_used = self._serial = self._releases = 0
@@ -68,13 +78,18 @@ class RingWriter:
         return bool(self._header[ring.STOPPED])
 
     @property
+    def is_taken(self) -> bool:
+        """By any feeder."""
+        return bool(self._header[ring.FEEDER])
+
+    @property
     def refused(self) -> int:
         """0, unless a feeder has turned the ring down: then OTHER_SETTINGS, or its own version."""
         return self._header[ring.REFUSED]
 
     @property
     def slots_for_puts(self) -> int:
-        return self._slots_left - self._spare_slots
+        return self._ring.slots - self._slots_used + len(self._free_slots) - self._spare_slots
 
     @property
     def _slots_left(self) -> int:
@@ -90,7 +105,14 @@ class RingWriter:
         self._midway = False
 
     def grow(self, capacity: int) -> None:
-        self.extents.capacity = max(self.extents.capacity, min(capacity, len(self.data)))
+        self.extents.capacity = max(self.extents.capacity, min(capacity, self.most_bytes))
+
+    def limit(self, nbytes: int) -> None:
+        """What is in use beyond the limit stays, so call it again as that comes back."""
+        self.most_bytes, extents = min(nbytes, len(self.data)), self.extents
+        if extents.capacity > self.most_bytes:
+            self.reclaim()
+        extents.capacity = min(extents.capacity, max(extents.top, self.most_bytes))
 
     def add_name(self, kind: str, schema: bytes) -> int:
         name = kind.encode()
@@ -112,7 +134,8 @@ class RingWriter:
         for entry in self._live:
             settled = get(entry.slot, ring.SETTLED) == entry.serial
             for slot in [slot for slot in entry.extents if settled or get(slot, ring.FREED)]:
-                self.extents.give_back(*entry.extents.pop(slot))
+                loan = entry.extents.pop(slot)
+                self.extents.give_back(loan.offset, loan.nbytes)
             if settled:
                 entry.staged = self.is_staged(entry)
                 self._free_slots += [*entry.chunk_slots, entry.slot]
@@ -134,7 +157,7 @@ class RingWriter:
         header = self._header
         # The serial first: the feeder stores it first.
         self._counted = max(self._counted, (header[ring.COUNTED_SERIAL], header[ring.COUNTED_SAMPLES]))
-        return self._counted >= (serial, samples) if samples else bool(header[ring.FEEDER])
+        return self._counted >= (serial, samples) if samples else self.is_taken
 
     def catch_up(self, incarnation: int, wants_slot: bool = True) -> bool:
         """Publish the tally and new incarnations, if there is room. Returns whether a put may follow."""
@@ -153,11 +176,18 @@ class RingWriter:
                 self._header[ring.UNOPENED_END] = self._header[ring.UNOPENED_FIRST] = 0
         if waiting or not wants_slot or self.slots_for_puts < 2:
             return False
-        self._publish_tally()
+        if self._header[ring.TALLY_SAMPLES]:
+            self._publish_tally()
         return True
 
     def tally(self, step: int, samples: int) -> None:
         """Count a put for which there is no slot. It is in the header so that it outlives the rank."""
+        header = self._header
+        if not self._unopened and (before := header[ring.TALLY_SAMPLES]) and step == header[ring.TALLY_LAST]:
+            header[ring.TALLY_SAMPLES] = (
+                before + samples
+            )  # the usual case, of which a step may have thousands
+            return
         incarnation, first, last, before = self._unopened[-1] if self._unopened else self._load_tally()
         first, last = (min(first, step), max(last, step)) if before else (step, step)
         tally = TallyEntry(incarnation, first, last, before + samples)
@@ -167,14 +197,17 @@ class RingWriter:
         else:
             self._store_tally(tally)
 
-    def publish_put(self, put: PutEntry, chunks: list[WrittenChunk]) -> PublishedEntry:
+    def publish_put(self, put: PutEntry, chunks: Sequence[WrittenChunk]) -> PublishedEntry:
+        """`put` names no chunk yet."""
+        if not chunks:
+            return self._publish(put)
         slots = [self._take_slot() for _ in chunks]
         links = [*slots, ring.NO_SLOT]
         for slot, following, chunk in zip(slots, links[1:], chunks, strict=True):
             self._ring.store(slot, ChunkEntry(*chunk, following), -(self._serial + 1))
             for mark in (ring.SENT, ring.SENDER, ring.FREED):
                 self._ring.set(slot, mark, 0)
-        extents = {slot: (offset, nbytes) for slot, (_, _, offset, nbytes) in zip(slots, chunks, strict=True)}
+        extents = {slot: Loan(*chunk[2:]) for slot, chunk in zip(slots, chunks, strict=True)}
         return self._publish(put._replace(first_chunk=links[0]), extents)
 
     def note_reserved(self, nbytes: int) -> None:
@@ -208,9 +241,7 @@ class RingWriter:
 
     @property
     def last_words(self) -> LastWords:
-        words = ring.CLOSED, ring.STOPPED, ring.OPENING, ring.OPENED_NS, ring.CLOSED_NS
-        header = self._header
-        return LastWords(header[ring.RANK], header[ring.INCARNATION], *(header[word] for word in words))
+        return LastWords.of(self._header)
 
     def close(self, how: Ending) -> None:
         self._header[ring.CLOSED] = next(code for code, ending in ring.ENDINGS.items() if ending == how)
@@ -223,7 +254,7 @@ class RingWriter:
         for slot in self._free_slots:
             if self._ring.get(slot, ring.SERIAL) > self._serial:  # a later feeder would take it for an entry
                 self._ring.set(slot, ring.SERIAL, 0)
-        pieces = (piece for entry in self._live for piece in entry.extents.values())
+        pieces = ((c.offset, c.nbytes) for entry in self._live for c in entry.extents.values())
         self.extents = Extents.with_taken(self.extents.capacity, pieces)
         self._releases = -1
         last = self._ring.published(self._serial)
@@ -264,9 +295,9 @@ class RingWriter:
         self._header[ring.SLOTS_USED] = self._slots_used
         return self._slots_used - 1
 
-    def _publish(self, entry: Entry, extents: dict[int, tuple[int, int]] | None = None) -> PublishedEntry:
-        extents = extents or {}
-        published = PublishedEntry(self._serial + 1, self._take_slot(), list(extents), extents)
+    def _publish(self, entry: Entry, extents: dict[int, Loan] | None = None) -> PublishedEntry:
+        extents = extents or _NO_EXTENTS
+        published = PublishedEntry(self._serial + 1, self._take_slot(), tuple(extents), extents)
         self._ring.store(published.slot, entry, published.serial)
         self._ring.queue[published.serial % self._ring.slots] = published.slot
         self._live.append(published)
