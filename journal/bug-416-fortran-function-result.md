@@ -24,7 +24,7 @@ Both pass every call on. A single number on the stack is copied as its field is 
 | Clear the address in the caller's descriptor | Nothing then says whether the array is ours to free |
 
 **Cost.** With gfortran, each `free` in the process passes through the library, and is compared with up to 16 addresses between a field and its put.
-That is a few nanoseconds. A field of a single number on the stack holds the value of when it was made, and is refused in a later step if the number has changed.
+That is a few nanoseconds. A field of a single number on the stack is refused if the number has changed by the time of a put.
 The library keeps 32 bytes for each address at which a watched array was freed. Loaded by `dlopen`, it takes 300 of the 1,700 or so bytes that glibc spares for static thread-local data.
 
 **What is left.** A program that is linked by hand without `--wrap=free`, and whose `free` comes from another allocator ahead of this library, is not seen.
@@ -41,6 +41,11 @@ But three kinds of sound put were refused, which stops a program that gives no `
 - An empty temporary, such as `particles%x` on a rank with no particles, was watched and then freed. Empty arrays are no longer watched.
 - Only 1,024 freed fields were remembered, and a lasting field that was made among the forgotten ones was taken for freed. Frees are now remembered by address, and none is forgotten.
 - A field of a single variable was refused in its second step. One that lies below the stack (in a module, saved or allocated) is again read at the put. One on the stack cannot be told
-  from an expression, so it is taken for as long as it has not changed. If it changes between the making of its field and the first step that puts it, the earlier value is sent.
+  from an expression, so it is taken for as long as it has not changed.
 
 `test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one` shows them.
+
+**The earlier value of a local number.** That rule at first spared a field's first step, so that expressions would pass. A variable that changed between the making of its field and
+that step then sent its earlier value: a wrong answer that this fix had brought in. Every put now compares. The cost is that `headrace_field("t", step*dt)` is refused when the compiler
+has used its place again, as `-O2` often does. The refusal names `headrace_scalar`, which takes any expression. The two cannot be told apart: both are a changed word in the caller's frame, behind
+the same descriptor. The same test shows it. The test of expressions now takes that refusal too, and then wants the same values through `headrace_scalar`.

@@ -114,27 +114,27 @@ void headrace_free_copies(void) { free_copies_but(NULL); }
 
 bool headrace_copies_are_fresh(const Field *fields, int count, int64_t step) {
     static _Thread_local int64_t latest_step = -1; /* a step may have thousands of puts, and of copies */
-    static _Thread_local int64_t made_by_latest_put, made_by_earlier_step;
-    if (step != latest_step) {
-        free_copies_but(&step);
-        made_by_earlier_step = made_by_latest_put;
-    }
+    if (step != latest_step) free_copies_but(&step);
     latest_step = step;
-    made_by_latest_put = last_number;
     for (Copy *copy = copies; copy && !copy->has_step; copy = copy->next) {
         copy->has_step = true;
         copy->step = step;
     }
     for (const Field *field = fields; field < fields + count; field++) {
-        if (field->number <= 0) continue;
-        if (field->data) {
-            const Copy *copy = copies;
-            while (copy && copy->number != field->number) copy = copy->next;
-            if (!copy) return false;
-        } else if (field->number <= made_by_earlier_step) { /* a single number will do until it changes */
-            if (memcmp(field->scalar, field->original.data, field->original.bytes)) return false;
-        }
+        if (field->number <= 0 || !field->data) continue;
+        const Copy *copy = copies;
+        while (copy && copy->number != field->number) copy = copy->next;
+        if (!copy) return false;
     }
+    return true;
+}
+
+/* A number that has changed is either a variable, whose new value is meant, or an expression whose place has been
+ * used again, and whose old value is meant. Nothing tells which, so neither is sent. */
+bool headrace_numbers_are_unchanged(const Field *fields, int count) {
+    for (const Field *field = fields; field < fields + count; field++)
+        if (field->number > 0 && !field->data && memcmp(field->scalar, field->original.data, field->original.bytes))
+            return false;
     return true;
 }
 

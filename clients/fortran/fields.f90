@@ -19,6 +19,7 @@ module headrace_fields
     implicit none
     private
     public :: headrace_field, headrace_scalar, to_c, mistake_in, arrays_exist, copies_are_fresh, free_copies
+    public :: numbers_are_unchanged
 
     integer, parameter :: max_name = 255, max_rank = 15
     integer, parameter :: none = 0, no_array = 1, bad_components = 2, bad_offsets = 3, bad_scalar = 4, no_memory = 5
@@ -61,6 +62,13 @@ module headrace_fields
             type(headrace_field), intent(in) :: fields(*)
             integer(c_int), value :: count
             integer(c_int64_t), value :: step
+        end function
+
+        !> False if one of them holds a copy of a single number, and that may no longer be the value that is meant.
+        logical(c_bool) function numbers_are_unchanged(fields, count) bind(c, name="headrace_numbers_are_unchanged")
+            import
+            type(headrace_field), intent(in) :: fields(*)
+            integer(c_int), value :: count
         end function
 
         !> Without BIND(C), so that it gets gfortran's own descriptor.

@@ -206,8 +206,11 @@ contains
             call fail(HEADRACE_BAD_ARGUMENT, "Give a function's result in parentheses, as `(f())`, and make the field " &
                       //"of an array anew if it is deallocated: this one's array has been freed.", stat, errmsg)
         else if (.not. copies_are_fresh(fields, int(size(fields), c_int), wide(step))) then
-            call fail(HEADRACE_BAD_ARGUMENT, "Make the field of a component, such as `particles%x`, or of a single " &
-                      //"number, anew for each step, in the thread that puts it: it holds a copy.", stat, errmsg)
+            call fail(HEADRACE_BAD_ARGUMENT, "Make the field of a component, such as `particles%x`, " &
+                      //"anew for each step, in the thread that puts it: it holds a copy.", stat, errmsg)
+        else if (.not. numbers_are_unchanged(fields, int(size(fields), c_int))) then
+            call fail(HEADRACE_BAD_ARGUMENT, "Give a single number as `headrace_scalar(name, value)`, in the call to " &
+                      //"`put`: this one has changed or gone since its field was made.", stat, errmsg)
         else if (mistake_in(fields) /= "") then
             call fail(HEADRACE_BAD_ARGUMENT, trim(mistake_in(fields)), stat, errmsg)
         else

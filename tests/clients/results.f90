@@ -30,7 +30,13 @@ program results
         allocate (brief(2), source=1.0*step)  ! perhaps where a result was
         u = step
         call out%put(step, [lasting, headrace_field("brief", brief), headrace_field("e", (filled(2, 1.0*step))), &
-                            headrace_field("half", step + 0.5), headrace_field("next", step + 1.0)], receipt=receipt)
+                            headrace_field("half", step + 0.5), headrace_field("next", step + 1.0)], receipt=receipt, &
+                     stat=stat, errmsg=message)
+        if (stat /= HEADRACE_OK) then  ! the compiler has used a number's place again
+            if (index(message, "`headrace_scalar(") == 0) error stop "the refusal does not name the fix"
+            call out%put(step, [lasting, headrace_field("brief", brief), headrace_field("e", (filled(2, 1.0*step))), &
+                                headrace_scalar("half", step + 0.5), headrace_scalar("next", step + 1.0)], receipt=receipt)
+        end if
         deallocate (brief)
     end do
     do while (.not. out%staged(receipt))

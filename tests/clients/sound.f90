@@ -37,6 +37,10 @@ program sound
     dt = 0.25  ! on the stack, like an expression that has been overwritten
     call out%put(4, lasting, stat=stat)
     if (stat /= HEADRACE_BAD_ARGUMENT) error stop "an old value was sent"
+    other = headrace_field("dt", dt)
+    dt = 0.125  ! before the field's first put
+    call out%put(4, [lasting(:3), other], stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "an old value was sent at first"
     do while (.not. out%staged(receipt))
     end do
     call out%close()
