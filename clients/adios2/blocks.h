@@ -42,12 +42,14 @@ struct Block {
     const char *data = nullptr;
     bool is_borrowed = false; // `data` is the simulation's
     bool is_late = false;     // there was no time to copy it, so `data` must not be read
+    int joined_axis = -1;     // of a joined array, which is otherwise local: no rank knows its blocks' starts
 
     int64_t number = 0, among = 0; // which of its variable's Puts in the step it is, counting empty ones
 
     int64_t bytes() const;
     bool lies_as(const Block &other) const {
-        return start == other.start && count == other.count && shape == other.shape;
+        return start == other.start && count == other.count && shape == other.shape &&
+               joined_axis == other.joined_axis;
     }
     static Block contiguous(const Type &type, const Axes &count);
 };

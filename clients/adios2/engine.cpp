@@ -171,6 +171,17 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return known[variable] = written;
     }
 
+    // A single value reaches a sample only as a scalar, so a kind that names it in `take` would go without.
+    void check_not_taken(const std::string &value) {
+        if (!checked_values.insert(value).second) return;
+        std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(value) : "";
+        for (const Kind &kind : settings.kinds)
+            if (!kind.take.empty() && !settings.brings_as_scalar(kind, value) &&
+                !name_in_kind(m_IO, iteration, kind, value).empty())
+                throw Mistake(quoted(value) + " is a single value: name it among the `scalars` of the kind " +
+                              quoted(kind.name) + ", and `take` only arrays.");
+    }
+
     // ADIOS2's default engine takes such a block at once though its Put is deferred. Programs rely on that.
     template <class T> static bool is_taken_at_once(const adios2::Variable<T> &variable) {
         return !internals::selection(&variable).memory_count.empty() || !variable.Operations().empty();
@@ -214,6 +225,11 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         if (is_global && put.start.size() == put.count.size())
             block.start = axes_of(put.start, reversed, like.start);
         else block.start = axes_of(adios2::Dims(put.count.size()), reversed, like.start);
+        if (put.shape_id == adios2::ShapeID::JoinedArray) {
+            auto joined = std::find(put.shape.begin(), put.shape.end(), adios2::JoinedDim);
+            block.joined_axis =
+                static_cast<int>(reversed ? put.shape.end() - joined - 1 : joined - put.shape.begin());
+        }
         return block;
     }
 
@@ -226,7 +242,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             has_put = true;
             adios2::ShapeID shape = put.shape_id;
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
-            if (settings.is_scalar(name)) {
+            bool is_scalar = settings.is_scalar(name);
+            if (is_value || is_scalar) check_not_taken(name);
+            if (is_scalar) {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
                     throw Mistake("Name as `step` or among `scalars` only a single number, not " +
                                   quoted(name) + ".");
@@ -286,6 +304,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::unordered_map<std::string, Written *> known; // what `find` has found
     SingleValues single_values;
+    std::set<std::string> checked_values;
     bool was_begun = false; // whether this step has had its BeginStep
     bool has_put = false;   // or any Put
     size_t adios2_step = 0;

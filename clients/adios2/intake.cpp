@@ -60,8 +60,9 @@ Numbers along(const Numbers &axes, const Numbers &values) {
 // A rank sees only its own blocks. Refuses whatever would need another block's values, since those would be
 // made up.
 void check_seams(const Kind &kind, const Numbers &axes, const std::string &name, const Block &block) {
-    for (size_t axis = 0; axis < block.shape.size(); axis++) {
-        if (block.count[axis] == block.shape[axis]) continue;
+    for (size_t axis = 0; axis < block.count.size(); axis++) {
+        bool is_joined = static_cast<int>(axis) == block.joined_axis; // any rank may add to it
+        if (!is_joined && (block.shape.empty() || block.count[axis] == block.shape[axis])) continue;
         auto at = static_cast<size_t>(std::find(axes.begin(), axes.end(), static_cast<int64_t>(axis)) -
                                       axes.begin());
         std::string why =
@@ -174,13 +175,28 @@ std::vector<Numbers> measure(const Kind &kind, const Matched &matched, bool may_
     return sizes;
 }
 
+int64_t identity_of(const Numbers &words) {
+    std::string_view bytes(reinterpret_cast<const char *>(words.data()), words.size() * sizeof words[0]);
+    return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
+}
+
 // A block of a global array is known by where it starts, in an array of which size: the same cells of another
 // grid are another part of the domain.
 int64_t global_identity(const Matched &matched, size_t at, Numbers words) {
     for (const Matched::Array &array : matched.arrays)
         words.insert(words.end(), array[at].shape.begin(), array[at].shape.end());
-    std::string_view bytes(reinterpret_cast<const char *>(words.data()), words.size() * sizeof words[0]);
-    return static_cast<int64_t>(std::hash<std::string_view>()(bytes) >> 1 | 1);
+    return identity_of(words);
+}
+
+// Stands for where a moving mesh is, exactly. Its origin does not show a move of less than a cell.
+int64_t window_identity(adios2::IO io, const std::string &root, const Arrays &arrays) {
+    Numbers words;
+    for (const auto &entry : arrays)
+        for (double offset : Attribute(io, root + record_of(entry.first) + "/gridGlobalOffset").numbers) {
+            offset += 0.0; // which makes -0.0 into 0.0
+            std::memcpy(&words.emplace_back(), &offset, sizeof offset);
+        }
+    return identity_of(words);
 }
 
 Block cropped(Block block, const Numbers &axes, const Numbers &size) {
@@ -197,7 +213,7 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
     std::vector<Numbers> sizes = measure(kind, matched, !frame.iteration.empty() && tile_axes, boxes);
     std::map<Numbers, const Box *> late_by_size;
     std::set<int64_t> identities;
-    int64_t rows = 0; // a rank's local blocks lie end to end
+    int64_t rows = 0; // a rank's local blocks lie end to end, and its joined ones along their axis
     for (size_t at = 0; at < boxes.size(); at++) {
         Box &box = boxes[at];
         if (std::any_of(matched.arrays.begin(), matched.arrays.end(),
@@ -220,8 +236,10 @@ std::vector<Box> match_blocks(const Kind &kind, const Frame &frame, size_t tile_
         }
         if (kind.target_after) box.identity = local_identity(kind, first[at]);
         box.origin.resize(sizes[at].size());
-        box.origin[0] = rows;
-        rows += sizes[at][0] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[0]);
+        auto joined = std::find(first.axes.begin(), first.axes.end(), first[at].joined_axis);
+        auto axis = static_cast<size_t>(joined == first.axes.end() ? 0 : joined - first.axes.begin());
+        box.origin[axis] = rows;
+        rows += sizes[at][axis] - (kind.ghosts.empty() ? 0 : 2 * kind.ghosts[axis]);
     }
     return boxes;
 }
@@ -290,8 +308,11 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
         const auto &[name, blocks] = *arrays.begin();
         Numbers axes = cut_axes(kind, tile.size(), name, blocks[0]);
         Numbers cells = openpmd::window(frame.io, root + record_of(name), blocks[0].count.size(), axes);
-        for (Box &box : boxes)
+        int64_t window = window_identity(frame.io, root, arrays);
+        for (Box &box : boxes) {
             for (size_t axis = 0; axis < axes.size(); axis++) box.origin[axis] += cells[axis];
+            if (box.identity) box.identity = identity_of({box.identity, window});
+        }
     }
     for (Box &box : boxes) {
         if (!box.stand_in) complete(kind, frame, root, box);
@@ -393,9 +414,11 @@ void Intake::learn_attributes(const Kind &kind, const Frame &frame, const std::s
         std::string name = is_openpmd ? path.substr(path.rfind('/') + 1) : path;
         // Samples whose attributes differ never share a batch, and a scalar may differ between an ensemble's
         // members.
-        if ((is_openpmd || io.VariableType(path.substr(0, path.rfind('/'))).empty()) &&
-            !frame.settings.is_scalar(name))
-            all[STREAM][name] = Attribute(io, path).json;
+        if ((!is_openpmd && !io.VariableType(path.substr(0, path.rfind('/'))).empty()) ||
+            frame.settings.is_scalar(name))
+            continue;
+        const std::string &json = all[STREAM][name] = Attribute(io, path).json;
+        if (!json.empty() && gives_meaning(name.substr(name.rfind('/') + 1))) stream_units[name] = json;
     }
     attributes = to_json(all);
 }
@@ -407,6 +430,13 @@ void Intake::check_units(const Frame &frame, const std::string &root) const {
         bool has_moved = path.find("gridGlobalOffset") != path.npos;
         throw Mistake((has_moved ? "Set `moving` for " : "Keep steady ") + quoted(path) + ": it was " + was +
                       ", and is now " + now + ".");
+    }
+    for (const auto &[name, was] : stream_units) {
+        std::string path = frame.iteration.empty() ? name : frame.iteration + "/" + name;
+        std::string now = Attribute(frame.io, path).json;
+        if (!now.empty() && now != was)
+            throw Mistake("Keep steady " + quoted(name) + ", or name it among `scalars`: it was " + was +
+                          ", and is now " + now + ".");
     }
 }
 

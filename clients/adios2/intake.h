@@ -67,8 +67,8 @@ class Intake {
     Numbers tile;
     std::set<std::string> components; // of openPMD, any of which may be constant in a step
     std::string attributes;
-    std::map<std::string, std::string>
-        units;                 // the JSON of attributes that must not change, by their path in the kind
+    // The JSON of attributes that must not change, by their path in the kind, or the stream's by name.
+    std::map<std::string, std::string> units, stream_units;
     std::list<Scalar> scalars; // which this step's boxes point to
 };
 

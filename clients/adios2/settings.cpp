@@ -143,14 +143,20 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
     for (auto &[name, kind] : by_name) {
         kind.name = name;
         complete(kind);
+        auto is_single = [&, &own = kind](const auto &wanted) { return brings_as_scalar(own, wanted); };
+        if (!kind.take.empty() && std::all_of(kind.take.begin(), kind.take.end(), is_single))
+            throw Mistake("Name an array in " + KINDS + name + ".take: single values alone make no sample.");
         kinds.push_back(kind);
     }
 }
 
+bool Settings::brings_as_scalar(const Kind &kind, const std::string &variable) const {
+    return variable == step || std::count(kind.scalars.begin(), kind.scalars.end(), variable);
+}
+
 bool Settings::is_scalar(const std::string &variable) const {
-    return variable == step || std::any_of(kinds.begin(), kinds.end(), [&](const Kind &kind) {
-               return std::count(kind.scalars.begin(), kind.scalars.end(), variable);
-           });
+    return std::any_of(kinds.begin(), kinds.end(),
+                       [&](const Kind &kind) { return brings_as_scalar(kind, variable); });
 }
 
 } // namespace headrace_adios2

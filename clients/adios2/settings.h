@@ -31,6 +31,7 @@ struct Settings {
     explicit Settings(const std::map<std::string, std::string> &parameters);
 
     // Whether the variable is the step, or one of a kind's scalars.
+    bool brings_as_scalar(const Kind &kind, const std::string &variable) const; // or as its samples' step
     bool is_scalar(const std::string &variable) const;
 };
 

@@ -63,8 +63,9 @@ typedef struct {
     ptrdiff_t span;
 } OwnDescriptor;
 
-void headrace_check_span_(const OwnDescriptor *array, int *is_unsure) {
-    *is_unsure = array->span > (ptrdiff_t)array->element_bytes;
+/* A number's size comes from the dtype: for `transpose(cells%x)`, `element_bytes` is a whole cell's. */
+void headrace_check_span_(const Field *field, const OwnDescriptor *array, int *is_unsure) {
+    *is_unsure = array->span > atoi(field->dtype + 2);
 }
 
 static bool keep_copy(Field *field, size_t bytes) {

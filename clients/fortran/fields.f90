@@ -30,7 +30,7 @@ module headrace_fields
         "Give `offsets` as a contiguous array, with one more entry than samples.", &
         "Give a scalar as a real, complex, logical or integer value of 4 or 8 bytes.", &
         "Put smaller parts of a component: there is no memory for its copy.", &
-        "Give a pointer to a component in parentheses, as `(x(2:))`: gfortran may pass a wrong address for it."]
+        "Put a component in parentheses, as `(x(2:))` or `(transpose(cells%x))`: gfortran may pass a wrong address."]
 
     type, bind(c) :: headrace_field
         private
@@ -72,7 +72,9 @@ module headrace_fields
         end function
 
         !> Without BIND(C), so that it gets gfortran's own descriptor.
-        subroutine headrace_check_span(array, is_unsure)
+        subroutine headrace_check_span(field, array, is_unsure)
+            import
+            type(headrace_field), intent(in) :: field
             type(*), intent(in) :: array(..)
             integer, intent(out) :: is_unsure
         end subroutine
@@ -148,14 +150,15 @@ module headrace_fields
 contains
 
     !> gfortran passes no temporary for a pointer to a component if another procedure associated it. A section of it
-    !> then has a wrong address, and cannot be told from the whole.
+    !> then has a wrong address, and cannot be told from the whole. Nor does it for the `transpose` of a component,
+    !> which has the address of the first record.
     subroutine check_address(field, array)
         type(headrace_field), intent(inout) :: field
         type(*), intent(in) :: array(..)
 #ifdef PASSES_TEMPORARIES
         integer :: is_unsure
         if (field%mistake /= none .or. rank(array) == 0) return
-        call headrace_check_span(array, is_unsure)
+        call headrace_check_span(field, array, is_unsure)
         if (is_unsure /= 0 .and. all(field%shape(:field%ndim) > 0)) field%mistake = unsure_address
 #endif
     end subroutine

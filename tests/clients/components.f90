@@ -21,9 +21,10 @@ program components
     type(headrace_receipt) :: receipt
     type(headrace_field) :: kept
     type(particle), allocatable, target :: owned(:)
+    type(particle), allocatable, target :: cells(:, :)
     type(particle), pointer :: pointed(:)
     type(species), target :: ions
-    complex, allocatable, target :: psi(:)
+    complex, allocatable, target :: psi(:), waves(:, :)
     real, pointer :: x(:)
     real, target :: u(1, 1) = 0
     type(extent) :: axis(2) = [extent(1, 100, 300), extent(1, 200, 400)]
@@ -48,6 +49,13 @@ program components
     if (stat /= HEADRACE_BAD_ARGUMENT) error stop "stale"
 
     call put_tail(x)
+    cells = reshape([(particle(-1, i, -2), i=0, 2)], [3, 1])
+    waves = cmplx(-1, cells%x)
+    call out%put(2, [headrace_field("x", transpose(cells%x))], "transposed", stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "another component was taken"
+    call out%put(2, [headrace_field("x", transpose(waves%re))], "transposed", stat=stat)
+    if (stat /= HEADRACE_BAD_ARGUMENT) error stop "the address of a part of a complex number was trusted"
+    call out%put(2, [headrace_field("x", (transpose(cells%x)))], "transposed")
 
     call out%declare("declared", tile=axis%cells, origin=axis%first)
     call out%put(2, [headrace_field("u", u)], "declared")

@@ -247,7 +247,7 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
     program = world.directory / "components"
     run("gfortran", options, HERE / "components.f90", "-o", program, *clients.flags("headrace-fortran"))
     finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node")
-    world.until(lambda: world.keeper.counts["staged"] == 11)
+    world.until(lambda: world.keeper.counts["staged"] == 14)
     names = ("owned", "pointed", "re", "im", "section")
     rows = {i: dict.fromkeys(names, np.float32(i).tobytes()) for i in range(3)}
     cell = {"u": np.zeros((1, 1), "f4")}
@@ -255,6 +255,7 @@ def test_fortran_components_arrive_and_their_arrays_are_unharmed(world, clients,
         ("rows", 0): rows,
         ("rows", 1): rows,
         ("tail", 2): {i: {"tail": np.float32(i).tobytes()} for i in range(3)},
+        ("transposed", 2): {i: {"x": np.float32(i).tobytes()} for i in range(3)},
         ("declared", 2): as_delivered([((200, 100), cell)]),
         ("placed", 2): as_delivered([((400, 300), cell)]),
     }

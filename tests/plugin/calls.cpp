@@ -4,7 +4,8 @@
 //   put NAME ROWS VALUE (a deferred local block, of 1,024 columns)
 //   at NAME SIZE START ROWS VALUE (the same, of a global array of SIZE rows), select (give blocks a memory
 //   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD),
-//   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array)
+//   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array), attribute PATH VALUE,
+//   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis)
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
@@ -48,7 +49,11 @@ int main(int, char **argv) {
             cells.SetSelection({{first}, {1}});
             engine.Put(cells, value);
         }
-        if (call != "put" && call != "at") continue;
+        if (call == "attribute") {
+            std::cin >> name >> value;
+            io.DefineAttribute<float>(name, value, "", "/", true);
+        }
+        if (call != "put" && call != "at" && call != "join") continue;
         std::cin >> name;
         adios2::Dims shape, start;
         if (call == "at") {
@@ -56,7 +61,10 @@ int main(int, char **argv) {
             shape = {size, columns};
             start = {first, 0};
         }
+        size_t axis = 0;
+        if (call == "join") std::cin >> axis;
         std::cin >> rows >> value;
+        if (call == "join") (shape = {rows, columns})[axis] = adios2::JoinedDim;
         auto variable = io.InquireVariable<float>(name);
         if (!variable) variable = io.DefineVariable<float>(name, shape, start, {rows, columns});
         if (call == "at") variable.SetShape(shape);

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.system.rig import until
+from tests.clients.build import run
+from tests.system.rig import HEADRACE, until
 
 ROW = {"kinds.k.tile": "1, 1024"}
 
@@ -130,3 +131,81 @@ def test_an_iteration_that_has_gone_in_cannot_be_added_to(rig):
     )
     writer.write(line=f"series begin {calls} ack")
     assert "Write all of an iteration before the next is flushed" in writer.close()
+
+
+def refusal(rig, parameters, calls):
+    """What the plugin says. It needs a run to say it of, but none of the run's processes."""
+    run(*HEADRACE, "init", rig.directory)
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters))
+    writer.write(line=f"{calls} ack")
+    return writer.close()
+
+
+@pytest.mark.parametrize(
+    ("start", "name", "array"),
+    [
+        ("", "gridSpacing", "a"),
+        ("", "mesh/unit", "a"),
+        ("series", "/data/{}/timeUnitSI", "/data/{}/meshes/a"),
+    ],
+)
+def test_a_change_of_the_streams_own_unit_is_refused(rig, start, name, array):
+    steps = [
+        f"begin attribute {name} {unit} at {array} 1 0 1 0 end".format(at, at)
+        for at, unit in enumerate("112")
+    ]
+    assert "at step 2. Keep steady" in refusal(rig, ROW, " ".join([start, *steps]))
+
+
+def test_a_unit_that_is_a_scalar_may_change_and_so_may_a_time(rig):
+    calls = " ".join(f"begin attribute unit {step} attribute t {step} put a 1 0 end" for step in range(2))
+    assert run_calls(rig, ROW | {"kinds.k.scalars": "unit"}, calls) == [(0, 0, 0), (1, 0, 1)]
+
+
+def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
+    steps = [
+        f"begin attribute {path}/gridSpacing 1 attribute {path}/gridGlobalOffset {offset} "
+        f"at {path} 1 0 1 {step} end"
+        for step, offset in enumerate([0, -0.0, 0.25, 0.5, 0.5])
+        for path in [f"/data/{step}/meshes/a"]
+    ]
+    kind = ROW | {"kinds.k.moving": "true", "kinds.k.target_after": "1"}
+    assert run_calls(rig, kind, " ".join(["series", *steps])) == [(0, 0, 1), (3, 3, 4)]
+
+
+@pytest.mark.parametrize(
+    ("kinds", "calls", "advice"),
+    [
+        ({"kinds.k.take": "p"}, "local p 1", "'p' is a single value"),
+        ({"kinds.k.take": "probes"}, "local probes/p 1", "'probes/p' is a single value"),
+        ({"kinds.k.take": "a, p"}, "put a 1 0 scalar p 1", "'p' is a single value"),
+        ({"kinds.k.take": "p", "kinds.other.scalars": "p"}, "put a 1 0 cell p 0 1", "of the kind 'k'"),
+        ({"kinds.k.take": "p", "kinds.k.scalars": "p"}, "local p 1", "Name an array in kinds.k.take"),
+    ],
+)
+def test_a_single_value_that_is_taken_as_an_array_is_refused(rig, kinds, calls, advice):
+    assert advice in refusal(rig, kinds, f"begin {calls} end")
+
+
+def test_a_single_value_that_is_taken_arrives_if_it_is_a_scalar_too(rig):
+    kind = ROW | {"kinds.k.take": "a, t", "kinds.k.scalars": "t"}
+    assert run_calls(rig, kind, "begin put a 1 1 scalar t 7 scalar other 9 end") == [(0, 1, 7)]
+
+
+@pytest.mark.parametrize(
+    ("kind", "axis", "advice"),
+    [
+        (ROW | {"kinds.k.halo": "1, 0"}, 0, "Give `ghosts` as wide as the `halo`"),
+        (ROW | {"kinds.k.halo": "0, 1"}, 1, "Give `ghosts` as wide as the `halo`"),
+        ({"kinds.k.take": "a"}, 1, "Give a `tile` that cuts more axes"),
+    ],
+)
+def test_nothing_is_made_up_at_the_seams_of_a_joined_array(rig, kind, axis, advice):
+    assert advice in refusal(rig, kind, f"begin join a {axis} 1 1 join a {axis} 1 2 end")
+
+
+@pytest.mark.parametrize(("axis", "second"), [(0, [1, 0]), (1, [0, 1024])])
+def test_joined_blocks_lie_along_their_axis(rig, axis, second):
+    assert run_calls(rig, ROW, f"begin join a {axis} 1 1 join a {axis} 1 2 end") == [(0, 1), (0, 2)]
+    places = {sample.fields["a"].max(): list(sample.position) for sample in rig.samples("k")}
+    assert places == {1: [0, 0], 2: second}

@@ -9,6 +9,7 @@ import logging
 
 from headrace.bridge import openpmd
 from headrace.bridge.arrays import Array, Frame, choose, listed
+from headrace.bridge.history import History
 from headrace.bridge.intake import Intake, PutArguments
 from headrace.bridge.progress import Progress
 from headrace.bridge.remembered import RememberedAttributes
@@ -88,7 +89,7 @@ class Bridge:
     ) -> None:
         self._out, self._settings, self._remembered, self._progress = out, settings, remembered, progress
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
-        self._reservation = Reservation()
+        self._reservation, self._history = Reservation(), History()
         self._last_step: int | None = None
 
     def relay(self, stream: SstStream) -> None:
@@ -100,11 +101,14 @@ class Bridge:
                     self._remembered.pass_over(step)
                     stream.release()
                     continue
-                loads = [(frame.step, self._read(frame)) for frame in self._frames(step)]
+                frames = self._frames(step)
+                loads = [(frame.step, self._read(frame)) for frame in frames]
                 stream.release()
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
             self._progress.begin(step.number)
+            if self._settings.step is not None or any(frame.is_openpmd for frame in frames):
+                self._history.follow(step.number, [frame.step for frame in frames])
             for number, by_kind in loads:
                 self._put(number, by_kind)
             self._out.relayed(stream.id, step.number, self._last_step or 0)
@@ -140,7 +144,7 @@ class Bridge:
             axes = range(len(tile)) if (tile := load.options.get("tile")) else None
             self._out.declare(kind, axes=axes, **load.options)
         for kind, load in loads.items():
-            self._out._put_part(step, kind, load.fields, load.layout)
+            self._out._put_part(step, kind, load.fields, (self._history.number, *load.layout))
         self._last_step = step
 
 

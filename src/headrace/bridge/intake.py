@@ -44,6 +44,7 @@ class Intake:
     def __init__(self, name: str, kind: Kind, share: RowShare) -> None:
         self.name, self._kind, self._share = name, kind, share
         self._attributes: dict[str, Attributes] = {}
+        self._units: dict[tuple[str, str], object] = {}  # as first heard, also those with no room in a sample
         self._layout: dict[str, tuple[str, tuple[int, ...]]] = {}
         self._tile = kind.tile
 
@@ -92,9 +93,8 @@ class Intake:
         numbers = np.arange(rows.start, rows.stop)
         fields = {name: array.read(numbers) for name, array in arrays.items()}
         if kind.bunch or kind.target_after:
-            return PutArguments(
-                options | {"bunch": kind.bunch, "origin": (rows.start,)}, fields, first.layout
-            )
+            layout = first.layout if kind.matched_by in (None, declaration.BY_ROW) else ()  # else ids tell
+            return PutArguments(options | {"bunch": kind.bunch, "origin": (rows.start,)}, fields, layout)
         return PutArguments(options, fields | {POSITION: numbers[:, None]})
 
     def _read_mesh(
@@ -121,7 +121,14 @@ class Intake:
         origin[0], ghosts[0], periodic[0] = origin[0] + rows.start, halo[0], False
         cut = {"tile": tile, "halo": halo, "ghosts": ghosts, "periodic": periodic, "origin": origin}
         fields = {name: array.read(numbers) for name, array in arrays.items()}
-        return PutArguments(options | cut, fields, first.layout)
+        return PutArguments(options | cut, fields, (*first.layout, *self._exact_window(arrays)))
+
+    def _exact_window(self, arrays: dict[str, Array]) -> list[int]:
+        """The bits of a moving mesh's offsets. Its origin does not show a move of less than a cell."""
+        if not self._kind.moving:
+            return []
+        offsets = np.hstack([array.attributes.get("gridGlobalOffset", ()) for array in arrays.values()])
+        return list((offsets.astype(np.float64) + 0.0).view(np.int64))  # the sum makes -0.0 into 0.0
 
     def _window(self, mesh: Array, axes: int) -> list[int]:
         """How many cells a moving mesh is from the coordinates' zero."""
@@ -167,14 +174,16 @@ class Intake:
         if self._kind.moving:
             for attributes in own.values():
                 attributes["gridGlobalOffset"] = [0.0] * np.size(attributes.get("gridGlobalOffset", ()))
+        streams = {STREAM_KEY: frame.attributes}
         if not self._attributes:
-            self._attributes = _shortest(own, MOST_FIELD_BYTES)
-            self._attributes |= _shortest({STREAM_KEY: frame.attributes}, MOST_STREAM_BYTES)
-        for name, attributes in own.items():
-            for key, was in self._attributes[name].items():
-                if GIVES_MEANING.search(key) and (now := attributes.get(key, was)) != was:
-                    fix = "Set `moving = true` for" if key == "gridGlobalOffset" else "Keep steady"
-                    raise ValueError(f"{fix} the {key} of {name!r}: it was {was}, and is now {now}.")
+            self._attributes = _shortest(own, MOST_FIELD_BYTES) | _shortest(streams, MOST_STREAM_BYTES)
+        for name, attributes in (own | streams).items():
+            for key, now in attributes.items():
+                if GIVES_MEANING.search(key) and (was := self._units.setdefault((name, key), now)) != now:
+                    has_moved = key == "gridGlobalOffset" and name != STREAM_KEY
+                    fix = "Set `moving = true` for" if has_moved else "Keep steady"
+                    owner = "the stream" if name == STREAM_KEY else repr(name)
+                    raise ValueError(f"{fix} the {key} of {owner}: it was {was}, and is now {now}.")
         return self._attributes
 
 

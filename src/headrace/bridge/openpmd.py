@@ -36,9 +36,15 @@ def frames(step: Step) -> list[Frame]:
     if str(standard).partition(".")[0] not in STANDARDS:
         raise HeadraceError(f"This stream follows openPMD {standard}: write it in version 1 or 2.")
     series = {name: value for name, value in step.attributes("").items() if name in SERIES_ATTRIBUTES}
-    found = []
-    for index in np.atleast_1d(snapshots).tolist():
-        base = "/data" if step.attribute("/iterationEncoding") == "variableBased" else f"/data/{index}"
+    indices, found = np.atleast_1d(snapshots).tolist(), []
+    has_one_path = step.attribute("/iterationEncoding") == "variableBased"
+    if has_one_path and len(indices) > 1:
+        raise HeadraceError(
+            f"Step {step.number} of the stream has {len(indices)} iterations, each written over the last: "
+            "use the `group_based` encoding, or write through `snapshots()` with `Access.create_linear`."
+        )
+    for index in indices:
+        base = "/data" if has_one_path else f"/data/{index}"
         times = {name: value for name, value in step.attributes(base).items() if name in ITERATION_ATTRIBUTES}
         if _is_current(step, base):
             found.append(Frame(index, series | times, partial(_arrays, step, base, index), is_openpmd=True))

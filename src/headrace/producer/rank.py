@@ -519,6 +519,8 @@ def _box(fields: Whole, earlier_puts: int, layout: Sequence[int]) -> int:
     """What a put shares with its target: its origin and layout, or with ids, its place in the step."""
     if (cut := fields.cut).target_after and not cut.id_field:
         return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *fields.origin, *layout)) >> 1
+    if layout:
+        return checksum(struct.pack(f"<{1 + len(layout)}q", earlier_puts, *layout)) >> 1
     return earlier_puts
 
 

@@ -1,0 +1,15 @@
+# Bug 433: a rewind among discarded steps paired two histories
+
+**How it showed.** A writer made steps 0, 10 and 20, went back, and made 10 and 20 anew. Its queue was full for the first 20 and the second 10. The bridge gave the old step 10 the new step 20 as its target.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** A rank knows a rewind by its step going down, and the bridge never saw that.
+
+**Fix.** `bridge/history.py` compares the stream's own count with the simulation's step. A gap is harmless if the outputs so far were equally far apart, and the step went on by just that pace for each output. Any other gap begins a new history, whose number a put shares with its target, also where particles are matched by id.
+
+**Cost.** Pairs across a gap are dropped as `no_target` if the writer's pace varies, or the bridge has not yet had two steps running.
+
+**Test.** `test_a_rewind_among_discarded_steps_pairs_no_two_histories` in `tests/bridge/test_changes.py`.
+
+**What is left.** A writer that, within one gap, both goes back and then skips ahead by exactly as many outputs sends the same numbers as one that did neither. Only to pair across no gap at all would cover that.

@@ -1,0 +1,28 @@
+"""Tells across which gaps of a stream a sample may still be paired with its target.
+
+A simulation that goes back to a checkpoint begins another history, and a rank sees that by its step going
+down. But SST may discard just those steps, so that the next to arrive is later than the last after all. What
+gives it away is the stream's own count: it has gone on further than the simulation has.
+"""
+
+from collections.abc import Sequence
+
+
+class History:
+    def __init__(self) -> None:
+        self.number = 0  # goes up at each gap that may hide a rewind
+        self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
+        self._paces: set[int] = set()  # simulation steps from one output to the next; two, if they vary
+
+    def follow(self, count: int, steps: Sequence[int]) -> None:
+        """Call for each step of the stream, with the simulation's steps that it has."""
+        for step in steps:
+            if self._latest is not None:
+                self._advance(count - self._latest[0], step - self._latest[1])
+            self._latest = count, step
+
+    def _advance(self, outputs: int, steps: int) -> None:
+        if outputs > 1:
+            self.number += [outputs * pace for pace in self._paces] != [steps]
+        elif steps > 0 and len(self._paces) < 2:
+            self._paces.add(steps)
