@@ -15,4 +15,8 @@ The first try drew the turn from a lattice, whose count varied by one. One block
 
 **Test.** `test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_fits` in `tests/plugin/test_short_of_time.py`, for tiles and for pairs.
 
-**What is left.** The first two such steps, and one that comes alone among light ones, are still cut in the order of the `Put`s: a step's size is known only at its end.
+**Heavy steps among light ones.** Each light step used to end the turn. Now one that needs at most half of the time leaves it as it is. A step is copied whole until it outgrows the light ones by a quarter. From there the turn holds,
+also for the blocks already copied, since to keep those would favour them. That copying is in vain, and a step that outgrows the light ones is thinned once though it might have fitted.
+`test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing` shows it.
+
+**What is left.** The first two heavy steps are still cut in the order of the `Put`s: a step's size is known only at its end. So are all heavy steps, if those between them need over half of the time.

@@ -78,7 +78,8 @@ void Blocks::add(Written &variable, Block block, bool is_deferred) {
         throw Mistake("Leave " + quoted(variable.name) +
                       " out of `take`: a sample holds no text, no long double, and at most 8 axes.");
     bool is_copied = block.is_borrowed && (!is_deferred || block.bytes() < LEAST_DEFERRED_BYTES);
-    bool is_read = !is_copied || (!effort.ran_out && turns->has_turn(block.number));
+    bool may_be_light = turns->may_be_light(effort.asked_bytes + static_cast<double>(block.bytes()));
+    bool is_read = !is_copied || (!effort.ran_out && (may_be_light || turns->has_turn(block.number)));
     if (is_read && !is_readable(block.data))
         throw Mistake("Leave " + quoted(variable.name) + " out of `take`, or put it from the host's memory.");
     std::vector<Block> &blocks = variable.blocks;
@@ -100,12 +101,22 @@ void Blocks::copy_borrowed() {
 }
 
 void Blocks::copy_in_turn(Block &block) {
+    bool was_light = effort.asked_bytes > 0 && turns->may_be_light(effort.asked_bytes);
     effort.asked_bytes += static_cast<double>(block.bytes());
+    bool may_be_light = turns->may_be_light(effort.asked_bytes), has_turn = turns->has_turn(block.number);
+    if (was_light && !may_be_light) drop_early();
     effort.most_puts = std::max(effort.most_puts, block.number + 1);
     block.is_borrowed = false;
-    if ((block.is_late = effort.ran_out || !turns->has_turn(block.number))) return;
+    if ((block.is_late = effort.ran_out || !(has_turn || may_be_light))) return;
+    block.is_early = !has_turn;
     effort.copied_bytes += static_cast<double>(copy(block));
     effort.ran_out = block.is_late;
+}
+
+// To keep them would favour the part of the domain that is put first.
+void Blocks::drop_early() {
+    for (auto &[name, variable] : by_variable)
+        for (Block &block : variable.blocks) block.is_late |= block.is_early;
 }
 
 int64_t Blocks::copy(Block &block) {

@@ -42,6 +42,7 @@ struct Block {
     const char *data = nullptr;
     bool is_borrowed = false; // `data` is the simulation's
     bool is_late = false;     // there was no time to copy it, so `data` must not be read
+    bool is_early = false;    // it was copied out of turn, while its step could still be a light one
     int joined_axis = -1;     // of a joined array, which is otherwise local: no rank knows its blocks' starts
 
     int64_t number = 0, among = 0; // which of its variable's Puts in the step it is, counting empty ones
@@ -101,6 +102,7 @@ class Blocks {
 
   private:
     void copy_in_turn(Block &block);
+    void drop_early();
     std::vector<Block> latest; // by number
 };
 

@@ -10,6 +10,8 @@ namespace {
 constexpr double GOLDEN = 0.6180339887498949;
 constexpr double MARGIN = 0.8;     // to run out may cost every sample its last variable
 constexpr double SPANS_A_TURN = 4; // so that most of a turn's samples meet their targets
+constexpr double LIGHT = 0.5;      // of what fits, since a heavy step may copy that much in vain
+constexpr double GROWTH = 1.25;    // of one light step over those before it
 
 } // namespace
 
@@ -20,16 +22,23 @@ bool Turns::has_turn(int64_t number) const {
 
 void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span) {
     if (effort.asked_bytes <= 0) return;
+    if (!effort.ran_out && effort.asked_bytes <= LIGHT * fitting_bytes) { // it says nothing of heavy steps
+        light_bytes = std::max(light_bytes, GROWTH * effort.asked_bytes);
+        return;
+    }
     double share = static_cast<double>(granted) / static_cast<double>(places);
     double passed = static_cast<double>(std::max<int64_t>(1, step - std::min(step, latest_step)));
     double turned = span ? std::min(1.0, passed / SPANS_A_TURN / static_cast<double>(span)) : 1;
     first = std::fmod(first + share * turned, 1);
     // One slow step says little: the first has fresh pages to touch.
     bool is_short = share < 1 || (ran_out && effort.ran_out);
-    if (is_short && effort.copied_bytes > 0 && spent_s > 0) {
-        double fits = effort.copied_bytes / effort.asked_bytes * allowed_s / spent_s;
-        share = fits >= 1 ? 1 : MARGIN * fits;
+    if (effort.copied_bytes > 0 && spent_s > 0) {
+        fitting_bytes = effort.copied_bytes * allowed_s / spent_s;
+        light_bytes = std::min(light_bytes, GROWTH * LIGHT * fitting_bytes);
+        bool fits = fitting_bytes >= effort.asked_bytes;
+        if (is_short) share = fits ? 1 : (MARGIN * fitting_bytes - light_bytes) / effort.asked_bytes;
     }
+    if (share >= 1 && !effort.ran_out) fitting_bytes = light_bytes = 0;
     places = effort.most_puts;
     granted = std::max<int64_t>(1, std::llround(share * static_cast<double>(places)));
     stride = std::llround(GOLDEN * static_cast<double>(places)); // so that a turn's blocks lie all over

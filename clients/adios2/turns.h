@@ -3,6 +3,9 @@
 // Copying them as they come would drop the same ones in every step and, where variable follows variable, a
 // part of every sample. So after steps that ran out of time, only the share that fits is tried. A block's
 // turn goes by its number among its variable's Puts, so that a sample has all its variables or none.
+//
+// Light steps may come between the heavy ones, and a step's size is known only at its end. So each step is
+// copied whole for as long as it could be a light one. Once it outgrows those, the turn holds from its start.
 #pragma once
 #include "common.h"
 
@@ -17,6 +20,7 @@ struct Effort {
 class Turns {
   public:
     bool has_turn(int64_t number) const;
+    bool may_be_light(double asked_bytes) const { return asked_bytes <= light_bytes; }
 
     // After a step's gathering. `span` is how many steps a sample's targets reach on, or 0.
     void learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span);
@@ -26,7 +30,9 @@ class Turns {
     // on.
     int64_t places = 1, stride = 1, granted = 1;
     double first = 0;     // as a part of the circle, which keeps its meaning when the places change
-    bool ran_out = false; // in the latest step
+    bool ran_out = false; // in the latest step that was not light
+    double fitting_bytes = 0; // in a step, while time is short
+    double light_bytes = 0;   // somewhat more than the largest light step since then
     int64_t latest_step = 0;
 };
 

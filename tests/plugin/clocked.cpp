@@ -1,9 +1,10 @@
 // Writes many blocks, variable by variable, under a clock that moves only as the plugin begins to read one.
 //
-//   clocked XML STEPS VARIABLES BLOCKS STRIDE WORK_S FREEZE_S
+//   clocked XML STEPS VARIABLES BLOCKS STRIDE WORK_S FREEZE_S EVERY
 //
 // A block has 4 cells and starts STRIDE after the one before. To read it is WORK_S of work, and at the first
-// the process is also frozen for FREEZE_S. It prints how many allocations the last step made.
+// the process is also frozen for FREEZE_S. One step in EVERY has all BLOCKS, and the others have one. It
+// prints how many allocations the last step made.
 #include <adios2.h>
 #include <cstdarg>
 #include <cstdlib>
@@ -63,7 +64,7 @@ int main(int, char **argv) {
         allocations = 0;
         engine.BeginStep();
         for (auto &variable : all)
-            for (size_t block = 0; block < blocks; block++) {
+            for (size_t block = 0; block < (step % atoi(argv[8]) ? 1 : blocks); block++) {
                 float values[cells];
                 std::fill_n(values, cells, float(1000 * step + block));
                 variable.SetSelection({{block * stride}, {cells}});

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from tests.plugin.rig import drops
@@ -10,11 +11,11 @@ from tests.system.rig import PATIENCE_S, until
 TILES = {"kinds.k.tile": "4"}
 
 
-def write(rig, parameters=TILES, *, steps, variables, blocks, stride=4, work_s=0.0, freeze_s=0.0):
+def write(rig, parameters=TILES, *, steps, variables, blocks, stride=4, work_s=0.0, freeze_s=0.0, every=1):
     """Returns the ledger, and the allocations of the last step."""
     running = rig.launch(settings={"simulation": {"ranks": 1}, "staging": {"stock": "memory"}})
     until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
-    arguments = steps, variables, blocks, stride, work_s, freeze_s
+    arguments = steps, variables, blocks, stride, work_s, freeze_s, every
     writer = rig.rank(0, rig.built / "clocked", rig.xml(0, output=parameters), *arguments)
     allocations, said = writer.process.communicate(timeout=PATIENCE_S)
     assert (writer.process.returncode, said) == (0, "")
@@ -33,6 +34,17 @@ def test_whole_samples_from_all_over_the_domain_are_kept_when_a_fifth_of_a_step_
         for name, values in sample.fields.items():
             assert values.tolist() == [1000 * (sample.step + name.startswith("target/")) + block] * 4
     assert times.total() > 0.1 * steps * blocks
+    assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
+
+
+def test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing(rig):
+    steps, blocks = 156, 25
+    write(rig, steps=steps, variables=4, blocks=blocks, work_s=0.01, every=3)
+    samples = rig.samples("k")
+    for sample in samples:
+        assert {*np.ravel([*sample.fields.values()])} == {1000 * sample.step + sample.position[0] // 4}
+    assert sorted(s.step for s in samples if s.step % 3) == [step for step in range(steps) if step % 3]
+    times = Counter(s.position[0] for s in samples if not s.step % 3)
     assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
 
 
