@@ -98,6 +98,11 @@ class RingSource:
         return self.ended and self.hung_up and not self._held_puts and not self._once_durable
 
     @property
+    def has_filed_ending(self) -> bool:
+        """Only once the rank has gone, since until then it may add a note of its own."""
+        return self.ended and self.hung_up and self._sighted_in <= self._event_buffer.durable
+
+    @property
     def holds_samples(self) -> bool:
         return self._held_puts > 0
 
