@@ -7,9 +7,10 @@
 **Cause.** A rank knows a rewind by its step going down, and the bridge never saw that.
 
 **Fix.** `bridge/history.py` compares the stream's own count with the simulation's step. A gap is harmless if the outputs so far were equally far apart, and the step went on by just that pace for each output. Any other gap begins a new history, whose number a put shares with its target, also where particles are matched by id.
+So does a rewind in plain sight, here and in the plugin, since the rank also misses one to a step of which it has nothing to put.
 
 **Cost.** Pairs across a gap are dropped as `no_target` if the writer's pace varies, or the bridge has not yet had two steps running.
 
-**Test.** `test_a_rewind_among_discarded_steps_pairs_no_two_histories` in `tests/bridge/test_changes.py`.
+**Test.** `test_a_rewind_among_discarded_steps_pairs_no_two_histories` in `tests/bridge/test_changes.py`, and `test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories` in `tests/plugin/test_calls.py`.
 
 **What is left.** A writer that, within one gap, both goes back and then skips ahead by exactly as many outputs sends the same numbers as one that did neither. Only to pair across no gap at all would cover that.

@@ -272,7 +272,9 @@ Scalar Frame::scalar(const std::string &name, const Block *block) const {
                   " on every rank, as a single value or as an attribute with one number.");
 }
 
-std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
+std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t step) {
+    rewinds += step < latest_step;
+    latest_step = step;
     bool is_openpmd = !frame.iteration.empty();
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");
@@ -315,6 +317,8 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
         }
     }
     for (Box &box : boxes) {
+        if (rewinds && kind.target_after)
+            box.identity = identity_of({box.identity ? box.identity : &box - boxes.data(), rewinds});
         if (!box.stand_in) complete(kind, frame, root, box);
         else if (box.stand_in->origin.empty()) box.origin.clear();
     }

@@ -51,7 +51,7 @@ struct Box {
 class Intake {
   public:
     // Empty if this rank has no block of the kind in this step. The boxes last until the next call.
-    std::vector<Box> boxes(const Kind &kind, const Frame &frame);
+    std::vector<Box> boxes(const Kind &kind, const Frame &frame, int64_t step);
 
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;
@@ -64,6 +64,7 @@ class Intake {
     Block repeated(const Scalar &scalar, const Numbers &count);
 
     bool has_names = false, has_begun = false;
+    int64_t latest_step = 0, rewinds = 0; // the C client misses a rewind to steps that have no boxes
     Numbers tile;
     std::set<std::string> components; // of openPMD, any of which may be constant in a step
     std::string attributes;

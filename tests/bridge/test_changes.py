@@ -116,7 +116,7 @@ def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig):
     ("steps", "breaks"),
     [
         ({0: 0, 1: 10, 4: 40}, 0),
-        ({0: 0, 1: 10, 2: 0, 5: 30}, 0),  # a rewind that is seen is the rank's to deal with
+        ({0: 0, 1: 10, 2: 0, 5: 30}, 1),  # a rewind in sight, which is no change of pace
         ({0: 0, 1: 10, 4: 20, 6: 40}, 1),
         ({0: 0, 3: 30}, 1),  # the pace is not yet known
         ({0: 0, 1: 10, 2: 15, 4: 25}, 1),  # or it varies

@@ -162,6 +162,15 @@ def test_a_unit_that_is_a_scalar_may_change_and_so_may_a_time(rig):
     assert run_calls(rig, ROW | {"kinds.k.scalars": "unit"}, calls) == [(0, 0, 0), (1, 0, 1)]
 
 
+def test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories(rig):
+    steps = [(0, 1, 0), (2, 1, 1), (1, 0, 100), (4, 1, 102), (6, 1, 103)]
+    calls = " ".join(f"begin at /data/{step}/meshes/a 1 0 {rows} {value} end" for step, rows, value in steps)
+    assert run_calls(rig, ROW | {"kinds.k.target_after": "2"}, f"series {calls}") == [
+        (0, 0, 1),
+        (4, 102, 103),
+    ]
+
+
 def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
     steps = [
         f"begin attribute {path}/gridSpacing 1 attribute {path}/gridGlobalOffset {offset} "

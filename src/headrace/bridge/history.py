@@ -10,7 +10,7 @@ from collections.abc import Sequence
 
 class History:
     def __init__(self) -> None:
-        self.number = 0  # goes up at each gap that may hide a rewind
+        self.number = 0  # goes up at each rewind, and at each gap that may hide one
         self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
         self._paces: set[int] = set()  # simulation steps from one output to the next; two, if they vary
 
@@ -22,7 +22,9 @@ class History:
             self._latest = count, step
 
     def _advance(self, outputs: int, steps: int) -> None:
-        if outputs > 1:
+        if steps < 0:  # the rank misses it if nothing of that step is put
+            self.number += 1
+        elif outputs > 1:
             self.number += [outputs * pace for pace in self._paces] != [steps]
         elif steps > 0 and len(self._paces) < 2:
             self._paces.add(steps)
