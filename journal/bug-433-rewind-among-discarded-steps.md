@@ -6,7 +6,7 @@
 
 **Cause.** A rank knows a rewind by its step going down, and the bridge never saw that.
 
-**Fix.** `bridge/history.py` compares the stream's own count with the simulation's step. A gap is harmless if the outputs so far were equally far apart, and the step went on by just that pace for each output. Any other gap begins a new history, whose number a put shares with its target, also where particles are matched by id.
+**Fix.** `bridge/rewinds.py` compares the stream's own count with the simulation's step. A gap is harmless if the outputs so far were equally far apart, and the step went on by just that pace for each output. Any other gap begins a new history, whose number a put shares with its target, also where particles are matched by id.
 So does a rewind in plain sight, here and in the plugin, since the rank also misses one to a step of which it has nothing to put.
 
 **Cost.** Pairs across a gap are dropped as `no_target` if the writer's pace varies, or the bridge has not yet had two steps running.

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 
-from headrace.bridge.history import History
+from headrace.bridge.rewinds import Rewinds
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_skips import recorded_steps
 from tests.system.rig import HEADRACE, PATIENCE_S
@@ -123,7 +123,7 @@ def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig):
     ],
 )
 def test_a_gap_is_bridged_only_at_the_writers_steady_pace(steps, breaks):
-    history = History()
+    rewinds = Rewinds()
     for count, step in steps.items():
-        history.follow(count, [step])
-    assert history.number == breaks
+        rewinds.follow(count, [step])
+    assert rewinds.possible == breaks

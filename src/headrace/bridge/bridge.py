@@ -9,10 +9,10 @@ import logging
 
 from headrace.bridge import openpmd
 from headrace.bridge.arrays import Array, Frame, choose, listed
-from headrace.bridge.history import History
 from headrace.bridge.intake import Intake, PutArguments
 from headrace.bridge.progress import Progress
 from headrace.bridge.remembered import RememberedAttributes
+from headrace.bridge.rewinds import Rewinds
 from headrace.bridge.settings import BridgeSettings, Kind, RowShare
 from headrace.bridge.step import Step
 from headrace.bridge.stream import SstStream
@@ -89,7 +89,7 @@ class Bridge:
     ) -> None:
         self._out, self._settings, self._remembered, self._progress = out, settings, remembered, progress
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
-        self._reservation, self._history = Reservation(), History()
+        self._reservation, self._rewinds = Reservation(), Rewinds()
         self._last_step: int | None = None
 
     def relay(self, stream: SstStream) -> None:
@@ -108,7 +108,7 @@ class Bridge:
                 raise stream.broken() from None
             self._progress.begin(step.number)
             if self._settings.step is not None or any(frame.is_openpmd for frame in frames):
-                self._history.follow(step.number, [frame.step for frame in frames])
+                self._rewinds.follow(step.number, [frame.step for frame in frames])
             for number, by_kind in loads:
                 self._put(number, by_kind)
             self._out.relayed(stream.id, step.number, self._last_step or 0)
@@ -144,7 +144,7 @@ class Bridge:
             axes = range(len(tile)) if (tile := load.options.get("tile")) else None
             self._out.declare(kind, axes=axes, **load.options)
         for kind, load in loads.items():
-            self._out._put_part(step, kind, load.fields, (self._history.number, *load.layout))
+            self._out._put_part(step, kind, load.fields, (self._rewinds.possible, *load.layout))
         self._last_step = step
 
 

@@ -8,9 +8,9 @@ gives it away is the stream's own count: it has gone on further than the simulat
 from collections.abc import Sequence
 
 
-class History:
+class Rewinds:
     def __init__(self) -> None:
-        self.number = 0  # goes up at each rewind, and at each gap that may hide one
+        self.possible = 0  # those that were seen, and the gaps that may hide one
         self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
         self._paces: set[int] = set()  # simulation steps from one output to the next; two, if they vary
 
@@ -23,8 +23,8 @@ class History:
 
     def _advance(self, outputs: int, steps: int) -> None:
         if steps < 0:  # the rank misses it if nothing of that step is put
-            self.number += 1
+            self.possible += 1
         elif outputs > 1:
-            self.number += [outputs * pace for pace in self._paces] != [steps]
+            self.possible += [outputs * pace for pace in self._paces] != [steps]
         elif steps > 0 and len(self._paces) < 2:
             self._paces.add(steps)
