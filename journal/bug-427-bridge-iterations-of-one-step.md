@@ -11,3 +11,6 @@
 **Cost.** Such a series is refused, and only when its one step arrives, as the writer closes.
 
 **Test.** `test_iterations_that_were_written_over_each_other_are_refused` in `tests/bridge/test_changes.py`. The next shows that `group_based` serves.
+
+**Tried by a second tester.** A series that flushes each iteration to a `new_step` closes with a step that lists them all and has none. That was refused, so a sound stream ended as `aborted`.
+Now only a step that has written to the path is refused. `test_iterations_that_are_flushed_to_new_steps_are_paired` shows it.

@@ -13,3 +13,5 @@
 **Test.** `test_fortran_components_arrive_and_their_arrays_are_unharmed` in `tests/clients/test_programs.py`.
 
 **What is left.** In `associate (a => transpose(cells%x))`, gfortran 12 gives `a` a wrong address and a span of one number. The program itself then reads wrong values from `a`, and so does a put.
+
+**Tried by a second tester.** Of 41 ways to write an array, gfortran 12 passed five wrongly before the fix, and those are refused. Of the right ones, only the `transpose` of a first component is newly refused.

@@ -11,3 +11,6 @@
 **Cost.** The plugin reads those attributes once more for each kind and step. A program that changes one is now refused.
 
 **Test.** `test_a_change_of_the_unit_of_time_is_refused` in `tests/bridge/test_changes.py`, and `test_a_change_of_the_streams_own_unit_is_refused` in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** A stream's `immunity` or `community` counted as a unit, so a program that changed one was refused. The letters `unity` no longer count.
+`test_a_name_that_only_spells_unit_may_change` shows it for the plugin, and `test_a_name_that_only_spells_unit_is_not_held_steady` for the bridge.

@@ -13,3 +13,6 @@
 **Test.** `test_nothing_is_made_up_at_the_seams_of_a_joined_array` and `test_joined_blocks_lie_along_their_axis` in `tests/plugin/test_calls.py`.
 
 **What is left.** With several ranks, `position` counts from the rank's own first block, as the guide now says. The place in the whole array depends on the other ranks' sizes, and the plugin waits for no other rank.
+
+**Tried by a second tester.** The positions of several ranks are still wrong. A rank cannot learn the lower ranks' sizes without waiting for them. To refuse would end the one use that a joined array has,
+and a rank cannot tell whether the run's other ranks add to its array or write their own. A fix needs the sizes to meet downstream, before a sample gets its position.

@@ -14,3 +14,7 @@ So does a rewind in plain sight, here and in the plugin, since the rank also mis
 **Test.** `test_a_rewind_among_discarded_steps_pairs_no_two_histories` in `tests/bridge/test_changes.py`, and `test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories` in `tests/plugin/test_calls.py`.
 
 **What is left.** A writer that, within one gap, both goes back and then skips ahead by exactly as many outputs sends the same numbers as one that did neither. Only to pair across no gap at all would cover that.
+
+**Tried by a second tester.** Two things broke. A step of the stream with no iteration, as a second flush to a `new_step` makes, counted as a gap: with one after each output, no sample had a target. Now only a step that never came is a gap
+(`test_iterations_that_are_flushed_to_new_steps_are_paired`). And the plugin still missed a rewind to a step with no `Put` of an array, not even an empty one, and paired two histories. It now follows `step` there too
+(`test_a_rewind_to_a_step_with_no_array_at_all_pairs_no_two_histories`).

@@ -171,15 +171,36 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         return known[variable] = written;
     }
 
+    [[noreturn]] static void refuse_value(const std::string &value, const Kind &kind) {
+        throw Mistake(quoted(value) + " is a single value: name it among the `scalars` of the kind " +
+                      quoted(kind.name) + ", and `take` only arrays.");
+    }
+
     // A single value reaches a sample only as a scalar, so a kind that names it in `take` would go without.
-    void check_not_taken(const std::string &value) {
+    // But a global one that only lies in a group, such as `particles/count`, is none of that group's arrays.
+    void check_not_taken(const std::string &value, bool is_global) {
         if (!checked_values.insert(value).second) return;
         std::string iteration = openpmd::is_series(m_IO) ? openpmd::iteration_of(value) : "";
-        for (const Kind &kind : settings.kinds)
-            if (!kind.take.empty() && !settings.brings_as_scalar(kind, value) &&
-                !name_in_kind(m_IO, iteration, kind, value).empty())
-                throw Mistake(quoted(value) + " is a single value: name it among the `scalars` of the kind " +
-                              quoted(kind.name) + ", and `take` only arrays.");
+        for (const Kind &kind : settings.kinds) {
+            std::string name = name_in_kind(m_IO, iteration, kind, value);
+            if (name.empty() || settings.brings_as_scalar(kind, value)) continue;
+            for (const std::string &wanted : kind.take) {
+                if (!is_under(name, wanted)) continue;
+                if (!is_global || !iteration.empty() || is_under(wanted, name)) refuse_value(value, kind);
+                if (!kind.optional) in_groups.push_back({value, wanted, &kind});
+            }
+        }
+    }
+
+    // At a step's end, by when a kind that is not optional has defined its arrays.
+    void check_groups() {
+        if (in_groups.empty()) return;
+        const auto variables = m_IO.AvailableVariables();
+        for (const InGroup &one : std::exchange(in_groups, {}))
+            if (std::none_of(variables.begin(), variables.end(), [&](const auto &entry) {
+                    return is_under(entry.first, one.group) && entry.second.at("SingleValue") != "true";
+                }))
+                refuse_value(one.value, *one.kind);
     }
 
     // ADIOS2's default engine takes such a block at once though its Put is deferred. Programs rely on that.
@@ -243,7 +264,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             adios2::ShapeID shape = put.shape_id;
             bool is_value = shape == adios2::ShapeID::GlobalValue || shape == adios2::ShapeID::LocalValue;
             bool is_scalar = settings.is_scalar(name);
-            if (is_value || is_scalar) check_not_taken(name);
+            if (is_value || is_scalar) check_not_taken(name, shape == adios2::ShapeID::GlobalValue);
             if (is_scalar) {
                 if (!type_of<T>().dtype || (!is_value && variable.SelectionSize() != 1))
                     throw Mistake("Name as `step` or among `scalars` only a single number, not " +
@@ -276,12 +297,15 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     void put_frames() {
+        check_groups();
         std::map<int64_t, Frame> frames;
         for (const std::string &iteration : iterations) {
             Frame frame{m_IO, settings, blocks, single_values, adios2_step, iteration};
             frames.emplace(step_of(frame), frame);
         }
         for (const auto &[step, frame] : frames) process.put(frame, step);
+        if (frames.empty() && single_values.count(settings.step))
+            process.follow(settings, step_of({m_IO, settings, blocks, single_values, adios2_step, ""}));
     }
 
     int64_t step_of(const Frame &frame) const {
@@ -305,6 +329,11 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::unordered_map<std::string, Written *> known; // what `find` has found
     SingleValues single_values;
     std::set<std::string> checked_values;
+    struct InGroup {
+        std::string value, group;
+        const Kind *kind;
+    };
+    std::vector<InGroup> in_groups; // global values whose groups must have an array too
     bool was_begun = false; // whether this step has had its BeginStep
     bool has_put = false;   // or any Put
     size_t adios2_step = 0;

@@ -31,7 +31,9 @@ std::string name_under(const std::string &owner, const std::string &path) {
 
 bool gives_meaning(std::string name) {
     for (char &letter : name) letter |= 0x20;
-    return name.find("unit") != name.npos || starts_with(name, "grid") || name == "position";
+    for (size_t at = 0; (at = name.find("unit", at)) != name.npos; at++)
+        if (name[at + 4] != 'y') return true; // `immunity` is no unit
+    return starts_with(name, "grid") || name == "position";
 }
 
 // The axes along which samples are cut from this block: the tile's, or else the first.
@@ -272,9 +274,12 @@ Scalar Frame::scalar(const std::string &name, const Block *block) const {
                   " on every rank, as a single value or as an attribute with one number.");
 }
 
-std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t step) {
+void Intake::follow(int64_t step) {
     rewinds += step < latest_step;
     latest_step = step;
+}
+
+std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
     bool is_openpmd = !frame.iteration.empty();
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");

@@ -50,8 +50,11 @@ struct Box {
 // step.
 class Intake {
   public:
+    // Call for each of the simulation's steps, also if the rank has nothing in it.
+    void follow(int64_t step);
+
     // Empty if this rank has no block of the kind in this step. The boxes last until the next call.
-    std::vector<Box> boxes(const Kind &kind, const Frame &frame, int64_t step);
+    std::vector<Box> boxes(const Kind &kind, const Frame &frame);
 
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;

@@ -94,12 +94,17 @@ double Process::gathering_allowance_s(const Settings &settings) const {
     return may_join ? std::min(half_s, hr_left_s(out)) : half_s;
 }
 
+void Process::follow(const Settings &settings, int64_t step) {
+    for (const Kind &kind : settings.kinds) intakes[kind.name].follow(step);
+}
+
 void Process::put(const Frame &frame, int64_t step) {
+    follow(frame.settings, step);
     // All the gathering comes first, since the puts may use all the time that is left.
     std::vector<std::vector<Box>> boxes;
     for (const Kind &kind : frame.settings.kinds)
         for_kind(kind, step, [&] {
-            boxes.push_back(intakes[kind.name].boxes(kind, frame, step));
+            boxes.push_back(intakes[kind.name].boxes(kind, frame));
             if (boxes.back().empty() || !declared.insert(kind.name).second) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
             check(headrace_declare(out, kind.name.c_str(), &declaration));

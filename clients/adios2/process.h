@@ -37,6 +37,7 @@ class Process {
     double gathering_allowance_s(const Settings &settings) const;
 
     void put(const Frame &frame, int64_t step);
+    void follow(const Settings &settings, int64_t step); // in place of `put`, if the step has no array
 
   private:
     void close(headrace_ending how);

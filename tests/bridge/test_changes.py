@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from headrace.bridge.intake import GIVES_MEANING
 from headrace.bridge.rewinds import Rewinds
 from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_skips import recorded_steps
@@ -24,6 +25,8 @@ for step, (unit, offset) in enumerate(iterations):
     rho.reset_dataset(io.Dataset(values.dtype, values.shape))
     rho[:, :] = values
     series.flush() if access == "create" else iteration.close()
+    for _ in range(int(sys.argv[5])):
+        series.flush('{"adios2": {"engine": {"preferred_flush_target": "new_step"}}}')
 series.close()
 """
 # Each of its steps is [the simulation's step, the value of its cells].
@@ -60,10 +63,10 @@ main()
 """
 
 
-def series(rig, iterations, access="create_linear", encoding="variable_based"):
+def series(rig, iterations, access="create_linear", encoding="variable_based", new_steps=0):
     options = {"iteration_encoding": encoding, "adios2": {"engine": {"parameters": LOOPBACK}}}
     arguments = [str(rig.root / "stream.sst"), access, json.dumps(options), json.dumps(iterations)]
-    rig.start([sys.executable, "-c", SERIES, *arguments])
+    rig.start([sys.executable, "-c", SERIES, *arguments, str(new_steps)])
 
 
 def refusal(rig):
@@ -89,6 +92,20 @@ def test_iterations_of_one_step_arrive_if_each_has_its_own_group(rig):
     series(rig, [[1.0, 0.0]] * 3, "create", "group_based")
     rig.finish(rig.launch(rig.bridge("[kinds.k]\ntarget_after = 1")))
     assert pairs(rig, "k", "rho") == [(0, 1), (1, 2)]
+
+
+@pytest.mark.parametrize("new_steps", [1, 2])
+def test_iterations_that_are_flushed_to_new_steps_are_paired(rig, new_steps):
+    """The series closes with a step that lists them all. A second flush makes a step that has none."""
+    series(rig, [[1.0, 0.0]] * 3, "create", new_steps=new_steps)
+    rig.finish(running := rig.launch(rig.bridge("[kinds.k]\ntarget_after = 1")))
+    assert running.exit_codes()["rank-0"] == 0
+    assert pairs(rig, "k", "rho") == [(0, 1), (1, 2)]
+
+
+def test_a_name_that_only_spells_unit_is_not_held_steady():
+    names = ["immunity", "unitSI", "BUNIT", "time_units", "community_unit"]
+    assert [name for name in names if not GIVES_MEANING.search(name)] == ["immunity"]
 
 
 def test_a_change_of_the_unit_of_time_is_refused(rig):
@@ -120,10 +137,12 @@ def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig):
         ({0: 0, 1: 10, 4: 20, 6: 40}, 1),
         ({0: 0, 3: 30}, 1),  # the pace is not yet known
         ({0: 0, 1: 10, 2: 15, 4: 25}, 1),  # or it varies
+        ({0: 0, 1: None, 2: 10, 3: None, 8: 40}, 0),  # steps with no iteration are no gap
+        ({0: 0, 1: None, 2: 10, 7: None, 8: 20}, 1),  # and hide none
     ],
 )
 def test_a_gap_is_bridged_only_at_the_writers_steady_pace(steps, breaks):
     rewinds = Rewinds()
     for count, step in steps.items():
-        rewinds.follow(count, [step])
+        rewinds.follow(count, [] if step is None else [step])
     assert rewinds.possible == breaks

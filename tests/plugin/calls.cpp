@@ -5,7 +5,7 @@
 //   at NAME SIZE START ROWS VALUE (the same, of a global array of SIZE rows), select (give blocks a memory
 //   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD),
 //   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array), attribute PATH VALUE,
-//   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis)
+//   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis), integer NAME VALUE
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
@@ -42,6 +42,11 @@ int main(int, char **argv) {
         if (call == "scalar" || call == "local") {
             std::cin >> name >> value;
             engine.Put(call == "local" ? defined(adios2::LocalValueDim) : defined(), value);
+        }
+        if (call == "integer") {
+            std::cin >> name >> first;
+            auto found = io.InquireVariable<size_t>(name);
+            engine.Put(found ? found : io.DefineVariable<size_t>(name), first);
         }
         if (call == "cell") {
             std::cin >> name >> first >> value;

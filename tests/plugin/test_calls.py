@@ -171,6 +171,13 @@ def test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories(rig):
     ]
 
 
+def test_a_rewind_to_a_step_with_no_array_at_all_pairs_no_two_histories(rig):
+    steps = [(0, "put a 1 0"), (2, "put a 1 1"), (1, ""), (4, "put a 1 102"), (6, "put a 1 103")]
+    calls = " ".join(f"begin integer cycle {step} {put} end" for step, put in steps)
+    kind = ROW | {"step": "cycle", "kinds.k.target_after": "2"}
+    assert run_calls(rig, kind, calls) == [(0, 0, 1), (4, 102, 103)]
+
+
 def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
     steps = [
         f"begin attribute {path}/gridSpacing 1 attribute {path}/gridGlobalOffset {offset} "
@@ -187,6 +194,7 @@ def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
     [
         ({"kinds.k.take": "p"}, "local p 1", "'p' is a single value"),
         ({"kinds.k.take": "probes"}, "local probes/p 1", "'probes/p' is a single value"),
+        ({"kinds.k.take": "probes"}, "scalar probes/p 1", "'probes/p' is a single value"),
         ({"kinds.k.take": "a, p"}, "put a 1 0 scalar p 1", "'p' is a single value"),
         ({"kinds.k.take": "p", "kinds.other.scalars": "p"}, "put a 1 0 cell p 0 1", "of the kind 'k'"),
         ({"kinds.k.take": "p", "kinds.k.scalars": "p"}, "local p 1", "Name an array in kinds.k.take"),
@@ -194,6 +202,16 @@ def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
 )
 def test_a_single_value_that_is_taken_as_an_array_is_refused(rig, kinds, calls, advice):
     assert advice in refusal(rig, kinds, f"begin {calls} end")
+
+
+def test_a_group_gives_its_arrays_though_it_has_a_global_value_too(rig):
+    calls = "begin scalar ions/count 9 put ions/x 1 1 end"
+    assert run_calls(rig, ROW | {"kinds.k.take": "ions"}, calls) == [(0, 1)]
+
+
+def test_a_name_that_only_spells_unit_may_change(rig):
+    calls = " ".join(f"begin attribute immunity {step} put a 1 0 end" for step in range(2))
+    assert run_calls(rig, ROW, calls) == [(0, 0), (1, 0)]
 
 
 def test_a_single_value_that_is_taken_arrives_if_it_is_a_scalar_too(rig):

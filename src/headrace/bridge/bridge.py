@@ -107,7 +107,7 @@ class Bridge:
             except RuntimeError:  # how ADIOS2 says that a read failed
                 raise stream.broken() from None
             self._progress.begin(step.number)
-            if self._settings.step is not None or any(frame.is_openpmd for frame in frames):
+            if self._settings.step is not None or all(frame.is_openpmd for frame in frames):
                 self._rewinds.follow(step.number, [frame.step for frame in frames])
             for number, by_kind in loads:
                 self._put(number, by_kind)

@@ -25,7 +25,7 @@ STREAM_KEY = "/"  # in `samples.attributes`, for those that belong to no field
 MOST_STREAM_BYTES = 4096  # of those attributes, which travel with every block
 MOST_FIELD_BYTES = declaration.MAX_ATTRIBUTES_BYTES - 2 * MOST_STREAM_BYTES
 RESERVED = ("self", "step", "kind", POSITION, MISSED, STREAM_KEY)
-GIVES_MEANING = re.compile("unit|^grid|^position$", re.IGNORECASE)
+GIVES_MEANING = re.compile("unit(?!y)|^grid|^position$", re.IGNORECASE)  # `immunity` is no unit
 
 
 class PutArguments(NamedTuple):

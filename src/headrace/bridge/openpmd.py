@@ -38,7 +38,8 @@ def frames(step: Step) -> list[Frame]:
     series = {name: value for name, value in step.attributes("").items() if name in SERIES_ATTRIBUTES}
     indices, found = np.atleast_1d(snapshots).tolist(), []
     has_one_path = step.attribute("/iterationEncoding") == "variableBased"
-    if has_one_path and len(indices) > 1:
+    # A series may close with a step that lists all its iterations, and has none of them.
+    if has_one_path and len(indices) > 1 and _is_current(step, "/data"):
         raise HeadraceError(
             f"Step {step.number} of the stream has {len(indices)} iterations, each written over the last: "
             "use the `group_based` encoding, or write through `snapshots()` with `Access.create_linear`."

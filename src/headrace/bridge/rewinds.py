@@ -6,25 +6,30 @@ gives it away is the stream's own count: it has gone on further than the simulat
 """
 
 from collections.abc import Sequence
+from fractions import Fraction
 
 
 class Rewinds:
     def __init__(self) -> None:
         self.possible = 0  # those that were seen, and the gaps that may hide one
         self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
-        self._paces: set[int] = set()  # simulation steps from one output to the next; two, if they vary
+        self._paces: set[Fraction] = set()  # simulation steps for each of the stream's; two, if they vary
+        self._due, self._has_gap = 0, False  # the stream's next count; whether any was missed since `_latest`
 
     def follow(self, count: int, steps: Sequence[int]) -> None:
-        """Call for each step of the stream, with the simulation's steps that it has."""
+        """Call for each step of the stream, with the simulation's steps that it has, which may be none."""
+        self._has_gap |= count > self._due
+        self._due = count + 1
         for step in steps:
             if self._latest is not None:
                 self._advance(count - self._latest[0], step - self._latest[1])
-            self._latest = count, step
+            self._latest, self._has_gap = (count, step), False
 
     def _advance(self, outputs: int, steps: int) -> None:
+        pace = Fraction(steps, max(1, outputs))
         if steps < 0:  # the rank misses it if nothing of that step is put
             self.possible += 1
-        elif outputs > 1:
-            self.possible += [outputs * pace for pace in self._paces] != [steps]
+        elif self._has_gap:
+            self.possible += self._paces != {pace}
         elif steps > 0 and len(self._paces) < 2:
-            self._paces.add(steps)
+            self._paces.add(pace)
