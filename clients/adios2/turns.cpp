@@ -22,7 +22,10 @@ bool Turns::has_turn(int64_t number) const {
 
 void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_t step, int64_t span) {
     if (effort.asked_bytes <= 0) return;
-    if (!effort.ran_out && effort.asked_bytes <= LIGHT * fitting_bytes) { // it says nothing of heavy steps
+    // The first heavy steps have fresh pages to touch, so a far smaller step may go by its own speed.
+    double own_bytes = spent_s > 0 ? std::min(heavy_bytes, effort.copied_bytes * allowed_s / spent_s) : 0;
+    if (!effort.ran_out && effort.asked_bytes <= LIGHT * std::max(fitting_bytes, own_bytes)) {
+        // It says nothing of heavy steps.
         light_bytes = std::max(light_bytes, GROWTH * effort.asked_bytes);
         return;
     }
@@ -38,7 +41,8 @@ void Turns::learn(const Effort &effort, double spent_s, double allowed_s, int64_
         bool fits = fitting_bytes >= effort.asked_bytes;
         if (is_short) share = fits ? 1 : (MARGIN * fitting_bytes - light_bytes) / effort.asked_bytes;
     }
-    if (share >= 1 && !effort.ran_out) fitting_bytes = light_bytes = 0;
+    heavy_bytes = effort.asked_bytes;
+    if (share >= 1 && !effort.ran_out) fitting_bytes = light_bytes = heavy_bytes = 0;
     places = effort.most_puts;
     granted = std::max<int64_t>(1, std::llround(share * static_cast<double>(places)));
     stride = std::llround(GOLDEN * static_cast<double>(places)); // so that a turn's blocks lie all over

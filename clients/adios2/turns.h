@@ -33,6 +33,7 @@ class Turns {
     bool ran_out = false; // in the latest step that was not light
     double fitting_bytes = 0; // in a step, while time is short
     double light_bytes = 0;   // somewhat more than the largest light step since then
+    double heavy_bytes = 0;   // of the latest step that was not light, while time is short
     int64_t latest_step = 0;
 };
 

@@ -1,10 +1,11 @@
 // Writes many blocks, variable by variable, under a clock that moves only as the plugin begins to read one.
 //
-//   clocked XML STEPS VARIABLES BLOCKS STRIDE WORK_S FREEZE_S EVERY
+//   clocked XML STEPS VARIABLES BLOCKS STRIDE WORK_S FREEZE_S EVERY COLD
 //
 // A block has 4 cells and starts STRIDE after the one before. To read it is WORK_S of work, and at the first
 // the process is also frozen for FREEZE_S. One step in EVERY has all BLOCKS, and the others have one. It
-// prints how many allocations the last step made.
+// prints how many allocations the last step made. The first two of those with all BLOCKS take COLD times the
+// work, as if for fresh pages.
 #include <adios2.h>
 #include <cstdarg>
 #include <cstdlib>
@@ -59,9 +60,10 @@ int main(int, char **argv) {
     for (size_t at = 0; at < variables; at++)
         all.push_back(io.DefineVariable<float>("v" + std::to_string(at), {size}, {0}, {cells}));
     adios2::Engine engine = io.Open("output.bp", adios2::Mode::Write);
-    work_s = atof(argv[6]), freeze_s = atof(argv[7]);
+    freeze_s = atof(argv[7]);
     for (size_t step = 0; step < steps; step++) {
         allocations = 0;
+        work_s = atof(argv[6]) * (!step || step == size_t(atoi(argv[8])) ? atof(argv[9]) : 1);
         engine.BeginStep();
         for (auto &variable : all)
             for (size_t block = 0; block < (step % atoi(argv[8]) ? 1 : blocks); block++) {

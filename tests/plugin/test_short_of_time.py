@@ -11,11 +11,13 @@ from tests.system.rig import PATIENCE_S, until
 TILES = {"kinds.k.tile": "4"}
 
 
-def write(rig, parameters=TILES, *, steps, variables, blocks, stride=4, work_s=0.0, freeze_s=0.0, every=1):
+def write(
+    rig, parameters=TILES, *, steps, variables, blocks, stride=4, work_s=0.0, freeze_s=0.0, every=1, cold=1
+):
     """Returns the ledger, and the allocations of the last step."""
     running = rig.launch(settings={"simulation": {"ranks": 1}, "staging": {"stock": "memory"}})
     until(lambda: all(running.status().get(role) for role in ("feeders", "trainers")))
-    arguments = steps, variables, blocks, stride, work_s, freeze_s, every
+    arguments = steps, variables, blocks, stride, work_s, freeze_s, every, cold
     writer = rig.rank(0, rig.built / "clocked", rig.xml(0, output=parameters), *arguments)
     allocations, said = writer.process.communicate(timeout=PATIENCE_S)
     assert (writer.process.returncode, said) == (0, "")
@@ -46,6 +48,11 @@ def test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing
     assert sorted(s.step for s in samples if s.step % 3) == [step for step in range(steps) if step % 3]
     times = Counter(s.position[0] for s in samples if not s.step % 3)
     assert len(times) == blocks and max(times.values()) <= 2 * min(times.values())
+
+
+def test_the_turns_begin_no_later_for_heavy_steps_that_are_slow_at_first(rig):
+    write(rig, steps=13, variables=4, blocks=25, work_s=0.01, every=3, cold=4)
+    assert {6, 9, 12} <= {sample.step for sample in rig.samples("k")}
 
 
 def test_a_block_that_there_is_no_time_for_is_counted_and_costs_little(rig):
