@@ -13,6 +13,7 @@ typedef struct {
 
 typedef struct {
     Box box;
+    struct Series *series; /* as which its last step was put */
     int64_t due; /* the step that it waits for */
     int64_t targets, bytes;
     int64_t steps_left; /* that its windows still need; 0 if there is no chain */
@@ -34,13 +35,14 @@ typedef struct {
     int64_t promised;                /* as that, but a chain that ends counts until the next step */
     int64_t arriving, most_arriving; /* the cost of the chains' puts in this step, and in any */
     int64_t puts;                    /* of this step, that are targets or ask to begin a chain */
+    int64_t due;                     /* those that still wait for a put of this step */
     int64_t rivals;                  /* those that are still expected to ask, going by the last step */
     Refusals refused, crowded_out;   /* in this step, and in the last */
     uint64_t random;
 } Chains;
 
 void hr_reset_chains(Chains *chains, const Writer *writer);
-void hr_begin_chains_step(Chains *chains, int64_t step);
+void hr_begin_chains_step(Chains *chains, int64_t step, int64_t ring_bytes);
 
 /* The chain that waits for this put. It ends unless it is passed to hr_extend_chain. */
 Chain hr_take_chain(Chains *chains, Box box);

@@ -8,7 +8,7 @@
 #include "status.h"
 #include "whole.h"
 
-enum { STEPS_OF_ROOM = 3 };
+enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB };
 
 typedef struct {
     Kind *kind;
@@ -80,12 +80,22 @@ static headrace_status check(Rank *rank, Put *put, const char *name, const headr
     return HEADRACE_OK;
 }
 
+void hr_heed_share(Rank *rank) {
+    hr_limit(&rank->writer, hr_most_bytes(&rank->share, &rank->settings, &rank->writer));
+    hr_grow(&rank->writer, MIN_CAPACITY_BYTES);
+}
+
 static headrace_status move_to_step(Rank *rank, Put *put) {
+    if (put->is_first) {
+        hr_may_sleep(true);
+        hr_heed_share(rank);
+        hr_may_sleep(false);
+    }
     if (put->entry.step < rank->step) {
         TRY(hr_new_incarnation(&rank->writer));
         hr_reset_chains(&rank->chains, &rank->writer);
     }
-    if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step);
+    if (put->is_first) hr_begin_chains_step(&rank->chains, put->entry.step, rank->writer.most_bytes);
     rank->step_bytes = MIN(MAX_PUT_BYTES, put->fields.bytes + (put->is_first ? 0 : rank->step_bytes));
     rank->step = put->entry.step;
     if (put->budget != &rank->budget) hr_adopt_budget(&rank->budget, put->budget, rank->kinds.series);
@@ -102,31 +112,36 @@ static void make_room(Rank *rank, const Put *put) {
     hr_grow(&rank->writer, STEPS_OF_ROOM * rank->step_bytes + 2 * rank->chains.bytes);
     hr_reclaim(&rank->writer);
     if (!put->is_first) return;
-    hr_plan_room(&rank->room, rank->kinds.series, &rank->writer);
+    hr_plan_room(&rank->room, rank->kinds.series, &rank->chains, &rank->writer);
     rank->passing_bytes = 0;
 }
 
 /* Call it for every put, once slots have been reclaimed. */
-static bool has_turn(const Writer *writer, const Put *put) {
+static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
+    const Writer *writer = &rank->writer;
     Turns *turns = &put->kind->turns;
     if (!put->earlier_puts) {
-        int64_t slots = hr_slots_for_puts(writer);
-        if (turns->puts < 2 || 2 * turns->puts <= slots) turns->puts = 0;
+        int64_t slots = hr_slots_for_puts(writer), all_puts = MAX(turns->puts, rank->room.due + 1);
+        if (turns->puts < 2 || 2 * all_puts <= slots) turns->puts = 0;
         if (!turns->puts) return true;
         uint64_t seed = (uint64_t)(writer->incarnation ^ put->entry.step);
         uint64_t draw = XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
         turns->first = (int64_t)(draw % (uint64_t)turns->puts);
         turns->granted = (slots - 2) / 2;
+        int64_t targets = rank->chains.due + is_target; /* this put has taken its chain */
+        if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;
+        turns->granted = (turns->granted * turns->puts + all_puts - 1) / all_puts; /* its part, by kind */
     }
-    if (put->earlier_puts >= turns->puts) return true;
+    if (put->earlier_puts >= turns->puts || (is_target && turns->spares_targets)) return true;
     return (put->earlier_puts + turns->puts - turns->first) % turns->puts < turns->granted;
 }
 
 static Need need_of(const Put *put, int64_t wanted, bool is_target) {
     const headrace_declaration *declared = &put->kind->declared;
-    if (!wanted && !(is_target && put->entry.samples)) return (Need){0, 0};
-    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared)};
-    return (Need){wanted, hr_aligned((int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples))};
+    if (!wanted && !(is_target && put->entry.samples)) return (Need){0};
+    if (hr_cut_axes(declared)) return (Need){1, hr_whole_bytes(&put->fields, declared), declared->target_after > 0};
+    int64_t bytes = (int64_t)((__int128)put->fields.bytes * wanted / put->entry.samples);
+    return (Need){wanted, hr_aligned(bytes), false};
 }
 
 /* For a put that is nobody's target. The next step must fit now, and all of its chain in the end. */
@@ -154,9 +169,13 @@ static double copy(Rank *rank, Put *put, const Permutation *permutation, int64_t
         return 1;
     }
     put->series->is_whole = true;
-    int64_t keep = put->chain.ending ? 0 : entry->wanted;
+    int64_t keep = put->chain.ending || (is_target && !hr_may_renew(&rank->room)) ? 0 : entry->wanted;
+    /* In the middle of a small ring, it could leave no gap for its target on either side. */
+    rank->writer.takes_last = declared->target_after && !is_target && bytes > rank->writer.most_bytes / FEW_PIECES;
     double done =
         hr_copy_whole(&rank->writer, &put->fields, declared, put->origin, entry, keep, put->stop_at);
+    rank->writer.takes_last = false;
+    put->chain.series = put->series;
     if (rank->writer.chunk_count && declared->target_after)
         hr_extend_chain(&rank->chains, put->chain, declared, bytes, entry->kept > 0);
     return done;
@@ -198,7 +217,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
         MIN(entry->samples, (int64_t)(entry->keep_share * (double)entry->samples + permutation.dither));
     int64_t allowed = hr_allowed_pieces(&rank->room, put->series, need_of(put, wanted, is_target), writer);
 
-    bool has_slot = hr_catch_up(writer, has_turn(writer, put) || is_target);
+    bool has_slot = hr_catch_up(writer, has_turn(rank, put, is_target));
     const headrace_declaration *declared = &put->kind->declared;
     /* It is refused, but having asked, it ends the turns of the chains that hold the slots. */
     if (!has_slot && declared->target_after && wanted && !is_target)
@@ -215,7 +234,7 @@ static headrace_receipt carry_out(Rank *rank, Put *put) {
     hr_finish_copying();
     double own_s = hr_lap(&rank->stopwatch, &rank->budget.excused_s);
     /* What was never gathered shows no need of time, and to keep some for it would starve the rest. */
-    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done);
+    hr_charge(&rank->budget, put->series, own_s, rank->gathering.is_late ? 1 : done, entry->bytes);
     entry->blocked_ms = (rank->budget.spent_s + rank->budget.excused_s) * 1e3;
     entry->excused_ms = rank->budget.excused_s * 1e3;
 
