@@ -299,9 +299,13 @@ def story(
     waits: dict[str, float] | None = None,
     keepers: int = 3,
     max_age_s: float = 0.0,
+    has_trained: bool = True,
     **sizes: Any,
 ) -> Iterator[Run]:
-    """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager."""
+    """A run in which every trainer has had a gradient applied. `homes` has each trainer's stager.
+
+    Without `has_trained`, the run has only just been started.
+    """
     config = Config(
         run=RunSettings(tuple(f"keeper-{n}:7400" for n in range(keepers)), lost_after_s=lost_after_s),
         staging=StagingSettings(unseen_mb=0.25, reservoir_mb=0.25, group_size=group_size),
@@ -345,10 +349,11 @@ def story(
         patch.object(Store, "swap", swap_or_hold),
     ):
         trainers = run.site.of("trainer")
-        run.until(
-            "all are training", lambda: all(t.program and t.program.contributed_at > 0 for t in trainers)
-        )
-        run.train(2)
-        run.next(Begin)
+        if has_trained:
+            run.until(
+                "all are training", lambda: all(t.program and t.program.contributed_at > 0 for t in trainers)
+            )
+            run.train(2)
+            run.next(Begin)
         yield run
     assert run.errors == []

@@ -91,6 +91,9 @@ class Replica:
 
     check_digest = digest
 
+    def refuse_scripts_change(self) -> None:
+        """It has no settings, and any change may be a fault."""
+
     def begin_gradient(self, sink: GradientSink | None) -> None:
         self._sink, self._pattern, self._written_from, self._changed = sink, None, self.spec.elements, False
         self._discarded = False

@@ -13,6 +13,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/un.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "status.h"
@@ -60,10 +61,10 @@ static char *write_half_in_hex(char *to, const Key *key) {
     return to;
 }
 
-/* The feeder's abstract address, followed by `suffix`. Returns its length. */
-static socklen_t make_address(const Handover *handover, const char *suffix, struct sockaddr_un *address) {
+/* The abstract address for that key, followed by `suffix`. Returns its length. */
+static socklen_t make_address(const Key *key, const char *suffix, struct sockaddr_un *address) {
     *address = (struct sockaddr_un){.sun_family = AF_UNIX};
-    char *end = write_half_in_hex(stpcpy(address->sun_path + 1, "headrace-"), &handover->address_key);
+    char *end = write_half_in_hex(stpcpy(address->sun_path + 1, "headrace-"), key);
     return (socklen_t)(stpcpy(end, suffix) - (char *)address);
 }
 
@@ -90,7 +91,7 @@ static bool put_up_sign(Handover *handover) {
     if (hr_sign(&proof, &handover->token, KEY_BYTES, suffix + 1, (size_t)length - 2)) return false;
     write_half_in_hex(suffix + length, &proof);
     struct sockaddr_un address;
-    socklen_t address_length = make_address(handover, suffix, &address);
+    socklen_t address_length = make_address(&handover->address_key, suffix, &address);
     handover->sign = new_socket();
     return !bind(handover->sign, (struct sockaddr *)&address, address_length);
 }
@@ -113,18 +114,26 @@ static bool send_ring(Handover *handover) {
     return sendmsg(handover->socket, &message, MSG_NOSIGNAL) == KEY_BYTES;
 }
 
-static bool offer(Handover *handover) {
-    /* The sign comes first, so that a feeder that starts just now gets one or the other.
-     * Without one, a late feeder waits for the next offer. */
-    if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
+static bool offer_at(Handover *handover, const Key *key) {
     struct sockaddr_un address;
-    socklen_t length = make_address(handover, "", &address);
+    socklen_t length = make_address(key, "", &address);
     handover->socket = new_socket();
     if (!connect(handover->socket, (struct sockaddr *)&address, length) && is_same_user(handover->socket) &&
         send_ring(handover))
         return true;
     close_descriptor(&handover->socket);
     return false;
+}
+
+static bool offer(Handover *handover) {
+    /* The sign comes first, so that a feeder that starts just now gets one or the other.
+     * Without one, a late feeder waits for the next offer. */
+    if (handover->sign < 0 && !put_up_sign(handover)) take_down_sign(handover);
+    if (offer_at(handover, &handover->address_key)) return true;
+    Key spare; /* as Run.spare_address in core/run.py */
+    char second[24];
+    int length = sprintf(second, "%lld", (long long)time(NULL));
+    return !hr_sign(&spare, &handover->address_key, KEY_BYTES, second, (size_t)length) && offer_at(handover, &spare);
 }
 
 static bool send_byte(const Handover *handover) {

@@ -355,7 +355,7 @@ class MetricsHistory(Struct):
                 curve = self.user_metrics.get(name) or Curve()
                 curve.add(entry.decision.version, value, most_bins=USER_CURVE_BINS)
                 keep_latest(self.user_metrics, [(name, curve)])
-        elif isinstance(entry, Version) and entry.decision.version:
+        elif isinstance(entry, Version) and not entry.decision.is_untrained:
             self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
         elif isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED:
             self.pace.last_time = None

@@ -349,7 +349,8 @@ class TrainOn(Struct, frozen=True, array_like=True):
 class Decision(Struct, frozen=True, array_like=True):
     """What a version is: an update to the version before, or else a checkpoint's state.
 
-    Version 0 is the state of the first checkpoint, so it restores itself.
+    Version 0 is the state of the first checkpoint, so it restores itself. So does a version that gives
+    another model to a run that has never trained.
     """
 
     version: int
@@ -367,6 +368,11 @@ class Decision(Struct, frozen=True, array_like=True):
     offered: int = 0  # the samples that were known to have been offered
     fingerprint: int = 0  # of the trainers that made it: see ModelSpec
     hyperparameters: str = ""  # theirs, as JSON, if the version before has another fingerprint or none
+
+    @property
+    def is_untrained(self) -> bool:
+        """It is a model's first weights, and no update has ever been decided before it."""
+        return self.restores == self.version
 
 
 class Receipts(Record):

@@ -74,6 +74,11 @@ class Run:
         """Where a node's feeder or stager listens: an abstract Unix socket, which dies with its process."""
         return "@headrace-" + self.key(f"address/{role}/{node_name(node)}").hex()[:32]
 
+    def spare_address(self, role: str, node: str | None, second: int) -> str:
+        """Where it listens in that second of the clock, if a stranger has its name: see role_names.py."""
+        key = self.key(f"address/{role}/{node_name(node)}")
+        return "@headrace-" + hmac.digest(key, b"%d" % second, "sha256").hex()[:32]
+
     def keeper_directory(self, index: int) -> Path:
         return self.directory / f"keeper-{index}"
 

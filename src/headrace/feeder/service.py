@@ -13,7 +13,6 @@ from contextlib import suppress
 from functools import partial
 
 from headrace.core.atomics import require_ordering
-from headrace.core.errors import HeadraceError
 from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
 from headrace.feeder.feeder import Feeder
@@ -22,12 +21,13 @@ from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
 from headrace.ring.endings import endings_of_node, forget_bytes, forget_endings, leave_ending
-from headrace.ring.handover import OtherSettings, find_rings, receive_ring, socket_address
+from headrace.ring.handover import OtherSettings, find_rings, receive_ring
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
 from headrace.transport import local
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import ThrottledLog, start_logging
+from headrace.transport.role_names import RoleNames
 
 SPARE_LINKS = 8  # beside the children's, for those who are about to be redirected
 MAX_UNPROVED, PROOF_S = 64, 5.0
@@ -72,16 +72,10 @@ class FeederService:
         self, host: RealHost, run: Run, node: str | None, ip: str, on_closed: Callable[[], None]
     ) -> None:
         self._host, self._run, self._node = host, run, node
-        self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-        try:
-            self._listener.bind(socket_address(run, node))
-        except OSError:
-            self._listener.close()
-            raise HeadraceError(
-                f"The node {node_name(node)!r} has a feeder already: stop it, or choose another --node."
-            ) from None
-        self._listener.setblocking(False)
-        self._listener.listen(socket.SOMAXCONN)
+        self._names = RoleNames(run, "feeder", node)
+        self._listeners: list[socket.socket] = []
+        self._is_shut = self._has_missed = False
+        self._names.serve(host.after, self._take_listener, self._retire)
         self._unproved: dict[socket.socket, None] = {}  # oldest first
         self._ranks: dict[Line, RingSource] = {}
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
@@ -92,12 +86,10 @@ class FeederService:
         self.feeder.report_starts(notes_of_node(run, node))
         self.feeder.report_endings(endings_of_node(run, node), partial(forget_endings, run, node))
         forget_bytes(run, node)  # those rings went with its predecessor
-        self._is_shut = self._has_missed = False
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
         if self._predecessor:
             self.feeder.follow(self._predecessor)
         self.feeder.uplink.address = host.listen(f"{ip}:0", self.feeder.uplink, limit=FANOUT + SPARE_LINKS)
-        self._listen()
 
     def collect_rings(self) -> None:
         """Take those of ranks that were here first. Call it before the loop runs, and so before any offer."""
@@ -113,37 +105,56 @@ class FeederService:
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
-        if self._idle and not self._unproved and (self._is_shut or not _has_callers(self._listener)):
+        self._names.stop()
+        if (
+            self._idle
+            and not self._unproved
+            and (self._is_shut or not any(map(_has_callers, self._listeners)))
+        ):
             note_idle(self._run.directory, node_name(self._node), self._predecessor)
-        for peer in [*self._unproved, *self._ranks, self._listener]:
+        for peer in [*self._unproved, *self._ranks, *self._listeners]:
             self._hang_up(peer)
 
-    def _listen(self) -> None:
-        if self._listener.fileno() >= 0 and not self._is_shut:
-            self._host.watch(self._listener.fileno(), self._accept)
+    def _take_listener(self, listener: socket.socket) -> None:
+        self._listeners.append(listener)
+        self._listen(listener)
+
+    def _listen(self, listener: socket.socket) -> None:
+        if listener.fileno() >= 0 and not self._is_shut:
+            self._host.watch(listener.fileno(), partial(self._accept, listener))
+
+    def _retire(self, listener: socket.socket) -> None:
+        self._shut(listener)
+        self._listeners.remove(listener)
+        local.close(listener)
+
+    def _shut(self, listener: socket.socket) -> None:
+        """A socket is shut before it is emptied, so every offer is either taken or fails at its rank."""
+        self._host.unwatch(listener.fileno())
+        listener.shutdown(socket.SHUT_RD)
+        while self._accept(listener, is_last_try=True):
+            pass
 
     def _take_last_rings(self) -> None:
-        """A socket is shut before it is emptied, so every offer is either taken or fails at its rank."""
         self._is_shut = True
-        self._host.unwatch(self._listener.fileno())
-        self._listener.shutdown(socket.SHUT_RD)
-        while self._accept():
-            pass
+        self._names.stop()
+        for listener in self._listeners:
+            self._shut(listener)
         for peer in list(self._unproved):
             self._last_chance(peer)
 
-    def _accept(self) -> bool:
+    def _accept(self, listener: socket.socket, is_last_try: bool = False) -> bool:
         """Returns whether anybody was there."""
         try:
-            peer, _ = self._listener.accept()
+            peer, _ = listener.accept()
         except BlockingIOError:
             return False
         except OSError as error:  # out of descriptors, most likely
-            if self._is_shut:
+            if is_last_try:
                 self._report_a_miss()
             log.warning("Cannot accept a rank: %s.", error.strerror)
-            self._host.unwatch(self._listener.fileno())
-            self._host.after(ACCEPT_PAUSE_S, self._listen)
+            self._host.unwatch(listener.fileno())
+            self._host.after(ACCEPT_PAUSE_S, partial(self._listen, listener))
             return False
         if not local.same_user(peer):
             self._complain("a rank", "it belongs to another user")

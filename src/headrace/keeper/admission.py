@@ -79,7 +79,7 @@ class Admission:
         self._first_layout_at: float | None = None
         self._layout_at = clock()
         decision = commit_log.pointer.decision
-        has_trained = decision is not None and decision.version > 0
+        has_trained = decision is not None and not decision.is_untrained
         # Feeders that have the last leader's layout would hang up on blocks in flight if it were withheld.
         self._gathered = has_trained or bool(commit_log.log_state.layout.groups)
 

@@ -104,7 +104,8 @@ class Launch:
         if not self._has_trained and (pointer := latest_pointer(self.run)) and pointer.decision:
             updated = pointer.decision.version if pointer.decision.restores is None else 0
             committed = pointer.commit.file.number if pointer.commit else 0
-            self._has_trained = max(updated, committed) > self._after_version
+            is_later = max(updated, committed) > self._after_version
+            self._has_trained = is_later and not pointer.decision.is_untrained
         return self._has_trained
 
     def gives_up(self, dead_end: str, is_simulating: bool) -> bool:

@@ -122,6 +122,7 @@ def _rival_states(history: History) -> Iterator[str]:
 
 def _bad_commits(history: History) -> Iterator[str]:
     committed = restored_at = -1
+    has_trained = False
     latest: Decision | None = None
     last: Commit | None = None
     for entry in history.timeline():
@@ -132,9 +133,10 @@ def _bad_commits(history: History) -> Iterator[str]:
             yield f"Checkpoint {committed} overrules a wrong step, but what was built on that was not undone."
         if isinstance(entry, Version):
             latest = entry.decision
+            has_trained |= latest.restores is None
             if latest.restores is not None:
                 restored_at = latest.version
-                if latest.restores != (committed if latest.version else 0):
+                if latest.restores != committed and (has_trained or not latest.is_untrained):
                     yield (
                         f"Version {latest.version} restores {latest.restores}, "
                         f"but the latest checkpoint was {committed}."

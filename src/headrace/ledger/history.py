@@ -53,6 +53,8 @@ class Survivors:
         for run in reversed(summary.versions):
             if run.first <= version:
                 self._ranges.append(range(run.first, min(run.last, version) + 1))
+                if run.restores == run.first:  # first weights, which owe nothing to an earlier model's
+                    break
                 version = run.first - 1 if run.restores is None else run.restores
 
     def __contains__(self, version: int) -> bool:

@@ -116,7 +116,7 @@ class Checkpoint:
         share = Share(self.donors.index(donor), len(self.donors))
         expected = Snapshot(first.file, first.version, first.state, share)
         # C2: every share is of one file, which holds one version's state and has that version's number.
-        if snapshot != expected or first.file.number != max(first.version, 0):
+        if snapshot != expected or 0 <= first.version != first.file.number:
             return self._end(GiveUp([]))
         self._described.add(donor)
         if len(self._described) < len(self.donors):

@@ -10,7 +10,9 @@ overtake the other (C4, C5). A replica that is only absent is waited for (absenc
 that can no longer be brought up to date, what they hold is committed first, so that the restore undoes only
 the versions that they lack (I20). So is the state of a majority that disputes a version.
 
-A resumed run may take other hyperparameters, but only at a version that is a commit's state.
+A resumed run may take other hyperparameters, but only at a version that is a commit's state. A run that
+has never trained may take another model altogether. Its first weights are then committed as the next version,
+just as version 0 was, and until that commit is in the pointer the run is as it was.
 """
 
 import logging
@@ -251,12 +253,22 @@ class CheckpointSchedule:
 
     @property
     def model_may_change(self) -> bool:
-        """No trainer with the run's hyperparameters has come since the stagers started, as after a resume."""
+        """No trainer with the run's hyperparameters has come since the stagers started, as after a resume.
+
+        In a run that has never trained, it is enough that none is there now.
+        """
         model = self._rounds.layout.model
         if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
             return True
         statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
+        if self._is_untrained:
+            return not any(s.trainers or s.model == model for s in statuses)
         return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
+
+    @property
+    def _is_untrained(self) -> bool:
+        decision = self._commit_log.pointer.decision
+        return decision is not None and decision.is_untrained
 
     @property
     def unchecked(self) -> int | None:
@@ -339,7 +351,7 @@ class CheckpointSchedule:
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
-        effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook)
+        effects = self._watch(donors, outlook, now) + self._consider_other_model(outlook, now)
         committed = pointer.commit.file.number if pointer.commit else -1
         is_left = any(status.leaving > committed for status in statuses)
         self._is_pressing = final or is_left or self._is_ruined(outlook) or self._rounds.disputed
@@ -353,18 +365,22 @@ class CheckpointSchedule:
             effects.append(RecordState())  # a stager gives out only a snapshot whose digest is on record
         return effects
 
-    def _consider_other_model(self, outlook: Outlook) -> list[ScheduleEffect]:
-        """Take the hyperparameters of the trainers that wait with others than the run's: those of most."""
+    def _consider_other_model(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
+        """Take the model of the trainers that wait with another than the run's: that of most."""
         current = self._rounds.layout.model
         if current is None or outlook.frozen or not self.model_may_change:
             return []
-        wanted = Counter(s.model for s in outlook.statuses if s.model and s.model.could_succeed(current))
+        offered = (status.model for status in outlook.statuses if status.model)
+        wanted = Counter(model for model in offered if self._is_untrained or model.could_succeed(current))
         all_heard = len(outlook.statuses) == len(self._membership.awaited)
         if not (wanted and all_heard) or self._commit_log.log_state.layout.model != current:
             return []
         if not self.saved:  # a trainer may yet return with a later state, and else a restore comes first
             return []
         ((model, _),) = wanted.most_common(1)
+        if not model.could_succeed(current):
+            donors = [status for status in outlook.statuses if status.model == model]
+            return self._ask(donors, -1, outlook, now) if self._can_ask(-1, now) else []
         text = f"Training goes on from version {self._commit_log.version} with {model.hyperparameters}"
         return [Notice(logging.INFO, text), SetModel(model)]
 
@@ -377,7 +393,7 @@ class CheckpointSchedule:
     ) -> list[ScheduleEffect]:
         """Begins an attempt with some of these donors. With a `majority`, it is for that digest."""
         effects = self._close()
-        model = self._rounds.layout.model or donors[0].model
+        model = donors[0].model if version < 0 else self._rounds.layout.model
         nbytes = 3 * model.nbytes if model else 0  # with Adam's two moments
         donors = [donor for donor in donors if donor.stager not in self._suspects] or donors
         shares = max(1, min(nbytes // LEAST_SHARE_BYTES, self._most_shares, len(donors)))
@@ -499,6 +515,8 @@ class CheckpointSchedule:
         effects: list[ScheduleEffect] = []
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects
+        if snapshot.version < 0 and self._entered and not self._may_start_afresh(attempt):
+            return effects
         if snapshot.file == self._missing:  # the very file is back, so its commit stands
             self._missing, self._missing_from = None, now.awake + transfer_time_s(snapshot.file.nbytes)
             return [*effects, Notice(logging.WARNING, f"Checkpoint {snapshot.file.name} was saved again")]
@@ -510,12 +528,21 @@ class CheckpointSchedule:
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
-        first = Version(Decision(0, restores=0), [], now.wall)
+        first = Version(Decision(snapshot.file.number, restores=snapshot.file.number), [], now.wall)
         return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
+
+    def _may_start_afresh(self, attempt: _CommitAttempt) -> bool:
+        """The new model's trainer is still there, and no update of the old one can be under way (I1)."""
+        rounds, log_state = self._rounds, self._commit_log.log_state
+        is_offered = any(status.model == attempt.model for status in rounds.last_statuses())
+        is_idle = not rounds.deciding and rounds.round.planned is None
+        return is_offered and is_idle and self.model_may_change and log_state.phase is not Phase.CLOSING
 
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:
             return snapshot.version < 0
+        if snapshot.version < 0:  # a run that has trained is never started afresh (C4)
+            return self._is_untrained and snapshot.file.number == self._entered.file.number + 1
         # C4: no commit is made during a restore, which would go back behind it.
         if self.restore_phase is not RestorePhase.NONE:
             return False

@@ -26,7 +26,6 @@ from headrace.core.layout import Layout
 from headrace.core.records import (
     Commit,
     CommitPointer,
-    Decision,
     Entry,
     EventBatch,
     FileRef,
@@ -161,6 +160,11 @@ class CommitLog:
         return self.pointer.decision.version if self.pointer.decision else -1
 
     @property
+    def is_starting_afresh(self) -> bool:
+        """An untrained version is on its way into the commit pointer, with its commit."""
+        return self.log_state.restore[0] > self.version
+
+    @property
     def is_overruled(self) -> bool:
         """The latest commit overrules the record, and the restore that must follow it has yet to come."""
         commit, (restored_at, _) = self.pointer.commit, self.log_state.restore
@@ -290,8 +294,9 @@ class CommitLog:
             log_state.forget_the_long_gone()
         data = msgpack.encode(Segment(log_state.segments, self.pointer.segment, wall, entries))
         file = FileRef("segment", log_state.segments, checksum(data), len(data))
-        # Version 0 is made by its commit, and never has a key.
-        archived = [_version_key(e) for e in entries if isinstance(e, Version) and e.decision.version]
+        # An untrained version is made by its commit, and never has a key.
+        versions = (entry for entry in entries if isinstance(entry, Version))
+        archived = [_version_key(version) for version in versions if not version.decision.is_untrained]
         in_vain = log_state.is_resumed_in_vain(self.pointer.commit.file.number if self.pointer.commit else -1)
         ending = log_state.applied_at, in_vain, log_state.is_training_on_cut
         attendance = log_state.attendance.at_close(*ending) if log_state.closed else b""
@@ -432,8 +437,10 @@ def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPoint
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:
     for entry in filing.entries:
-        if isinstance(entry, Commit):
-            pointer = replace(pointer, commit=entry, decision=pointer.decision or Decision(0, restores=0))
+        if isinstance(entry, Version) and entry.decision.is_untrained:
+            pointer = replace(pointer, decision=entry.decision)
+        elif isinstance(entry, Commit):
+            pointer = replace(pointer, commit=entry)
             pointer = pointer if entry.overrules else _with_state(pointer, entry.file.number, entry.state)
         elif isinstance(entry, PhaseChange):
             pointer = replace(pointer, phase=entry.phase)

@@ -346,6 +346,8 @@ class Coordinator:
             return []
         if self.deciding or self.routes is None:
             return []
+        if commit_log.is_starting_afresh:  # that takes the next version's number (I1)
+            return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []
         if self.round.base != self.version:  # version 0 is made by its commit, and not by a round

@@ -20,6 +20,7 @@ from typing import Any
 
 from headrace.core.chunks import MOST_SHARES, Share, chunk_at
 from headrace.core.fetch import WINDOW
+from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
 from headrace.core.records import FileRef
@@ -138,6 +139,7 @@ class _HeldShare:
     filled: int  # the chunks before this offset in the file are there
     used_at: float
     from_peer: bool = False
+    model: ModelSpec | None = None  # of the trainer that saved it, if that is on this node
     readers: dict[Reader, list[int]] = field(default_factory=dict)  # and the offsets that each waits for
 
     def answers(self, wanted: WantSnapshot) -> bool:
@@ -178,7 +180,7 @@ class SnapshotDonor:
                 if wanted.state and not wanted.overrules:
                     self._states[wanted.version] = wanted.state
             case ShareSaved():
-                effects = self._on_saved(event, now)
+                effects = self._on_saved(event, run, now)
             case ReaderAsked(reader, WantChunk() as wanted):
                 return self._on_want_chunk(reader, wanted, now)
             case ReaderGone(reader):
@@ -205,13 +207,18 @@ class SnapshotDonor:
     def _serve(self, run: RunFacts, sessions: list[TrainerSession], now: float) -> Effects:
         effects: Effects = []
         active = [session for session in sessions if session.is_active(run, now)]
+        # Those whose first weights the leader may ask for. The stager's status names the first one's model.
+        newcomers = active if run.version < 0 else [each for each in sessions if each.is_candidate(run)]
         # A trainer is silent while it saves, for as long as that takes. It is for the reader to give up.
         coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
-        saving = {session: session.saving.request.share for session in active if session.saving}
+        saving = {session: session.saving.request.share for session in active + newcomers if session.saving}
         for reader, (wanted, asked_at) in list(self._requests.items()):
-            able = _able_to_save(wanted, active, run)
-            # One that is still arriving may be slow, so it is the last resort.
+            able = _able_to_save(wanted, newcomers if wanted.version < 0 else active, run)
             fits = [h for h in self._held if h.answers(wanted)]
+            if wanted.version < 0 <= run.version:  # those of an earlier model may still be here
+                offered = [(run.version + 1, each.model) for each in able]
+                fits = [h for h in fits if (h.snapshot.file.number, h.model) in offered]
+            # One that is still arriving may be slow, so it is the last resort.
             fits = [h for h in fits if h.phase is not SharePhase.ARRIVING] if able else fits
             if held := next((h for h in reversed(fits) if h.phase is not SharePhase.UNCONFIRMED), None):
                 self._requests.pop(reader, None)
@@ -248,19 +255,20 @@ class SnapshotDonor:
         ask = AskToSave(session, untrained, wanted.share, wanted.share.room(file_bytes))
         return [*self._make_room(wanted.share, now), ask]
 
-    def _on_saved(self, event: ShareSaved, now: float) -> Effects:
+    def _on_saved(self, event: ShareSaved, run: RunFacts, now: float) -> Effects:
         saved = event.saved
         if event.share.room(saved.nbytes) > event.room_bytes:
             self._file_bytes = saved.nbytes + HEADER_BYTES
             return []
         if saved.checksum is None or not saved.nbytes:
             return []
-        file = FileRef("checkpoint", max(saved.version, 0), saved.checksum, saved.nbytes)
+        number = run.version + 1 if saved.version < 0 else saved.version  # first weights become the next
+        file = FileRef("checkpoint", number, saved.checksum, saved.nbytes)
         snapshot = Snapshot(file, saved.version, saved.state, event.share)
         phase = SharePhase.READY if saved.version < 0 else SharePhase.UNCONFIRMED
         if any(each.overrules and each.state == saved.state for each, _ in self._requests.values()):
             phase = SharePhase.OVERRULING
-        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now), now)
+        return self._hold(_HeldShare(snapshot, event.room, phase, file.nbytes, now, model=event.model), now)
 
     # Holding shares against the record.
 

@@ -207,14 +207,15 @@ class Invariants:
     # The commit pointer.
 
     def swapped(self, new: CommitPointer, version: Version | None, now: float) -> None:
-        """`version` is the one that this swap decides, unless that is version 0, which its commit makes."""
+        """`version` is the one that this swap decides, unless its commit makes it: an untrained one."""
         old, self._pointer = self._pointer, new
         takeover = msgspec.structs.replace(old, serial=old.serial + 1, term=old.term + 1, keeper=new.keeper)
         by_the_leader = (new.serial, new.term, new.keeper) == (old.serial + 1, old.term, old.keeper)
         require("I1", by_the_leader or new == takeover, "a swap is neither the leader's nor a takeover")
         if new.segment and new.segment != old.segment:
             self._on_segment(new.segment, now)
-        if new.decision and not old.decision:
+        if new.decision and new.decision.is_untrained and new.decision != old.decision:
+            require("C4", not old.decision or old.decision.is_untrained, "a trained run began afresh")
             version = Version(new.decision, [], now)
         require("I1", new.decision == (version.decision if version else old.decision), "a version changed")
         if version:
@@ -247,6 +248,8 @@ class Invariants:
         file = new.commit.file
         require("C3", len(self._synced[file]) >= self._copies, "a checkpoint was named with too few copies")
         newest_saved = max(old.commit.file.number, self._restored_at) if old.commit else -1
+        if new.decision.is_untrained and new.decision != old.decision:  # this commit makes that version
+            newest_saved = new.decision.version - 1
         # A checkpoint that was lost may be saved again, as another file with the same state. After a restore
         # that file has the number of the version that restored it, which is the one that trainers hold.
         if old.commit and old.commit.state == new.commit.state and old.commit.file != file:

@@ -625,6 +625,7 @@ class ReplicaMachine:
             effects = self._on_changed(checked.state, answers=False)
             if isinstance(effects[-1], ev.RaiseError):
                 return effects
+            return [*effects, *self._after_check(checked.event), ev.RefuseScriptsChange()]
         return effects + self._after_check(checked.event)
 
     def _after_check(self, event: ev.NeedsCheck) -> Effects:
@@ -692,7 +693,7 @@ class ReplicaMachine:
 
     def _on_applied(self, applied: ev.UpdateApplied, now: float) -> Effects:
         if applied.refused:
-            return self._on_changed(applied.state, answers=True)
+            return [*self._on_changed(applied.state, answers=True), ev.RefuseScriptsChange()]
         self.decision, version = applied.update.decision, applied.update.decision.version
         self._newest = max(self._newest, applied.update.newest)
         effects = self._reach(version, applied.state, "update")

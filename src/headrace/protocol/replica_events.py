@@ -262,6 +262,11 @@ class WarnUser:
 
 
 @dataclass(slots=True)
+class RefuseScriptsChange:
+    """The replica has changed outside a step. Raise if the script did it. It is its step's last effect."""
+
+
+@dataclass(slots=True)
 class RaiseError:
     """Raise this in the user's loop. It is the last effect of its step."""
 
@@ -278,5 +283,5 @@ ReplicaEffect = (
     Message
     | (WriteGradient | RunEvaluation | CheckReplica | ReadDigest | ApplyUpdate | StartSave | AwaitSave)
     | (CallOnVersion | CopyBatch | FreeBatch | Proceed | OpenSink | UseSlot | CloseSink | DiscardGradient)
-    | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller)
+    | (StepAhead | LoadSnapshot | WarnUser | RaiseError | GiveFiller | RefuseScriptsChange)
 )

@@ -59,6 +59,7 @@ from headrace.protocol.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
+OLD_NEWS_S = 1.0  # a corrected model waits this long for the leader to hear that the last trainer has gone
 MOVING_SHARE = (
     0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
 )
@@ -93,7 +94,7 @@ class TrainerSession:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
         self._random = random
-        self.heard_at = now
+        self.heard_at = self._had_hope_at = now  # the last: that the run may take its model
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
@@ -169,9 +170,18 @@ class TrainerSession:
         return [] if self.dismissed else [*now, past] if past else now
 
     def is_candidate(self, run: RunFacts) -> bool:
-        """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
-        is_new = self.furthest < 0 and not self.dismissed
-        return is_new and run.model is not None and self.model.could_succeed(run.model)
+        """A new trainer with other hyperparameters or, if the run has never trained, with another model.
+
+        It takes no part until the leader has adopted that.
+        """
+        if self.furthest >= 0 or self.dismissed or run.model in (None, self.model):
+            return False
+        decision = run.assignment.decision if run.assignment else None
+        return bool(decision and decision.is_untrained) or self._fits(run)
+
+    def _fits(self, run: RunFacts) -> bool:
+        """Whether it could load the run's state."""
+        return run.model is None or self.model == run.model or self.model.could_succeed(run.model)
 
     def is_awaited(self, version: int, node_time: float) -> bool:
         """Whether the round that builds on this version has reason to wait for it, if it is active."""
@@ -266,7 +276,7 @@ class TrainerSession:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
-                return self._dismiss(final=_final(run))
+                return self._dismiss(final=_final(run)) if self._fits(run) else self._refuse(WRONG_MODEL)
             case ev.LinkLost():
                 return self._on_link_lost()
         return []
@@ -291,7 +301,9 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
-                effects = [ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message)]
+                effects = [
+                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.model)
+                ]
             case Leave():
                 if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
                     effects = self._dismiss()
@@ -528,8 +540,12 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        if assignment.model_may_change and not assignment.error and self.is_candidate(run):
-            return []
+        if not assignment.error and self.is_candidate(run):
+            if assignment.model_may_change:
+                self._had_hope_at = now
+                return []
+            if not self._fits(run) and now - self._had_hope_at < OLD_NEWS_S:
+                return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
         restored_at, _ = assignment.restore

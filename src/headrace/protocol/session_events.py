@@ -261,6 +261,7 @@ class ShareSaved:
     room: Buffer
     room_bytes: int
     saved: Saved
+    model: ModelSpec | None = None  # the trainer's
 
 
 @dataclass(slots=True)

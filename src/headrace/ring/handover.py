@@ -27,9 +27,10 @@ import struct
 import termios
 import time
 from collections.abc import Callable, Iterator
+from functools import lru_cache, partial
 from pathlib import Path
 
-from headrace.core.run import Run
+from headrace.core.run import Run, node_name
 from headrace.ring.layout import MAGIC, OPENING, OTHER_SETTINGS, REFUSED
 from headrace.transport.local import same_user
 
@@ -80,6 +81,7 @@ class Doorbell:
 
     def __init__(self, run: Run, node: str | None, ring_fd: int) -> None:
         self._address = socket_address(run, node)
+        self._spare_address = lru_cache(1)(partial(run.spare_address, "feeder", node_name(node)))
         self._token = _token(run, os.fstat(ring_fd))
         self._file = os.fdopen(ring_fd, "rb", buffering=0)
         self._socket: socket.socket | None = None
@@ -142,17 +144,19 @@ class Doorbell:
                 self._sign = Sign(self._address, self._file.fileno(), self._token)
                 self.sign = self._sign.text
         rights = (socket.SOL_SOCKET, socket.SCM_RIGHTS, array.array("i", [self._file.fileno()]))
-        try:
-            self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
-            self._socket.setblocking(False)
-            self._socket.shutdown(socket.SHUT_RD)
-            self._socket.connect(self._address)
-            if same_user(self._socket):
-                self._socket.sendmsg([self._token], [rights], socket.MSG_NOSIGNAL)
-                return True
-        except OSError:
-            pass  # no feeder yet: the next call offers again
-        self._hang_up()
+        with contextlib.suppress(OSError):
+            for address in self._address, "\0" + self._spare_address(int(time.time()))[1:]:
+                if self._socket is None:
+                    self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM)
+                    self._socket.setblocking(False)
+                    self._socket.shutdown(socket.SHUT_RD)
+                if self._socket.connect_ex(address):
+                    continue
+                if same_user(self._socket):
+                    self._socket.sendmsg([self._token], [rights], socket.MSG_NOSIGNAL)
+                    return True
+                self._hang_up()
+        self._hang_up()  # no feeder yet: the next call offers again
         return False
 
     def _hang_up(self) -> None:

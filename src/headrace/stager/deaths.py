@@ -32,6 +32,17 @@ def within(deaths: tuple[Death, ...], lo: int, hi: int) -> tuple[Death, ...]:
     )
 
 
+def without(deaths: tuple[Death, ...], lo: int, hi: int) -> tuple[Death, ...]:
+    """What is left once this range of samples has been shown to be harmless."""
+    pieces = (
+        Death(start, stop, each.trainer)
+        for each in deaths
+        for start, stop in ((each.lo, min(each.hi, lo)), (max(each.lo, hi), each.hi))
+        if start < stop
+    )
+    return tuple(pieces)[-MOST_DEATHS_NOTED:]
+
+
 def counts(deaths: tuple[Death, ...], lo: int, hi: int) -> Iterator[tuple[int, int, int]]:
     """Cuts a range into pieces, and gives each with the number of trainers that have died with it."""
     edges = {edge for each in deaths for edge in (each.lo, each.hi) if lo < edge < hi}

@@ -3,22 +3,31 @@
 They never enter the replay buffer, which is all that batches are drawn from and blocks are handed on from.
 Their fate is final as they arrive. Those with the lowest random keys stay, which is a uniform draw from
 the whole run; letting one go is not a drop.
+
+One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
+each has had a *trial*: an evaluation of that sample alone, after the real one. One that a third trainer dies
+with is never lent again.
 """
 
+import logging
 import math
 from itertools import accumulate
 from weakref import WeakKeyDictionary
 
 from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
+from headrace.core.messages.samples import Death
 from headrace.core.records import Evaluated, HeldOut
 from headrace.core.samples import MAX_COUNT, Holdout, Span
 from headrace.protocol.session import TrainerSession
+from headrace.stager import deaths
 from headrace.stager.replay_buffer import BlockPool, Draw, StoredBlock, fits, lay_out
 from headrace.stager.view import View
 
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
 NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
+
+log = logging.getLogger(__name__)
 
 
 class EvalBuffer:
@@ -27,6 +36,7 @@ class EvalBuffer:
         self._pool = BlockPool(view.budget.held_out_bytes, lambda block: block.luck)
         # The samples that each trainer may be reading, and the version that they are for.
         self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw]]] = WeakKeyDictionary()
+        self._has_suspects = False
 
     def claim(self, span: Span, columns: Columns) -> bool:
         """Take the block if it is held out, and say whether it was."""
@@ -50,14 +60,46 @@ class EvalBuffer:
         if view.closing or events.signed_off or events.full or not 0 <= version <= view.version:
             return None
         if isinstance(message, EvalLoss):
-            if lent_for == version and math.isfinite(message.loss):
+            if lent_for != version:
+                return None
+            if draws[0].is_apart:
+                draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
+            elif math.isfinite(message.loss):
                 events.write(Evaluated(version, sum(len(draw.span) for draw in draws), message.loss))
-            return None
-        # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
-        if not (draws := self.draw(math.ceil(session.scale * min(message.size, MAX_COUNT)))):
+            draws = []
+        else:
+            # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
+            draws = _unsuspected(self.draw(math.ceil(session.scale * min(message.size, MAX_COUNT))))
+        if not (draws := draws or self._next_trial()):
             return None
         self._lent[session] = version, draws
         return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
+
+    def note_death(self, session: TrainerSession) -> None:
+        """Its link is down. Had it reached a later version, it would have been past its evaluation."""
+        version, draws = self._lent.pop(session, (-1, []))
+        if version != session.version or session.dismissed or session.leaving >= 0:
+            return
+        for draw in draws:
+            block, self._has_suspects = draw.block, True
+            for lo, hi, count in list(deaths.counts(block.deaths, draw.lo, draw.hi)):
+                if draw.is_apart or count < deaths.SERVED_APART:  # only a trial can be the third
+                    block.deaths = deaths.noted(block.deaths, Death(lo, hi, session.trainer))
+            if draw.is_apart and next(deaths.counts(block.deaths, draw.lo, draw.hi))[2] >= deaths.FATAL:
+                log.warning("Three trainers died evaluating %s, so it is left out from now on", draw.span)
+
+    def _next_trial(self) -> list[Draw]:
+        """A sample that awaits one, and that no other trainer is trying."""
+        if not self._has_suspects:
+            return []
+        lent = [draw.block for _, draws in self._lent.values() for draw in draws if draw.is_apart]
+        for block in self._pool.blocks:
+            if block.deaths and not any(block is each for each in lent):
+                for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
+                    if deaths.SERVED_APART <= count < deaths.FATAL:
+                        return [Draw(block, lo, lo + 1, False, is_apart=True)]
+        self._has_suspects = bool(lent)
+        return []
 
     def draw(self, size: int) -> list[Draw]:
         """Up to this many samples, each with about the same chance, and none of them twice."""
@@ -77,3 +119,12 @@ class EvalBuffer:
                 if start + count > whole:
                     draws.append(Draw(block, 0, start + count - whole, False))
         return draws
+
+
+def _unsuspected(draws: list[Draw]) -> list[Draw]:
+    return [
+        Draw(draw.block, lo, hi, False)
+        for draw in draws
+        for lo, hi, count in deaths.counts(draw.block.deaths, draw.lo, draw.hi)
+        if count < deaths.SERVED_APART
+    ]

@@ -5,7 +5,6 @@ import os
 import sys
 from functools import partial
 
-from headrace.core.errors import HeadraceError
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.ledger.close_detector import CloseDetector
@@ -15,6 +14,7 @@ from headrace.transport.logs import start_logging
 from headrace.transport.machine import node_bytes
 from headrace.transport.memory import Arena
 from headrace.transport.presence import SEATS, count_trainers
+from headrace.transport.role_names import RoleNames
 
 log = logging.getLogger(__name__)
 
@@ -34,13 +34,7 @@ def serve(run: Run, node: str | None, host: str | None) -> bool:
 
     stager = Stager(world, arena, run.config, end, node_bytes(), partial(count_trainers, run, node))
     ip = own_address(run, host)
-    local = run.local_address("stager", node)
-    try:
-        world.listen(local, stager.trainers, limit=SEATS, share_fd=arena.fd)
-    except HeadraceError:
-        raise HeadraceError(
-            f"The node {node_name(node)!r} has a stager already: stop it, or choose another --node."
-        ) from None
+    world.listen_as(RoleNames(run, "stager", node), stager.trainers, limit=SEATS, share_fd=arena.fd)
     address = world.listen(f"{ip}:0", stager, limit=MAX_PEER_LINKS)
     intake = world.listen(f"{ip}:0", stager, limit=MAX_FEEDER_LINKS)
     log.info("Stager %x is listening at %s", stager.view.me, address)

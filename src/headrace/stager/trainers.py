@@ -142,6 +142,7 @@ class Trainers(Receiver):
             del self._links[session]
             self._count_at = 0.0
             self._last_gradients.append((session.trainer, session.last_gradient))
+            self._eval_buffer.note_death(session)
             self.step(session, ev.LinkLost())
 
     def _attach(self, link: Link, attach: Attach) -> None:

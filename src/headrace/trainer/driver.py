@@ -246,6 +246,8 @@ class ReplicaDriver(Generic[BatchT]):
                 return ev.EvaluationRan(request.version, loss)
             case ev.WarnUser(text):
                 log.warning("%s", text)
+            case ev.RefuseScriptsChange():
+                replica.refuse_scripts_change()
             case ev.RaiseError(text):
                 raise HeadraceError(text)
         return None

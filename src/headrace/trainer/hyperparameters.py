@@ -54,10 +54,11 @@ class Hyperparameters:
 
     def note(self, optimizer: Optimizer, scheduler: Any) -> None:
         """Remember the settings as a version left them, so that a script's later change to them shows."""
-        groups = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
-        schedule = None if scheduler is None else scheduler.state_dict()
-        text, tensors = snapshot.flatten([groups, schedule], canonical=True)
-        self._noted = text, [tensor.detach().clone() for tensor in tensors]  # not read: that waits for a GPU
+        self._noted = _copy_of_settings(optimizer, scheduler)
+
+    def have_changed(self, optimizer: Optimizer, scheduler: Any) -> bool:
+        """Since they were last noted."""
+        return snapshot.digest(_copy_of_settings(optimizer, scheduler)) != self.last_seen
 
     @property
     def last_seen(self) -> int:
@@ -146,6 +147,13 @@ class Hyperparameters:
         if isinstance(scheduler, LRScheduler) and _outline(theirs) == _outline(ours) and _position(ours) > 0:
             return min(steps, max(0, _position(theirs) - _position(ours)))
         return steps
+
+
+def _copy_of_settings(optimizer: Optimizer, scheduler: Any) -> tuple[Any, list[Tensor]]:
+    groups = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in optimizer.param_groups]
+    schedule = None if scheduler is None else scheduler.state_dict()
+    text, tensors = snapshot.flatten([groups, schedule], canonical=True)
+    return text, [tensor.detach().clone() for tensor in tensors]  # not read: that waits for a GPU
 
 
 def _position(schedule: dict[str, Any]) -> int:

@@ -64,6 +64,9 @@ class Replica(Protocol):
     def check_digest(self) -> int:
         """As `digest`, and good enough to submit a gradient or to apply an update, but not to save."""
 
+    def refuse_scripts_change(self) -> None:
+        """The digest has changed outside an update. Raises unless that may be a fault of the machine's."""
+
     def begin_gradient(self, sink: GradientSink | None) -> None:
         """Forget what was written. From now on hooks write to this sink's slot; with None they do nothing."""
 

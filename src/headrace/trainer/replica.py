@@ -32,6 +32,7 @@ from headrace.core.layout import ModelSpec
 from headrace.core.measures import Maxima
 from headrace.core.records import Decision
 from headrace.core.trace import Recorder
+from headrace.protocol.replica import KEEPS_CHANGING, MAX_CHANGES_IN_A_ROW
 from headrace.storage import snapshot
 from headrace.trainer import hook_check, optimizing, schedulers, takeover
 from headrace.trainer.ahead import AheadStepper, check_fitness
@@ -54,6 +55,11 @@ MOST_READS = 16
 LOUD = 1 << 16  # times a known value, this still fits in half precision
 # Exact in any dtype down to bfloat16, never 0, and of a length that no tensor's shape lines up with.
 _PATTERN = ((np.arange(1021) * 89 % 251 - 125.5) / 512).astype(np.float32)
+SETTINGS_CHANGED = (
+    "The learning rate, another of the optimizer's settings or the scheduler changed outside trainer.step, "
+    "which cannot take effect: give the scheduler to the Trainer and do not step it yourself (with "
+    "Accelerate, pass it to prepare and step the one that is returned), or set the rate in a step hook."
+)
 
 
 class _Earlier(NamedTuple):
@@ -132,7 +138,7 @@ class TorchReplica:
                 [type(optimizer).__name__, ema_decay is not None],
             ]
         )
-        self.state_bytes = 0
+        self.state_bytes = self._changes = 0
         self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
         outside = self._outside
@@ -178,6 +184,14 @@ class TorchReplica:
         if self._ahead:
             return self._ahead.digest(self._digested, trusting=True) or 1
         return self.digest()
+
+    def refuse_scripts_change(self) -> None:
+        """A reload mends a flipped bit. It would only undo a script's change, and training with it."""
+        if self._hyperparameters.have_changed(self._optimizer, self._scheduler):
+            raise HeadraceError(SETTINGS_CHANGED)
+        self._changes += 1
+        if self._changes >= MAX_CHANGES_IN_A_ROW:  # however much training got done between them
+            raise HeadraceError(KEEPS_CHANGING)
 
     def _digested(self) -> list[Any]:
         settled = [buffer.settled for buffer, _ in self._buffers]

@@ -761,10 +761,12 @@ class Trainer:
         return self._connection
 
     def _dial(self) -> Connection | None:
-        address = self._run.local_address("stager", self._node)
-        try:
-            connection = self._connection = Connection(self._run, address, CONNECT_TIMEOUT_S)
-        except OSError:
+        run, node = self._run, self._node
+        for address in run.local_address("stager", node), run.spare_address("stager", node, int(time.time())):
+            with contextlib.suppress(OSError):
+                connection = self._connection = Connection(run, address, CONNECT_TIMEOUT_S)
+                break
+        else:
             return None
         self._close_detector.heard()
         self._seat.take()

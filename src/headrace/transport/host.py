@@ -1,5 +1,6 @@
 """`RealHost`, the implementation of `core.host.Host` on real sockets, uvloop and the system's clock."""
 
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from headrace.core.run import Run
 from headrace.transport.link import LinkContext, SocketLink
 from headrace.transport.listener import Listener
 from headrace.transport.loop import Loop
+from headrace.transport.role_names import RoleNames
 from headrace.transport.sockets import Endpoint, own_address, resolve
 from headrace.transport.tls import contexts
 
@@ -102,6 +104,21 @@ class RealHost:
         listener = Listener(self._network, address, receiver, limit, share_fd)
         self._listeners.append(listener)
         return listener.address
+
+    def listen_as(self, names: RoleNames, receiver: Receiver, *, limit: int, share_fd: int) -> None:
+        """As `listen`, at each of a role's names on its node."""
+        listeners: dict[socket.socket, Listener] = {}
+
+        def take(sock: socket.socket) -> None:
+            address = "@" + sock.getsockname()[1:].decode()
+            listeners[sock] = Listener(self._network, address, receiver, limit, share_fd, sock)
+            self._listeners.append(listeners[sock])
+
+        def retire(sock: socket.socket) -> None:
+            self._listeners.remove(listeners[sock])
+            listeners.pop(sock).close()
+
+        names.serve(self.after, take, retire)
 
     def close(self) -> None:
         """Release every socket, for a process that goes on without this host."""

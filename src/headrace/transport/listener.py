@@ -21,10 +21,17 @@ _EXHAUSTED = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
 class Listener:
     def __init__(
-        self, network: LinkContext, address: str, receiver: Receiver, limit: int, share_fd: int | None
+        self,
+        network: LinkContext,
+        address: str,
+        receiver: Receiver,
+        limit: int,
+        share_fd: int | None,
+        sock: socket.socket | None = None,
     ) -> None:
+        """`sock`, if given, is listening at that address already."""
         self._network, self._receiver, self._limit, self._share_fd = network, receiver, limit, share_fd
-        self._sock = sockets.listen(address)
+        self._sock = sock or sockets.listen(address)
         self._local = self._sock.family == socket.AF_UNIX
         self.address = (
             address if self._local else f"{address.rpartition(':')[0]}:{self._sock.getsockname()[1]}"

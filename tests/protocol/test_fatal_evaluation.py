@@ -1,0 +1,69 @@
+"""One held-out sample kills every trainer that evaluates it (I18)."""
+
+from contextlib import contextmanager
+from unittest.mock import patch
+
+import pytest
+
+from headrace.stager.eval_buffer import EvalBuffer
+from headrace.stager.replay_buffer import Draw
+from tests.protocol.script import story
+from tests.simulator.training import TrainingLoop
+
+HOLDING_OUT = {"held_out_share": 0.3, "evaluate_every": 1}
+
+
+def samples_in(parts):
+    return {(part.span.put, index) for part in parts for index in range(part.span.lo, part.span.hi)}
+
+
+def the_oldest(buffer, size):
+    """In place of a random draw, which would seldom have the same sample twice."""
+    return [Draw(block, 0, len(block.span), False) for block in buffer._pool.blocks[:2]]
+
+
+@contextmanager
+def with_a_killer(homes, most_deaths):
+    """Yields the run, that sample, and the samples of each evaluation that it has ended."""
+    evaluate, killers, deaths = TrainingLoop._evaluate, set(), []
+
+    def evaluate_or_die(loop, parts):
+        if killers & samples_in(parts) and len(deaths) < most_deaths:
+            deaths.append(samples_in(parts))
+            loop._process.exit()
+        return evaluate(loop, parts)
+
+    with (
+        patch.object(EvalBuffer, "draw", the_oldest),
+        patch.object(TrainingLoop, "_evaluate", evaluate_or_die),
+        story(homes=homes, waits=HOLDING_OUT, put_samples=2, step_s=0.05) as run,
+    ):
+        evaluations = run.site.truth.evaluations
+        run.until("two blocks are evaluated", lambda: evaluations and len(evaluations[-1].parts) == 2)
+        killers.add(killer := max(samples_in(evaluations[-1].parts), key=str))
+        yield run, killer, deaths
+
+
+@pytest.mark.parametrize("homes", [(0,), (0, 0, 0)])
+def test_it_is_left_out_after_its_trial_and_the_others_are_not(homes):
+    with with_a_killer(homes, most_deaths=100) as (run, killer, deaths):
+        run.until("it kills alone", lambda: {killer} in deaths, within_s=30)
+        evaluations, count = run.site.truth.evaluations, len(deaths)
+        evaluations.clear()
+        run.wait(10)
+        scored = {
+            s for each in evaluations if len(samples_in(each.parts)) > 1 for s in samples_in(each.parts)
+        }
+        assert len(deaths) == count <= max(3, len(homes) + 1)
+        assert killer not in scored and (deaths[0] & deaths[1]) - {killer} <= scored
+
+
+def test_one_that_two_trainers_died_with_by_chance_counts_again():
+    with with_a_killer((0,), most_deaths=2) as (run, killer, deaths):
+        run.until("the second death", lambda: len(deaths) == 2, within_s=30)
+        (evaluations := run.site.truth.evaluations).clear()
+        run.until(
+            "it is in a score",
+            lambda: evaluations and {killer} < samples_in(evaluations[-1].parts),
+            within_s=30,
+        )
