@@ -27,7 +27,6 @@ An error that ends the script counts as a death, though the trainer then leaves 
 
 **Cost.** The protocol changes (`Block.deaths`, and `crashed` in `Abandon`), and the ledger has a new reason. Each such sample costs three deaths. After two deaths with one batch, using up that batch takes a round for each of its samples.
 A harmless sample can go with the culprit: if nothing else is left to fill a batch of two, or if the loop fetches ahead and holds several batches. The reason is true of it too, as three trainers did die with it.
-A held-out sample that kills in `evaluate` is not counted, and ends the run as before, by the launcher giving up.
 
 **Test.** `tests/protocol/test_fatal_sample.py`, and `tests/system/test_fatal_sample.py` with real deaths. The simulator holds each `fatal` against the trainers that were served it.
 
@@ -39,3 +38,15 @@ A held-out sample that kills in `evaluate` is not counted, and ends the run as b
 - In a drain, a batch is taken back from one hung trainer after another. When three were then killed, all of it was dropped. A third death now counts only for a sample that was served apart.
 
 Two limits stay. A trainer that is killed while it copies a batch is not counted. A script that fails on any batch, as by a typing error, costs a sample or two at each start from the third, since it does die with them.
+
+## A held-out sample
+
+**What was left.** One that killed in `evaluate` was not counted, so it was lent again and again, until the launcher gave up.
+
+**Fix.** A trainer that dies at the version of an evaluation that it has not answered is noted against those samples (`stager/eval_buffer.py`). Those that two trainers have died with count in no score
+until each has had a trial: one more call of `evaluate`, with that sample alone, whose loss is not recorded. One that passes counts again. One that a third trainer dies with is left out, and the stager's log names it.
+Its fate stays `held_out`, which was final when it came.
+
+**Cost.** Three deaths for each such sample, and a call of `evaluate` for each suspect.
+
+**Test.** `tests/protocol/test_fatal_evaluation.py`.

@@ -19,7 +19,7 @@ def samples_in(parts):
 
 def the_oldest(buffer, size):
     """In place of a random draw, which would seldom have the same sample twice."""
-    return [Draw(block, 0, len(block.span), False) for block in buffer._pool.blocks[:2]]
+    return [Draw(block, 0, len(block.span), False) for block in buffer._pool.blocks[:4]]
 
 
 @contextmanager
@@ -39,7 +39,7 @@ def with_a_killer(homes, most_deaths):
         story(homes=homes, waits=HOLDING_OUT, put_samples=2, step_s=0.05) as run,
     ):
         evaluations = run.site.truth.evaluations
-        run.until("two blocks are evaluated", lambda: evaluations and len(evaluations[-1].parts) == 2)
+        run.until("four blocks are evaluated", lambda: evaluations and len(evaluations[-1].parts) == 4)
         killers.add(killer := max(samples_in(evaluations[-1].parts), key=str))
         yield run, killer, deaths
 

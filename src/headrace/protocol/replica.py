@@ -175,6 +175,7 @@ class ReplicaMachine:
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
+        self._undone: list[range] = []  # by the latest restores
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -202,6 +203,7 @@ class ReplicaMachine:
         self._drafts = self._gradients = 0
         self._suspension = Suspension.NONE
         self._began_at = self._compute_s = 0.0
+        self._spent_s = 0.0  # on a gradient, before it was suspended
         self._start_by = StartBy(-1, 0.0)
         self._on_time_until = 0.0
         self._sat_out: int | None = None  # the last version that it was too late for
@@ -249,8 +251,14 @@ class ReplicaMachine:
         return is_settled and self.committed >= self.leaves_at and self.is_checkpoint_intact is None
 
     @property
+    def saved_through(self) -> int:
+        """Numbers go on through a restore, so a later commit says nothing of a version that was undone."""
+        undone = (each.start - 1 for each in self._undone if self._was_trained and self.leaves_at in each)
+        return min(undone, default=self.committed)
+
+    @property
     def has_left_nothing_unsaved(self) -> bool:
-        return self.committed >= self.leaves_at or (self.dismissed and not self._was_trained)
+        return self.saved_through >= self.leaves_at or (self.dismissed and not self._was_trained)
 
     @property
     def next_retry(self) -> int | None:
@@ -288,6 +296,8 @@ class ReplicaMachine:
             case ev.OnVersionReturned() if self._on_time_until:
                 self._stay_on_time(now)
             case ev.LoopSuspended(mid_gradient):
+                if mid_gradient and self._draft:  # its time leaves out the wait, but not what came before
+                    self._spent_s = now - self._began_at
                 return self._suspend(mid_gradient)
             case ev.FillerWanted():
                 return self._give_filler()
@@ -347,8 +357,11 @@ class ReplicaMachine:
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version) if version > self.committed:
-                self.committed, self._changes.set_back = version, False
+            case Committed(version, (restored_at, checkpoint)):
+                if version > self.committed:
+                    self.committed, self._changes.set_back = version, False
+                if restored_at and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
+                    self._undone = [*self._undone, undone][-MAX_LOADS:]
             case Checked(intact):
                 self.is_checkpoint_intact = intact
             case Dismiss(error, final):
@@ -447,7 +460,7 @@ class ReplicaMachine:
 
     def _release(self, batch: int | None) -> BatchRef | None:
         """The loop has done with this batch and its gradient. None if the stager that served it has gone."""
-        self._suspension = Suspension.NONE
+        self._suspension, self._spent_s = Suspension.NONE, 0.0
         if batch in self._held:
             self._fillers = 0
         return None if batch is None else self._held.pop(batch, None)
@@ -471,8 +484,8 @@ class ReplicaMachine:
             self._held[taken.batch] = taken
         oldest = next(iter(self._held.values()))  # most likely the one computed on: only the step will tell
         if self._draft is None:
-            self._began_at = now
-            effects += self._open_draft(oldest, elapsed_s=0.0)
+            self._began_at = now - self._spent_s
+            effects += self._open_draft(oldest, elapsed_s=self._spent_s)
         effects += self._ask()  # it is served while we compute, and copied while the sum is under way
         effects += self._ask_for_evaluation(oldest)
         self._distrust()

@@ -34,9 +34,17 @@ class EvalBuffer:
     def __init__(self, view: View) -> None:
         self._view, self._holdout = view, Holdout(view.config)
         self._pool = BlockPool(view.budget.held_out_bytes, lambda block: block.luck)
-        # The samples that each trainer may be reading, and the version that they are for.
-        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw]]] = WeakKeyDictionary()
+        # The samples that each trainer may be reading, the version that they are for, and since when.
+        self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
         self._has_suspects = False
+
+    def awaits_score(self, session: TrainerSession) -> bool:
+        """Whether it may still be evaluating. One that is silent for long is not waited for."""
+        if session not in self._lent:
+            return False
+        version, _, lent_at = self._lent[session]
+        patience_s = max(self._view.config.run.lost_after_s, 3 * session.speed.compute_s)
+        return session.version == version and self._view.clock() < lent_at + patience_s
 
     def claim(self, span: Span, columns: Columns) -> bool:
         """Take the block if it is held out, and say whether it was."""
@@ -56,8 +64,8 @@ class EvalBuffer:
     ) -> EvalBatch | None:
         """A trainer reads an evaluation only at its version, so either message frees the one that it had."""
         view, events, version = self._view, self._view.event_buffer, message.version
-        lent_for, draws = self._lent.pop(session, (-1, []))
-        if view.closing or events.signed_off or events.full or not 0 <= version <= view.version:
+        lent_for, draws, _ = self._lent.pop(session, (-1, [], 0.0))
+        if events.signed_off or events.full or not 0 <= version <= view.version:
             return None
         if isinstance(message, EvalLoss):
             if lent_for != version:
@@ -66,18 +74,19 @@ class EvalBuffer:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
                 events.write(Evaluated(version, sum(len(draw.span) for draw in draws), message.loss))
-            draws = []
-        else:
-            # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
-            draws = _unsuspected(self.draw(math.ceil(session.scale * min(message.size, MAX_COUNT))))
-        if not (draws := draws or self._next_trial()):
+        if view.closing:
             return None
-        self._lent[session] = version, draws
+        # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
+        size = 0 if isinstance(message, EvalLoss) else math.ceil(session.scale * min(message.size, MAX_COUNT))
+        scored = _unsuspected(self.draw(size)) if size else []
+        if not (draws := scored or self._next_trial()):
+            return None
+        self._lent[session] = version, draws, view.clock()
         return EvalBatch(version, BatchRef(NO_BATCH, *lay_out(draws, view.memory, schemas)))
 
     def note_death(self, session: TrainerSession) -> None:
         """Its link is down. Had it reached a later version, it would have been past its evaluation."""
-        version, draws = self._lent.pop(session, (-1, []))
+        version, draws, _ = self._lent.pop(session, (-1, [], 0.0))
         if version != session.version or session.dismissed or session.leaving >= 0:
             return
         for draw in draws:
@@ -92,7 +101,7 @@ class EvalBuffer:
         """A sample that awaits one, and that no other trainer is trying."""
         if not self._has_suspects:
             return []
-        lent = [draw.block for _, draws in self._lent.values() for draw in draws if draw.is_apart]
+        lent = [draw.block for _, draws, _ in self._lent.values() for draw in draws if draw.is_apart]
         for block in self._pool.blocks:
             if block.deaths and not any(block is each for each in lent):
                 for lo, _, count in deaths.counts(block.deaths, 0, len(block.span)):
