@@ -262,7 +262,7 @@ class CheckpointSchedule:
             return True
         statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
         if self._is_untrained:
-            return not any(s.trainers or s.model == model for s in statuses)
+            return not any((s.has_served_model and s.trainers) or s.model == model for s in statuses)
         return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
 
     @property

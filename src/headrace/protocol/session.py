@@ -180,8 +180,7 @@ class TrainerSession:
         """
         if self.furthest >= 0 or self.dismissed or run.model in (None, self.model):
             return False
-        decision = run.assignment.decision if run.assignment else None
-        return bool(decision and decision.is_untrained) or self._fits(run)
+        return _is_untrained(run) or self._fits(run)
 
     def _fits(self, run: RunFacts) -> bool:
         """Whether it could load the run's state."""
@@ -555,7 +554,7 @@ class TrainerSession:
             if assignment.model_may_change:
                 self._had_hope_at = now
                 return []
-            if not self._fits(run) and now - self._had_hope_at < OLD_NEWS_S:
+            if _is_untrained(run) and now - self._had_hope_at < OLD_NEWS_S:
                 return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
@@ -597,6 +596,10 @@ class TrainerSession:
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)
+
+
+def _is_untrained(run: RunFacts) -> bool:
+    return bool(run.assignment and run.assignment.decision and run.assignment.decision.is_untrained)
 
 
 def _final(run: RunFacts) -> tuple[int, int] | None:
