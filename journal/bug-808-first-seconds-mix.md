@@ -1,4 +1,4 @@
-# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank
+# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank (partly fixed)
 
 **How it showed.** With two equal ranks, a trainer's mix over the first ten seconds was outside 0.35 to 0.65 for one simulator seed in eight. The test's own two seeds passed by luck, and one failed
 once another fix had changed the order of events.
@@ -27,12 +27,15 @@ And a stager that joined a running stream began at once if it had 64 blocks, tho
 
 **Fix.** A batch's parts are rounded in order of rank, as was tried before. The small blocks that this seemed to harm had 0.89 of their share without it, and 0.88 with it, over 32 seeds: picking blocks until
 enough are open always ends on a large one, so small ones waited longer. A few blocks that are mostly small are now all opened, and the share is 1.00.
+Replays are evenly spaced round a circle that is in order of rank.
 A stager that joins also holds its first batch until it has 0.7 of what the others hold, for up to 1.5 s. Over 12 seeds, the worst bias of a restarted stager's first ten batches fell from 0.50 to 0.23.
 
 **Wrong guess.** That rounding errors should be carried from batch to batch, block by block. That was no better.
 
-**What is left.** A trainer has only some 160 samples in those ten seconds, so chance alone takes about one seed in a hundred to the bound. An independent shuffle would break it more often.
+**What is left.** Over 65 seeds the worst bias was 0.12. But once other changes had moved the seeds' events, two of 40 broke the bound again, with 0.17 and 0.21. In both, the trainer's fresh samples were
+themselves about two thirds of one rank for seconds on end, so its stager's stock was probably uneven. Stagers deal blocks along a row by bytes, whatever their rank, and drawing the newest steps first
+([801](bug-801-light-load-is-shed.md)) leaves fewer blocks to even that out. Dealing each feeder's blocks in turn has not been tried.
 
-**Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s.
+**Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s. Each batch sorts the reservoir's blocks, 8,192 at most; that was not timed.
 
-**Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_two_fresh_samples_has_both_of_two_equal_ranks` in `tests/stager/test_replay_buffer.py`.
+**Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_four_has_two_equal_ranks_equally` in `tests/stager/test_replay_buffer.py`.
