@@ -49,6 +49,7 @@ class Leader:
             log_state=LogState(),
             congested=False,
             is_overruled=False,
+            is_starting_afresh=False,
             version=0,
         )
         self._membership = SimpleNamespace(

@@ -638,7 +638,9 @@ class ReplicaMachine:
             effects = self._on_changed(checked.state, answers=False)
             if isinstance(effects[-1], ev.RaiseError):
                 return effects
-            return [*effects, *self._after_check(checked.event), ev.RefuseScriptsChange()]
+            if isinstance(checked.event, ev.GradientWritten):  # its batch is not to blame, so goes back first
+                return [*effects, *self._after_check(checked.event), ev.RefuseScriptsChange()]
+            effects.append(ev.RefuseScriptsChange())
         return effects + self._after_check(checked.event)
 
     def _after_check(self, event: ev.NeedsCheck) -> Effects:

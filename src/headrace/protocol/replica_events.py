@@ -263,7 +263,7 @@ class WarnUser:
 
 @dataclass(slots=True)
 class RefuseScriptsChange:
-    """The replica has changed outside a step. Raise if the script did it. It is its step's last effect."""
+    """The replica has changed outside a step. Raise if the script did it."""
 
 
 @dataclass(slots=True)
