@@ -25,6 +25,9 @@ class Replica:
     def load(self, data):
         self.state = GOOD
 
+    def refuse_scripts_change(self):
+        pass
+
     def apply(self, *update):
         self.state = SPOILED
         raise KeyboardInterrupt
