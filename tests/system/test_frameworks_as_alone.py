@@ -311,3 +311,16 @@ def test_a_module_may_log_where_it_clips_though_an_update_comes_outside_any_hook
 
     (fitter := run.fitter()).fit(Clipping(), headrace.Loader(4))
     assert fitter.global_step == BATCHES and fitter.callback_metrics["norm"] > 0
+
+
+def test_a_function_of_lightnings_counters_is_the_same_schedule_after_a_checkpoint(run, tmp_path):
+    def warming_up(module, optimizer):
+        scheduler = schedules.LambdaLR(optimizer, lambda _: min(1, (module.global_step + 1) / 100))
+        return [{"scheduler": scheduler, "interval": "step"}]
+
+    fingerprints = set()  # by which the leader tells whether a restarted trainer may join its peers
+    noting = after_each_batch(lambda f, _: fingerprints.add(f.strategy.trainer._replica.spec.fingerprint))
+    (first := run.fitter(max_steps=4, callbacks=[noting])).fit(Module(warming_up), headrace.Loader(4))
+    first.save_checkpoint(path := tmp_path / "last.ckpt")
+    (second := run.fitter(callbacks=[noting])).fit(Module(warming_up), headrace.Loader(4), ckpt_path=path)
+    assert second.global_step > 4 and len(fingerprints) == 1

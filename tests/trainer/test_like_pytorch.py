@@ -1,6 +1,7 @@
 """What a script does to its optimizer, scheduler and model takes effect as in plain PyTorch, or raises."""
 
 import copy
+import functools
 import itertools
 
 import numpy as np
@@ -9,7 +10,7 @@ import torch
 from torch import nn, optim
 from torch.optim import lr_scheduler as schedules
 
-from headrace import HeadraceError, RunningNorm
+from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.trainer.replica import TorchReplica
@@ -382,3 +383,139 @@ def test_loading_does_not_write_to_a_constant_that_a_scheduler_has_switched_to()
     script.train([0], replica)
     replica.load(saved)
     assert phases == [{"rate": 0.1}, {"rate": 0.2}] and script.scheduler.phase == phases[0]
+
+
+class Phases:
+    has_physics = False
+
+    def __init__(self, gamma=1.0):
+        self.gamma = gamma
+
+    def factor(self, step):
+        return self.gamma
+
+    def switching(self, step):
+        if step >= 1000:
+            self.has_physics = True
+        return 1.0
+
+    def calling(self, step):
+        if step >= 1000:
+            vars(self).update(has_physics=True)
+        return 1.0
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda o, phases: schedules.LambdaLR(o, phases.switching),
+        lambda o, phases: schedules.LambdaLR(o, lambda step: phases.switching(step) / 2),
+        lambda o, phases: schedules.LambdaLR(o, functools.partial(Phases.calling, phases)),
+        lambda o, phases: ProgressLR(o, lambda progress: phases.calling(2000 * progress), steps=10),
+    ],
+    ids=["method", "named", "partial", "progress"],
+)
+def test_what_a_schedules_function_does_at_a_late_step_is_not_done_at_the_start(make):
+    phases = Phases()
+    script = scheduled(lambda o: make(o, phases))
+    script.train(range(3), script.replica())
+    assert not phases.has_physics
+
+
+def test_a_schedule_that_draws_numbers_later_on_is_the_same_under_any_seed():
+    def fingerprint(seed):
+        script = scheduled(lambda o: schedules.LambdaLR(o, lambda n: 1 if n < 10 else torch.rand(()).item()))
+        before = torch.manual_seed(seed).get_state()
+        replica = script.replica()
+        assert torch.equal(torch.get_rng_state(), before)
+        return replica.spec.fingerprint
+
+    assert fingerprint(1) == fingerprint(2)
+
+
+class Decay:
+    """It is none of PyTorch's, and has a count of its own."""
+
+    def __init__(self, optimizer, gamma, total=5):
+        self.optimizer, self.gamma, self.total, self.taken = optimizer, gamma, total, 0
+
+    def step(self):
+        self.taken += 1
+        self.optimizer.param_groups[0]["lr"] *= self.gamma
+
+    def state_dict(self):
+        return {key: value for key, value in vars(self).items() if key != "optimizer"}
+
+    def load_state_dict(self, saved):
+        vars(self).update(saved)
+
+
+class SavingItsGroup(Decay):
+    def __init__(self, optimizer, gamma, total):
+        super().__init__(optimizer, gamma, total)
+        self.group = optimizer.param_groups[0]
+
+    def step(self):
+        self.taken += 1
+        self.group["lr"] *= self.gamma
+
+
+class Named:
+    def __init__(self, **named):
+        self._schedulers = named
+
+    def step(self):
+        for each in self._schedulers.values():
+            each.step()
+
+    def state_dict(self):
+        return {name: each.state_dict() for name, each in self._schedulers.items()}
+
+    def load_state_dict(self, saved):
+        for name, each in self._schedulers.items():
+            each.load_state_dict(saved[name])
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda o, gamma: schedules.MultiplicativeLR(o, Phases(gamma).factor),
+        lambda o, gamma: Named(decay=schedules.ExponentialLR(o, gamma)),
+        lambda o, gamma: SavingItsGroup(o, gamma, total=round(10 * gamma)),
+    ],
+    ids=["method", "named parts", "holds its group"],
+)
+def test_a_schedule_of_the_users_making_is_replayed_on_a_resume_with_another_factor(make):
+    first, resumed, plain = (scheduled(functools.partial(make, gamma=gamma)) for gamma in (0.5, 0.9, 0.9))
+    first.train(range(5), replica := first.replica())
+    (later := resumed.replica()).load(replica.save())
+    assert later.digest() == replica.digest()
+    resumed.train([5], later)
+    plain.train(range(6))
+    assert settings_of(resumed) == settings_of(plain)
+
+
+@pytest.mark.parametrize("saved_at", [3, 5])
+def test_a_restored_scheduler_that_is_none_of_pytorchs_does_not_take_its_steps_twice(saved_at):
+    first, resumed, plain = (scheduled(lambda o: Decay(o, 0.5)) for _ in range(3))
+    first.train(range(saved_at), replica := first.replica())
+    resumed.optimizer.load_state_dict(copy.deepcopy(first.optimizer.state_dict()))
+    resumed.scheduler.load_state_dict(first.scheduler.state_dict())
+    first.train(range(saved_at, 5), replica)
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([5], later)
+    plain.train(range(6))
+    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.taken == 6
+
+
+def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatch):
+    first, resumed = (scheduled(lambda o: ProgressLR(o, lambda done: 1 - done, steps=10)) for _ in range(2))
+    with monkeypatch.context() as older:
+        older.setattr("headrace.trainer.schedulers.function_values", lambda _: [])
+        replica = first.replica()
+    first.scheduler.progress = 0.5  # which no replay could bring back
+    first.train(range(2), replica)
+    (later := resumed.replica()).load(replica.save())
+    for script, each in ((first, replica), (resumed, later)):
+        script.train([2], each)
+    assert settings_of(resumed) == settings_of(first) and resumed.scheduler.progress == 0.5

@@ -45,6 +45,8 @@ class Hyperparameters:
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
             "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions]),
         }
+        # As an older Headrace noted it. A replay would cost its run the cuts that a plateau has made.
+        self._without_functions = snapshot.digest([type(scheduler).__name__, schedule])
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
         self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
@@ -70,7 +72,7 @@ class Hyperparameters:
 
     @property
     def _is_own_schedule(self) -> bool:
-        return bool(self._in_force["scheduler"] == self.own["scheduler"])
+        return self._in_force["scheduler"] in (self.own["scheduler"], self._without_functions)
 
     def state(self, scheduler: Any) -> dict[str, Any]:
         own = self._is_own_schedule and scheduler is not None
@@ -102,7 +104,7 @@ class Hyperparameters:
             return optimizing.load_scheduler(scheduler, saved)
         for group, values in zip(optimizer.param_groups, self._groups, strict=True):
             group.update(copy.deepcopy(values))
-        self._replay(scheduler)
+        self._replay(optimizer, scheduler)
 
     def adopt(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Put this script's settings in force, as if it had trained from the start. The moments are kept.
@@ -123,13 +125,14 @@ class Hyperparameters:
                 if was.get(key) != now[key] or key in moved:
                     group[key] = copy.deepcopy(value)
         if not self._is_own_schedule and scheduler is not None:
-            self._replay(scheduler)
+            self._replay(optimizer, scheduler)
         self._in_force, self._foreign_schedule = self.own, None
         return optimizing.add_missing_moments(optimizer)
 
-    def _replay(self, scheduler: Any) -> None:
+    def _replay(self, optimizer: Optimizer, scheduler: Any) -> None:
         """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh."""
-        optimizing.load_scheduler(scheduler, snapshot.loads(self._schedule, like=scheduler.state_dict()))
+        with schedulers.holding_groups(scheduler, optimizer.param_groups):
+            optimizing.load_scheduler(scheduler, snapshot.loads(self._schedule, like=scheduler.state_dict()))
         if isinstance(scheduler, ReduceLROnPlateau):
             scheduler.last_epoch = self.scheduler_steps
             return
@@ -143,14 +146,23 @@ class Hyperparameters:
         """One for each version, but for those that the script has restored from a checkpoint of its own."""
         steps, theirs = self.scheduler_steps - self.steps_at_start, self._foreign_schedule
         ours = scheduler.state_dict()
-        if isinstance(scheduler, LRScheduler) and _outline(theirs) == _outline(ours) and _position(ours) > 0:
-            return min(steps, max(0, _position(theirs) - _position(ours)))
-        return steps
+        if not isinstance(ours, dict) or _outline(theirs) != _outline(ours):
+            return steps
+        if isinstance(scheduler, LRScheduler):
+            behind = [_position(theirs) - _position(ours)] if _position(ours) > 0 else []
+        else:  # its count is a number that has kept up with the versions, whether it began at -1, 0 or 1
+            counts = {k: n for k, n in theirs.items() if type(n) is int and type(ours.get(k)) is int}
+            behind = [n - ours[k] for k, n in counts.items() if abs(n - self.scheduler_steps) <= 1]
+        return min(steps, max(0, *behind)) if behind else steps
 
 
-def _position(schedule: dict[str, Any]) -> int:
-    inner = schedule.get("_schedulers")  # a chain does not count, but its links do
-    return int(schedule["last_epoch"]) if "last_epoch" in schedule else _position(inner[0]) if inner else 0
+def _position(schedule: Any) -> int:
+    match schedule:
+        case {"last_epoch": steps}:
+            return int(steps)
+        case {"_schedulers": [first, *_]}:  # a chain does not count, but its links do
+            return _position(first)
+    return 0
 
 
 def _outline(value: Any) -> Any:

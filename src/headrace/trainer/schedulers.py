@@ -1,16 +1,16 @@
 """What a scheduler's `state_dict` does not say: its functions, and which attributes others hold too."""
 
-import functools
-import inspect
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
 from typing import Any
 
 import torch
 from torch import Tensor
 
 from headrace.storage import snapshot
+from headrace.trainer import optimizing
 from headrace.trainer.progress import ProgressLR
+from headrace.trainer.side_effects import has_side_effects, is_code
 
 # Where functions are compared. Two schedules that agree at all of these are taken for the same.
 STEPS = [*range(8), *(base << shift for shift in range(1, 22) for base in (4, 5, 6, 7))]
@@ -21,31 +21,52 @@ def parts_of(scheduler: Any) -> list[Any]:
     """The scheduler and those inside it, as PyTorch's chains and sequences hold them, at any depth."""
     found = [] if scheduler is None else [scheduler]
     for outer in found:
-        found += getattr(outer, "_schedulers", ())
+        inner = getattr(outer, "_schedulers", ())  # a user's class may keep anything under that name
+        inner = inner.values() if isinstance(inner, dict) else inner if isinstance(inner, Sequence) else ()
+        found += [each for each in inner if hasattr(each, "state_dict")]
     return found
 
 
 def function_values(scheduler: Any) -> list[list[str]]:
-    """A function cannot be saved, so only its values show that a resumed run's script has another."""
-    values = []
+    """A function cannot be saved, so only its values show that a resumed run's script has another.
+
+    Trainers are refused if these differ, so they depend neither on a seed nor on a framework's counters.
+    """
+    counters_at = getattr(scheduler, "counters_at", lambda steps: nullcontext())
+
+    def values(function: Callable[[Any], Any], places: Sequence[float], harmless: int) -> list[str]:
+        found = []
+        for place in places[: harmless if has_side_effects(function) else None]:
+            try:
+                with counters_at(int(place)), optimizing.random_numbers_from(0):
+                    found.append(f"{float(function(place)):.6g}")  # so that mathematical libraries agree
+            except Exception:  # a schedule need not be defined beyond its end
+                break
+        return found
+
+    each = []
     for part in parts_of(scheduler):
+        # The harmless places are those at which the constructor's trial calls it anyway.
         if isinstance(part, ProgressLR):
-            values.append(_values(part.factor, PROGRESS))
+            each.append(values(part.factor, PROGRESS, harmless=1))
         # A callable object may count its calls, and its attributes are saved anyway.
-        for function in getattr(part, "lr_lambdas", ()):
-            if inspect.isfunction(function) or isinstance(function, functools.partial):
-                values.append(_values(function, STEPS))
-    return values
+        each += [values(f, STEPS, harmless=4) for f in getattr(part, "lr_lambdas", ()) if is_code(f)]
+    return each
 
 
-def _values(function: Callable[[Any], Any], places: Iterable[float]) -> list[str]:
-    values = []
-    for place in places:
-        try:
-            values.append(f"{float(function(place)):.6g}")  # so that machines' mathematical libraries agree
-        except Exception:  # a schedule need not be defined beyond its end
-            break
-    return values
+@contextmanager
+def holding_groups(scheduler: Any, groups: list[dict[str, Any]]) -> Iterator[None]:
+    """For a load that steps follow at once. They must move the optimizer's own groups, and not copies."""
+
+    def are_groups(value: Any) -> bool:
+        held = value if isinstance(value, list | tuple) and value else [value]
+        return all(any(each is group for group in groups) for each in held)
+
+    attributes = [getattr(part, "__dict__", {}) for part in parts_of(scheduler)]
+    kept = [{name: value for name, value in each.items() if are_groups(value)} for each in attributes]
+    yield
+    for each, own in zip(attributes, kept, strict=True):
+        each.update(own)
 
 
 class Links:

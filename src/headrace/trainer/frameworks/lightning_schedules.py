@@ -9,6 +9,8 @@ optimizer takes that one: the weights then move as they would in Lightning alone
 
 import logging
 import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import lightning.pytorch as pl
@@ -96,14 +98,19 @@ class Schedules:
             log.warning("A scheduler stands still until %r is logged.", config.monitor)
 
     def _call_module(self, scheduler: Any, value: float | None) -> None:
+        with self.counters_at(self.last_epoch):
+            self._module.lr_scheduler_step(scheduler, value)
+
+    @contextmanager
+    def counters_at(self, count: int) -> Iterator[None]:
         """With the counters as Lightning has them after that many steps, also in a trial or a replay."""
         lightning = self._module.trainer
         steps = lightning.fit_loop.epoch_loop.automatic_optimization.optim_progress.optimizer.step.total
         epochs, length = lightning.fit_loop.epoch_progress.current, _epoch_length(lightning)
         own = steps.completed, epochs.completed
-        steps.completed, epochs.completed = self.last_epoch, (self.last_epoch - 1) // length if length else 0
+        steps.completed, epochs.completed = count, max(count - 1, 0) // length if length else 0
         try:
-            self._module.lr_scheduler_step(scheduler, value)
+            yield
         finally:
             steps.completed, epochs.completed = own
 
