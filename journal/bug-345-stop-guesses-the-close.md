@@ -12,3 +12,6 @@ And with a directory out of sight, it took keepers that fell silent or died whil
 **Cost.** With no disk in sight, a `stop` that is itself frozen through those 1.5 s fails after 15 s, and says that it cannot see a close.
 
 **Test.** `test_stop_does_not_take_an_earlier_close_for_its_own` and the one after it, in `tests/ledger/test_reading.py`.
+
+**Tried by a second tester.** With no disk in sight, `stop` saw the close, also with one keeper of three dead or frozen.
+There is one more cost. On a machine that has only one keeper's directory, stopping a run that has closed already fails after 15 s while another keeper's machine is silent. It used to succeed.

@@ -11,3 +11,6 @@
 **Cost.** If the script's checkpoint is later than the run's last commit, the schedule goes on from the script's. A trainer that is restarted within a launch, and loads it, is still refused for its other settings.
 
 **Test.** `test_a_script_that_restores_its_own_checkpoint_does_not_take_its_steps_twice` in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester.** A scheduler that is no `LRScheduler` still had its steps counted twice. Its count is now taken to be the number in its state that has kept up with the versions.
+The test is `test_a_restored_scheduler_that_is_none_of_pytorchs_does_not_take_its_steps_twice`.

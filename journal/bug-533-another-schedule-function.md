@@ -8,6 +8,12 @@
 
 **Fix.** The functions of `LambdaLR`, `MultiplicativeLR` and `ProgressLR` are compared by their values, at about 90 places (`trainer/schedulers.py`).
 
-**Cost.** Each such function is called that often as a `Trainer` is made. An older run that has one counts as having other settings at its next resume, so its schedule is replayed once.
+**Cost.** Each such function is called that often as a `Trainer` is made.
 
 **Test.** `test_nothing_of_the_old_schedule_outlasts_a_resume_with_another` in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester.** Calling the functions ahead of time broke three things that had worked. A function that switched something on at step 5,000 did so at the start.
+One that drew random numbers later on, or read Lightning's `global_step` after a checkpoint, got its trainer refused. And a bound method was not compared at all.
+They are now called with a fixed seed and with Lightning's counters at that step. One that can be seen to do more than compute (`trainer/side_effects.py`) is called only at the first four steps, so a later difference in it goes unnoticed.
+An effect that is hidden deeper, as in a property, is still set off. An older run's schedule is no longer replayed, which had put `ProgressLR`'s progress back.
+The tests are at the end of `tests/trainer/test_like_pytorch.py` and of `tests/system/test_frameworks_as_alone.py`.

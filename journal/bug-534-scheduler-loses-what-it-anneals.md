@@ -12,3 +12,6 @@ Filling them all was tried first, and overwrote a script's constants.
 **What is left.** A trainer that joins cannot tell a dictionary outside the model that is first annealed after the trial's steps from a constant that was exchanged for another. It takes a copy, as before. Keep such values in a buffer.
 
 **Test.** `test_a_scheduler_keeps_hold_of_what_it_anneals_through_the_trial_and_a_load` in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester.** A user's scheduler with a dictionary named `_schedulers` crashed the constructor. And on a resume with other settings, one that held a group of the optimizer was replayed on a copy of it, so the rate was wrong.
+Both are mended: `test_a_schedule_of_the_users_making_is_replayed_on_a_resume_with_another_factor`. A replay still does not move a buffer of the model.

@@ -305,3 +305,16 @@ def test_a_rank_of_an_earlier_launch_does_not_get_a_finished_simulation_ended(tm
         headrace.stop(tmp_path, 0)
         run.wait(PATIENCE_S)
     assert True in verdicts
+
+
+def test_a_rank_that_opens_its_producer_after_a_stop_does_not_fail_a_resumed_run(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    code = f"import time, headrace\n{awaiting(tmp_path / 'ready')}\nheadrace.Producer().put(0, x=[[1.0]])"
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", code]) as run:
+        headrace.stop(tmp_path, 0)
+        until(lambda: run.exits.close and not run.pid("feeder-0"))
+        (tmp_path / "ready").touch()
+        until(lambda: "rank-0" in run.exit_codes())
+        run.wait(PATIENCE_S)
+    assert run.exit_codes()["rank-0"] == 0 and not run.exits.gave_up and outcome(run)[0] is True

@@ -76,6 +76,7 @@ class Launch:
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
         self._has_trained, self._told_of = False, ""
         self._noted_before = self._noted()
+        self._noted_by_the_end: set[tuple[int, int]] | None = None  # a start after a stop is no failure
         after_segment = pointer.segment.number if pointer and pointer.segment else 0
         exits = Exits(job=job, earlier_close=self.earlier_close, after_segment=after_segment)
         is_closing = pointer is not None and pointer.phase in (Phase.DRAINING, Phase.CLOSING)
@@ -135,6 +136,8 @@ class Launch:
         `simulation` is None if this launch has started none.
         """
         phase, news = self.phase, dict[str, object]()
+        if phase not in (None, Phase.RUNNING) and self._noted_by_the_end is None:
+            self._noted_by_the_end = self._noted()
         if simulation is not None:
             news["simulation"] = simulation
             if phase is not Phase.RUNNING:  # or each member's end would rewrite the list
@@ -171,7 +174,7 @@ class Launch:
         """A resumed run that is offered nothing has not failed, unless that is since no feeder was found."""
         if not exits.after_segment or self.has_trained():
             return ""
-        noted = self._noted() - self._noted_before
+        noted = (self._noted_by_the_end or set()) - self._noted_before
         with contextlib.suppress(HeadraceError):
             heard = Source.with_records(self.run).follow(Ledger.of).summary.incarnations if noted else {}
             if unheard := [rank for rank, _ in noted - heard.keys()]:
