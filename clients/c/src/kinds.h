@@ -5,11 +5,13 @@
 
 typedef struct {
     int64_t pieces, bytes;
+    bool is_paired;
 } Need;
 
 /* A series' place in the plan of room.h. `part` and `granted` hold in the turn in which it is due. */
 typedef struct {
     int64_t last_turn, due_turn, granted;
+    int64_t target_turn; /* in which a chain waits for it */
     Need need;
     double part;
 } Claim;
@@ -29,6 +31,7 @@ typedef struct Series {
 /* As Turns in producer/rank.py: which of a kind's puts in a step get a slot. With `puts` at 0, all do. */
 typedef struct {
     int64_t puts, first, granted;
+    bool spares_targets;
 } Turns;
 
 typedef struct Kind {

@@ -10,10 +10,12 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
                           crash of the keepers and of every stager, it is half of that.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
-checkpoint. The checkpoint schedule restores nothing while a later version may be held, and the shutdown's
-patience does not run while every trainer is absent.
+checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
+schedule restores nothing while a later version may be held, and the shutdown's patience does not run while
+every trainer is absent.
 """
 
+from collections import Counter
 from typing import NamedTuple
 
 from headrace.core.config import Config
@@ -22,6 +24,8 @@ from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.membership import Membership
 
 MOST_NAMED = 4
+TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
+ATTACH_S = 2.0  # for a trainer that is not busy to find its new stager
 
 
 class Awaited(NamedTuple):
@@ -43,6 +47,7 @@ class Absences:
         self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
+        self._twins: set[str] = set()  # names that two live stagers have had at once, as on cloned machines
 
     def suspect_a_crash(self) -> None:
         """For a leader that has itself just started. One that took over knows that not everything crashed."""
@@ -60,6 +65,9 @@ class Absences:
         self.has_given_up = left_s <= 0 and all_absent
         if self._crashed and any(status.stager in self._inherited for status in statuses):
             self._crashed = set()
+        seen = self._membership.seen
+        answers = Counter((seen[status.stager].member.name, status.heartbeat) for status in statuses)
+        self._twins.update(name for (name, _), stagers in answers.items() if stagers > 1)
         nodes = self._nodes = self._unreached(statuses)
         self._crashed &= nodes.keys()
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
@@ -88,6 +96,16 @@ class Absences:
         since = now - self._settings.wait_for_node_s
         return {node: version for node, version in self._nodes.items() if self._silent_from[node] > since}
 
+    def is_any_on_its_way(self, version: int, statuses: list[Status], now: float) -> bool:
+        """Whether a later version may be held by a trainer that is not busy, and has only to be reached.
+
+        Its node may be cut off from this keeper alone and calling the rest, or its stager has just restarted.
+        """
+        nodes = self.unreached(now)
+        held = [nodes[node] for node in nodes if now - self._silent_from[node] < TAKEOVER_S]
+        held += [a.version for s in statuses for a in s.absent if not a.name and a.for_s < ATTACH_S]
+        return max(held, default=-1) > version
+
     def describe_vote(self) -> str:
         """For `status`, while too few replicas have voted on the current version."""
         statuses = [seen.status for seen in self._membership.seen.values() if seen.status]
@@ -110,7 +128,8 @@ class Absences:
             if stager not in answering and stager in membership.members and seen.may_have_trainers:
                 nodes[seen.member.name] = self._commit_log.version
         for stager in answering if nodes else ():
-            nodes.pop(membership.seen[stager].member.name, None)
+            if (name := membership.seen[stager].member.name) not in self._twins:
+                nodes.pop(name, None)
         return nodes
 
 

@@ -17,6 +17,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 
+from msgspec.structs import replace
+
 from headrace.core.messages import (
     Abandon,
     Attach,
@@ -53,14 +55,17 @@ from headrace.core.records import Phase, Reason, TrainerEvent, TrainerNews
 from headrace.protocol import session_events as ev
 from headrace.protocol.effects import Buffer
 from headrace.protocol.session_events import RunFacts, ServedBatch
-from headrace.protocol.speed import EXTENSION_AFTER_MISSES, Speed
+from headrace.protocol.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW, Speed
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
+MOVING_SHARE = (
+    0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
+)
 NO_VERDICT = "The run closed while this trainer was cut off: look its last gradient up in the ledger."
 FORGOTTEN_VERDICT = (
-    "This trainer was cut off for so long that the keepers no longer know whether its last gradient was "
-    "applied: look that up in the ledger, and start the trainer again."
+    "The part of the ledger that says whether this trainer's last gradient was applied is damaged or missing "
+    "on every keeper: put a good copy back if there is one, and start the trainer again."
 )
 WRONG_MODEL = (
     "This trainer's model, optimizer or scheduler does not reproduce the run's known step: "
@@ -94,7 +99,7 @@ class TrainerSession:
         self.leaving = -1  # the version that it wants committed before it goes
         self._is_intact: bool | None = None  # the checkpoint, as it was last told since then
         self.dismissed = False
-        self._told_committed = -1
+        self._told_committed = Committed(-1)
         # Its replica.
         self.version, self.state = attach.version, attach.state  # as it last said; version -1 for nothing
         self.sent = attach.version  # what it will hold once it has read its messages
@@ -106,6 +111,7 @@ class TrainerSession:
         self.owed: deque[Buffer | None] = deque()
         self.saving: ev.SaveWanted | None = None  # until it has answered
         self.has_begun_save = False
+        self.skips_ahead = False  # it is sent no more updates, and is to load a snapshot: see UpdateLag
         self._loading: Buffer | None = None  # a snapshot that it may be reading
         self._told_of_mean = 0, 0  # the last MeanArrived: its token, and the slices so far
         # Its batches.
@@ -152,13 +158,19 @@ class TrainerSession:
 
     def is_active(self, run: RunFacts, now: float) -> bool:
         """It takes part, and has not been silent for long while it owed a message."""
+        return not self.dismissed and not self._is_hung(run, now) and not self.is_candidate(run)
+
+    def _is_hung(self, run: RunFacts, now: float) -> bool:
+        """It is not reading. So it is sent no news that is soon outdated, which would only pile up."""
         is_silent = now - self.heard_at > max(run.lost_after_s, 3 * self.speed.compute_s)
-        return not self.dismissed and not (is_silent and self.obliged) and not self.is_candidate(run)
+        return is_silent and (self.obliged or self.dismissed)
 
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
         now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
-        return [] if self.dismissed else [*now, self._given_up] if self._given_up else now
+        if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
+            past = replace(past, is_active=is_active, is_past=False)
+        return [] if self.dismissed else [*now, past] if past else now
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -176,6 +188,28 @@ class TrainerSession:
         # After one miss it is told that it may begin, so the round must not close before it can (I11).
         return is_ready and self.speed.misses <= 1 and not is_too_late
 
+    def extension_s(self, run: RunFacts, node_time: float) -> float:
+        """How long the open round would have to wait for it, if it is locked out of rounds; otherwise 0."""
+        is_on_its_way = self.version >= 0 and self._loading is None and not self.skips_ahead
+        if not is_on_its_way or self.submitted_on >= run.version or self.leaving >= 0:
+            return 0.0
+        lag = run.version - self.version
+        return self.speed.extension_s(lag, self.usual_s, self.is_awaited(run.version, node_time))
+
+    def joining_s(self, run: RunFacts, now: float) -> float:
+        """As `extension_s`, for a snapshot. It is silent while it loads, and so need not be active."""
+        if self.dismissed or not (run.assignment and run.assignment.phase is Phase.RUNNING):
+            return 0.0
+        return self.speed.joining.extension_s(run.version, run.budget.backlog_updates, now)
+
+    def owed_s(self, run: RunFacts, now: float) -> float:
+        """What its gradient should take, if one more miss would be too many and it has yet to submit."""
+        is_stalled = self.obliged and now - self.heard_at > 2 * self.speed.turnaround_s
+        is_coming = self.version >= 0 and self.submitted_on < run.version and self.leaving < 0
+        is_fed = self.is_computing or self.supplied or self.sent < run.version
+        is_owed = self.speed.misses == MOST_MISSES_IN_A_ROW and is_coming and is_fed and not is_stalled
+        return self.usual_s if is_owed else 0.0
+
     def is_hungry(self, run: RunFacts, now: float) -> bool:
         """Whether to serve it a batch now. A gradient on an older version than the run's would be wasted."""
         is_due = self.wants and (not self.is_computing or self.wanted_at <= now)
@@ -183,7 +217,7 @@ class TrainerSession:
 
     def next_update(self, run: RunFacts) -> int:
         """The version whose update it is ready to be sent, or 0."""
-        has_room = len(self.owed) < run.budget.backlog_updates
+        has_room = len(self.owed) < run.budget.backlog_updates and not self.skips_ahead
         return self.sent + 1 if has_room and 0 <= self.sent < run.version and not self.dismissed else 0
 
     def step(self, event: ev.SessionEvent, run: RunFacts, now: float) -> Effects:
@@ -194,9 +228,15 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
-                effects = self._tell_committed(run) if run.committed > self._told_committed else []
-                effects += self._answer_orphan(run) + self._answer_leave(run)
-                return effects + self._reconcile(run, now) + self._set_deadline(run, node_time)
+                self.skips_ahead = self._should_skip(run, now)
+                if wanting_snapshot([self], run):
+                    self.speed.joining.note_wanting(run.version, now)
+                is_reading, told = not self._is_hung(run, now), self._told_committed
+                is_restored = run.assignment is not None and run.assignment.restore > told.restore
+                is_awaited = run.closing or self.leaving > told.version or is_restored
+                effects = self._tell_committed(run) if is_reading or is_awaited else []
+                effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
+                return effects + self._set_deadline(run, node_time) if is_reading else effects
             case ev.MeanGrew():
                 return self._tell_of_mean(event)
             case ev.SlotLent():
@@ -233,7 +273,7 @@ class TrainerSession:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
-                return self._dismiss(final=_final(run))
+                return self._tell_committed(run) + self._dismiss(final=_final(run))
             case ev.LinkLost():
                 return self._on_link_lost()
         return []
@@ -265,8 +305,8 @@ class TrainerSession:
                 else:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
-            case Outvoted(version):
-                self._given_up = Computed(version - 1, version, 0, is_past=True, is_outvoted=True)
+            case Outvoted(version, state, loaded):
+                self._given_up = Computed(loaded, version, state, is_past=True, is_outvoted=True)
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -429,13 +469,19 @@ class TrainerSession:
         self.owed.append(vector)
         return [message]
 
+    def _should_skip(self, run: RunFacts, now: float) -> bool:
+        """Only while the run moves on. If it stops, its trainers may be dead, and this one its best (I20)."""
+        is_moving = now - run.opened_at < MOVING_SHARE * run.lost_after_s
+        is_free = self.version >= 0 and self._loading is None and self.leaving < 0 and not run.closing
+        return is_moving and is_free and self.speed.backlog.is_hopeless(run.version - self.version)
+
     def _load(self, at_hand: ev.SnapshotAtHand, now: float) -> Effects:
         version, state = at_hand.snapshot.version, at_hand.snapshot.state
         if version < self.furthest:  # I12: no snapshot takes a trainer back
             return []
         if version <= self.sent:
             return []
-        self._loading = at_hand.data
+        self._loading, self.skips_ahead = at_hand.data, False
         effects = self._move(version, Load(version, state, at_hand.offset, at_hand.nbytes), now)
         return [*effects, TrainerEvent(self.trainer, self.name, "loaded", version, state)]
 
@@ -449,8 +495,10 @@ class TrainerSession:
         return [MeanArrived(mean.base, mean.token, mean.offset, ranges)]
 
     def _tell_committed(self, run: RunFacts) -> Effects:
-        self._told_committed = run.committed
-        return [Committed(run.committed)]
+        told = self._told_committed
+        restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
+        self._told_committed = Committed(max(told.version, run.committed), restore)
+        return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
         if not (self.awaits_check and run.assignment):
@@ -470,6 +518,11 @@ class TrainerSession:
             if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
                 self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
             self._loaded = reached.version if is_load else self._loaded
+            if is_load:
+                self.speed.backlog.note_load(lag := run.version - reached.version)
+                self.speed.joining.note_load(lag > run.budget.backlog_updates, now)
+            elif reached.version >= 0:
+                self.speed.backlog.note_update(run.version - reached.version, bool(self.owed), now)
             self._loading = None  # a Load is sent only when nothing is owed, so this answers it
         if reached.version < 0 <= self.version:
             effects.append(self._record("diverged"))
@@ -540,7 +593,11 @@ def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
 
 
 def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
-    """Those that hold no version, and those that wait for an update which no stager has any longer."""
+    """Those that hold no version, skip ahead, or wait for an update which no stager has any longer."""
     is_stranded = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
     lacks = lacking_update(active, run) if is_stranded else 0
-    return [session for session in active if not session.owed and session.sent in (-1, lacks - 1)]
+    return [
+        session
+        for session in active
+        if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
+    ]

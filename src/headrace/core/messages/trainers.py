@@ -166,6 +166,8 @@ class Outvoted(Message):
     """It got this version otherwise than the record. Said on each link, until a gradient has counted."""
 
     version: Natural
+    state: int  # what it got
+    loaded: int  # see Attach
 
 
 class Save(Message):
@@ -216,6 +218,7 @@ class Leave(Message):
 
 class Committed(Message):
     version: int
+    restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
 
 
 class Checked(Message):
