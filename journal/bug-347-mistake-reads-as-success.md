@@ -9,3 +9,5 @@
 **Fix.** The launcher records the mistake for which it ends a run.
 
 **Test.** `test_a_mistake_fails_the_run_though_its_rank_has_been_started_again` in `tests/cli/test_last_exits.py`.
+
+**Tried by a second tester.** The fix held, but that test passed without it: its rank failed before the run was open, so nothing cleared the failure. The rank now waits for that.

@@ -183,11 +183,15 @@ def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tm
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
-def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path):
-    once = f"[ -e {tmp_path}/failed ] || {{ touch {tmp_path}/failed; echo 'KeyError: 1'; exit 1; }}"
+def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.mistakes.SETTLED_S", PATIENCE_S)
+    waiting = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    once = f"mkdir {tmp_path}/begun && {{ {waiting}; echo 'KeyError: 1'; exit 1; }}"
     with headrace.LocalRun(tmp_path / "run", simulation=shell(once, ENDLESS), restart_ranks=True) as run:
+        until(lambda: run._launch.phase)  # only in a run that is open does a new start clear the failure
+        (tmp_path / "go").touch()
         until(lambda: run.status().get("ranks"))
-        assert run.end_on_mistake(lambda: False)
+        assert not run.failures() and run.end_on_mistake(lambda: False)
     assert run.exits.simulation == "rank-0 exited with 1" and outcome(run) == (False, "simulation_failed")
 
 
