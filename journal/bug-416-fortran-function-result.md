@@ -49,3 +49,7 @@ But three kinds of sound put were refused, which stops a program that gives no `
 that step then sent its earlier value: a wrong answer that this fix had brought in. Every put now compares. The cost is that `headrace_field("t", step*dt)` is refused when the compiler
 has used its place again, as `-O2` often does. The refusal names `headrace_scalar`, which takes any expression. The two cannot be told apart: both are a changed word in the caller's frame, behind
 the same descriptor. The same test shows it. The test of expressions now takes that refusal too, and then wants the same values through `headrace_scalar`.
+
+**That refusal, tried by a second tester.** Under `-O2` it met all seven ordinary ways to put an expression that were tried, so a program that worked under `-O1` lost every put.
+CMake and pkg-config now add `-fstack-reuse=none`, with which an expression keeps its place, and all seven arrive. That costs larger stack frames in the files that use the module.
+A program that is compiled without the option is refused as before. The test of expressions again takes no refusal, except in such a program.

@@ -28,3 +28,11 @@ A simulation that ran to its end before any feeder was up now ends the run too, 
   (`test_a_job_waits_for_a_simulation_whose_rank_finished_with_no_feeder` in `tests/ledger/test_complete_members.py`).
 
 Old notes, from before a first launch or a resume, neither ended a launcher's run early nor spoiled its verdict.
+
+**The feeder's note, tried by a second tester.** With a run directory that took 2 s a call, a close beside a healthy feeder took 4 s, where it had taken none, and the node's other ranks
+sent nothing for 2 s. The feeder wrote on its loop, so it answered nobody, and the rank then wrote too. It now writes on a thread (`feeder/note_taker.py`), and waits for that for 20 ms at most.
+That close takes 23 ms. A rank whose last step had used up its deadline did not wait for an answer at all, and so wrote. It now waits its 40 ms, for as long as the step is under 470 ms.
+
+What is left: if the file system is that slow and the feeder dies before both the note and the ledger have the ending, the ending is lost as before. And a rank whose feeder is paused or absent
+still writes its note itself, for as long as the file system takes. A write cannot be given up without a thread, and a rank starts none.
+The tests are `test_a_hung_run_directory_stops_no_feeder` and `test_a_rank_whose_step_is_out_of_time_still_gives_its_feeder_time_to_answer`.

@@ -17,6 +17,9 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   target_sources(headrace_fortran PRIVATE freed.c)
   set(link_options -Wl,--wrap=free)  # freed.c says why
   target_link_options(headrace_fortran PUBLIC ${link_options})
+  # Or an expression's place, as in headrace_field("t", step*dt), is used again before the put, which is then refused.
+  set(compile_options -fstack-reuse=none)
+  target_compile_options(headrace_fortran INTERFACE $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${compile_options}>)
   target_link_libraries(headrace_fortran PRIVATE ${CMAKE_DL_LIBS})
 endif()
 target_compile_definitions(headrace_fortran PRIVATE $<$<COMPILE_LANGUAGE:C>:BINDING_HEADER="${FORTRAN_BINDING_HEADER}">)

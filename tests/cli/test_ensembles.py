@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import signal
 import subprocess
 import sys
 import tomllib
@@ -17,6 +18,7 @@ from headrace.core.config import parse_config
 from headrace.core.run import Run
 from headrace.launch.members import HOPELESS, MemberQueue
 from headrace.launch.rundir import create_run
+from headrace.ring.endings import bytes_left_behind
 from tests.cli.programs import SAMPLES, training
 from tests.system.notes import Notes
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -131,3 +133,38 @@ def test_held_out_members_go_first_and_a_program_that_never_works_is_given_up(tm
 def test_settings_that_contradict_each_other_are_refused(text, fix):
     with pytest.raises(headrace.HeadraceError, match=fix):
         parse_config(text.encode())
+
+
+LARGE_MEMBER = """
+import sys, time, headrace, numpy as np
+from tests.system.notes import Notes
+notes = Notes(sys.argv[1])
+while not notes.raised("go"): time.sleep(0.05)
+with headrace.Producer() as out:
+    receipts = [out.put(step, x=np.ones((4, 1 << 18), "f4")) for step in range(10)]
+notes.write("done", no_room=sum(receipt.dropped.get("ring_full", 0) for receipt in receipts))
+"""
+
+
+def test_no_member_starts_while_a_paused_feeder_holds_the_memory_that_it_needs(tmp_path, monkeypatch):
+    notes, looks = Notes(tmp_path / "notes"), []
+
+    def look(*arguments):
+        looks.append(bytes_left_behind(*arguments))
+        return looks[-1]
+
+    monkeypatch.setattr("headrace.launch.local.bytes_left_behind", look)
+    with headrace.LocalRun(
+        tmp_path / "run", simulation=[sys.executable, "-c", LARGE_MEMBER, str(notes.directory)], members=2,
+        settings={"simulation": {"memory_mb": 128}}, env=ENV,  # of which the rings have 64
+    ) as run:  # fmt: skip
+        until(lambda: run.status().get("feeders"), "for the feeder")
+        os.kill(feeder := run.pid("feeder-0"), signal.SIGSTOP)
+        try:
+            notes.flag("go")
+            until(lambda: sum(map(bool, looks)) >= 5, "for the launcher to hold the second member back")
+            assert len(notes.read("done")) == 1
+        finally:
+            os.kill(feeder, signal.SIGCONT)
+        until(lambda: len(notes.read("done")) == 2, "for the second member")
+        assert [member.no_room for member in notes.read("done")] == [0, 0]

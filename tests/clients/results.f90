@@ -1,6 +1,7 @@
 !> Puts what has no variable, and so is gone by the time of the put.
 program results
     use headrace
+    use iso_fortran_env, only: compiler_options
     implicit none
 
     type(headrace_producer) :: out
@@ -33,6 +34,7 @@ program results
                             headrace_field("half", step + 0.5), headrace_field("next", step + 1.0)], receipt=receipt, &
                      stat=stat, errmsg=message)
         if (stat /= HEADRACE_OK) then  ! the compiler has used a number's place again
+            if (index(compiler_options(), "-fstack-reuse=all") == 0) error stop "an expression was refused"
             if (index(message, "`headrace_scalar(") == 0) error stop "the refusal does not name the fix"
             call out%put(step, [lasting, headrace_field("brief", brief), headrace_field("e", (filled(2, 1.0*step))), &
                                 headrace_scalar("half", step + 0.5), headrace_scalar("next", step + 1.0)], receipt=receipt)

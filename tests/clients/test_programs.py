@@ -263,7 +263,8 @@ def test_a_fortran_function_result_is_refused_and_an_expression_arrives(world, c
     need("gfortran", "pkg-config")
     program, flags = world.directory / "results", clients.flags("headrace-fortran")
     if how == "by hand":
-        flags = [flag for flag in flags if "--wrap" not in flag]
+        flags = [flag for flag in flags if "--wrap" not in flag and "stack-reuse" not in flag]
+        flags.append("-fstack-reuse=all")  # the default, which tells the program that it may be refused
     if how == "with another allocator":
         flags.append("-fsanitize=address")
     run("gfortran", "-O2", HERE / "results.f90", "-o", program, *flags)

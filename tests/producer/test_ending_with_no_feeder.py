@@ -2,12 +2,14 @@
 
 import os
 import signal
+import threading
+import time
 
 import numpy as np
 import pytest
 
 from headrace.core.records import Ended, Offered, RankClosed
-from headrace.ring.endings import endings_of_node
+from headrace.ring.endings import endings_of_node, leave_ending
 from tests.producer.rig import each_client
 
 
@@ -97,3 +99,34 @@ def test_a_rank_whose_feeder_answers_does_not_wait_for_the_run_directory(world, 
         monkeypatch.setattr("headrace.producer.producer.ANSWER_S", 60)  # however busy the machine is
         out._rank.budget.spent_s, out._leave_ending = -60.0, lambda _: pytest.fail("it left a note")
     assert [words.rank for words, _ in notes(world)] == [0]  # its feeder's
+
+
+def test_a_hung_run_directory_stops_no_feeder(world, monkeypatch):
+    comes_back, returned = threading.Event(), []
+
+    def hang(*arguments):
+        returned.append(comes_back.wait(20))
+        leave_ending(*arguments)
+
+    monkeypatch.setattr("headrace.feeder.note_taker.leave_ending", hang)
+    world.keeper.confirming = False
+    world.feeder()
+    world.producer(0).close()
+    world.until(lambda: world.keeper.of(RankClosed))
+    receipt = world.producer(1).put(0, x=np.ones(3))
+    world.until(lambda: len(world.delivered(receipt)) == 3)
+    assert not returned
+    comes_back.set()
+    world.until(lambda: len(notes(world)) == 2)  # the rank's, and the feeder's
+    world.keeper.confirming = True
+    world.until(lambda: not notes(world))
+
+
+@each_client
+def test_a_rank_whose_step_is_out_of_time_still_gives_its_feeder_time_to_answer(make_world):
+    world = make_world("[simulation]\ndeadline_ms = 1\n")
+    world.feeder()  # which runs only when the world does
+    out = world.producer()
+    began = time.monotonic()
+    out.close()
+    assert time.monotonic() - began >= 0.04 and notes(world)

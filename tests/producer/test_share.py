@@ -5,6 +5,7 @@ import socket
 import numpy as np
 import pytest
 
+from headrace.ring.endings import forget_bytes, leave_bytes
 from headrace.ring.handover import list_signs, socket_address
 from headrace.transport.machine import RANKS_VARIABLES
 from tests.producer.rig import _rings, each_client
@@ -79,3 +80,13 @@ def test_members_that_a_paused_feeder_has_not_read_share_one_ring_of_memory(make
     assert out.put(0, x=FOUR_MB).dropped == {"ring_full": 64}
     world.until(lambda: world.keeper.counts["offered"] == 31 * 64)
     assert fill(out, range(1, 6)) == 20
+
+
+def test_a_member_reads_the_run_directory_only_as_it_opens(make_world):
+    """That may be on a file system that hangs."""
+    world = make_world(SETTING + "ranks_per_member = 1\n")
+    world.feeder()
+    leave_bytes(world.run, "node", 40 * MB)
+    out = world.producer(member=1)
+    forget_bytes(world.run, "node")
+    assert 16 < fill(out) <= 24

@@ -91,6 +91,10 @@ static void look(Share *share, const Settings *settings) {
     share->ranks = 1 + others.ranks;
 }
 
+void hr_read_notes(Share *share, const Settings *settings) {
+    if (settings->ranks_per_member && share->handover->socket >= 0) share->left_bytes = hr_bytes_left_behind(settings);
+}
+
 int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writer) {
     int64_t top = writer->extents.top;
     bool is_stale = !share->looked_at || now_s() - share->looked_at > LOOK_EVERY_S;
@@ -99,8 +103,7 @@ int64_t hr_most_bytes(Share *share, const Settings *settings, const Writer *writ
         share->top = MAX(top, share->top);
         look(share, settings);
     }
-    if (!settings->ranks_per_member || share->handover->socket < 0 || load(&writer->ring->header.feeder))
-        return share->bytes;
-    int64_t bytes = share->bytes - hr_bytes_left_behind(settings) / share->ranks;
+    if (share->handover->socket < 0 || load(&writer->ring->header.feeder)) return share->bytes;
+    int64_t bytes = share->bytes - share->left_bytes / share->ranks;
     return MAX(0, bytes);
 }

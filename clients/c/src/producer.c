@@ -19,7 +19,8 @@
 #endif
 #define SHRINK_S 0.3 /* of the deadline that must be left, to spend a little on giving memory back */
 #define RETRY_S 0.01
-#define ANSWER_S 0.04 /* that a close waits for its feeder */
+#define ANSWER_S 0.04      /* that a close waits for its feeder, even past the deadline: producer.py says why */
+#define LAST_ANSWER_S 0.47 /* of the step, after which it does not */
 #define UNMAPPING_S 0.02 /* of an open, for the rings of closed producers */
 #define UNMAPPED_AT_ONCE_BYTES (32 * MB)
 #define LIMIT_US 500000
@@ -199,6 +200,7 @@ headrace_status headrace_open_member_abi(int abi, headrace **opened, const char 
     const Settings *settings = &out->rank.settings;
     if (!hr_ring_doorbell(&out->handover) || (settings->ranks && settings->rank >= settings->ranks))
         hr_leave_note(settings, out->rank.writer.incarnation);
+    hr_read_notes(&out->rank.share, settings);
     spend(&out->rank);
     return HEADRACE_OK;
 }
@@ -287,10 +289,11 @@ headrace_status headrace_close(headrace *out, headrace_ending how) {
     Header *header = &out->rank.writer.ring->header;
     store(&header->closed_ns, (int64_t)(now_s() * 1e9));
     store(&header->closed, how);
+    double answer_by = began + MIN(ANSWER_S, LAST_ANSWER_S - out->rank.budget.spent_s);
     bool has_feeder = hr_ring_doorbell(&out->handover);
     hr_may_sleep(true);
     /* The note comes before the last offer, so that a feeder that starts now gets one or the other. */
-    if (!hr_is_answered(&out->handover, MIN(give_up_at, began + ANSWER_S)) && !load(&header->refused)) {
+    if (!hr_is_answered(&out->handover, answer_by) && !load(&header->refused)) {
         hr_leave_ending(&out->rank.settings, header);
         if (has_feeder && out->rank.settings.ranks_per_member) hr_leave_bytes(&out->rank.settings, &out->handover);
     }

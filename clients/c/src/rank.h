@@ -24,7 +24,7 @@ typedef struct {
     Gathering gathering; /* for the next put */
 } Rank;
 
-/* Sets how much of the ring may be used from now on. It may wait for a file system. */
+/* Sets how much of the ring may be used from now on. It may read /proc. */
 void hr_heed_share(Rank *rank);
 
 /* Nothing is published until the end, and nothing at all if it fails. */

@@ -17,11 +17,12 @@ from headrace.core.errors import HeadraceError
 from headrace.core.records import Started
 from headrace.core.run import Run, check_settled, node_name
 from headrace.feeder.feeder import Feeder
+from headrace.feeder.note_taker import NoteTaker
 from headrace.feeder.source import RingSource
 from headrace.feeder.uplink import FANOUT
 from headrace.ledger.close_detector import CloseDetector
 from headrace.ledger.traces import note_idle, swap_trace
-from headrace.ring.endings import endings_of_node, forget_bytes, forget_endings, leave_ending
+from headrace.ring.endings import endings_of_node, forget_bytes
 from headrace.ring.handover import OtherSettings, find_rings, receive_ring, socket_address
 from headrace.ring.notes import notes_of_node
 from headrace.ring.reader import OtherVersion, RingReader
@@ -86,11 +87,12 @@ class FeederService:
         self._ranks: dict[Line, RingSource] = {}
         self._collected: dict[int, tuple[RingSource, Line]] = {}  # by inode, until the rank offers it
         self._complain = ThrottledLog()
+        self._notes = NoteTaker(run, node)
         self.feeder = Feeder(host, run.config, node_name(node), on_closed)
         self.feeder.take_last_rings = self._take_last_rings
         # Only now that it listens: a rank that leaves a note after this offers its ring at its first put.
         self.feeder.report_starts(notes_of_node(run, node))
-        self.feeder.report_endings(endings_of_node(run, node), partial(forget_endings, run, node))
+        self.feeder.report_endings(endings_of_node(run, node), self._notes.forget_endings)
         forget_bytes(run, node)  # those rings went with its predecessor
         self._is_shut = self._has_missed = False
         self._predecessor, self._idle = swap_trace(run.directory, node_name(node), self.feeder.id), True
@@ -113,6 +115,7 @@ class FeederService:
                 self._host.watch(peer.fileno(), partial(self._on_readable, peer))
 
     def close(self) -> None:
+        self._notes.finish()
         if self._idle and not self._unproved and (self._is_shut or not _has_callers(self._listener)):
             note_idle(self._run.directory, node_name(self._node), self._predecessor)
         for peer in [*self._unproved, *self._ranks, self._listener]:
@@ -186,12 +189,12 @@ class FeederService:
             alive = False
         # Before the next read, which the rank takes for an answer. This may die before the ledger has it.
         if self.feeder.note_ending(source := self._ranks[peer]):
-            leave_ending(self._run, self._node, source.reader.last_words)
+            self._notes.leave_ending(source.reader.last_words)
         if alive:
             self.feeder.wake()
         else:
             if self._run.config.simulation.ranks_per_member:
-                forget_bytes(self._run, self._node)  # it is awake, and bounds those rings itself
+                self._notes.forget_bytes()  # it is awake, and bounds those rings itself
             self.feeder.hung_up(source)
             self._hang_up(peer)
 

@@ -47,7 +47,9 @@ from headrace.transport.memory import MADV_POPULATE_WRITE
 RANK_VARIABLES = ("HEADRACE_RANK", "OMPI_COMM_WORLD_RANK", "PMIX_RANK", "PMI_RANK", "SLURM_PROCID")
 SHRINK_S = 0.3  # of the deadline that must be left, to spend a little on giving memory back
 RETRY_S = 0.01
-ANSWER_S = 0.04  # that a close waits for its feeder.
+# A close waits so long for its feeder, even past the deadline, since the note that it would leave otherwise
+# takes as long as the file system likes. But it waits only until the step has taken LAST_ANSWER_S.
+ANSWER_S, LAST_ANSWER_S = 0.04, 0.47
 RINGING_PUTS = 32  # of a step; then only one in so many rings. The feeder also looks at each tick.
 
 _open_producers: "weakref.WeakSet[Producer]" = weakref.WeakSet()
@@ -133,9 +135,11 @@ class Producer:
                 finally:
                     lock.release()
 
-        share = RingShare(opened, node, doorbell, self._data_at).most_bytes
+        share = RingShare(opened, node, doorbell, self._data_at)
         # Not SystemRandom: each of its draws lets go of the interpreter, and a step may make thousands.
-        self._rank = Rank(opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share)
+        self._rank = Rank(
+            opened.config, rank, self._memory, geometry, stopwatch, Random(), remind, share.most_bytes
+        )
         self._rank.writer.note_time(OPENED_NS, time.monotonic())
         self._leave_ending = partial(leave_ending, opened, node)
         is_member = opened.config.simulation.ranks_per_member > 0
@@ -146,6 +150,7 @@ class Producer:
         # Nothing else would show that a rank ran if it is not declared, and its node is never heard of.
         if not doorbell.ring() or 0 < opened.config.simulation.ranks <= rank:
             leave_note(opened, node, rank, self._rank.incarnation)
+        share.read_notes()
         self._rank.spend()
 
     @property
@@ -307,10 +312,11 @@ class Producer:
             writer.note_time(CLOSED_NS, time.monotonic())
             self._rank.close(how)
             give_up_at = began + self._rank.budget.left_s - 2 * RETRY_S
+            answer_by = began + min(ANSWER_S, LAST_ANSWER_S - self._rank.budget.spent_s)
             has_feeder = self._doorbell.ring(self._stopwatch.may_sleep)
             self._stopwatch.may_sleep()
             # The note comes before the last offer, so that a feeder that starts now gets one or the other.
-            if not self._doorbell.is_answered(min(give_up_at, began + ANSWER_S)) and not writer.refused:
+            if not self._doorbell.is_answered(answer_by) and not writer.refused:
                 self._leave_ending(writer.last_words)
                 if has_feeder and self._leave_bytes:
                     self._leave_bytes(self._doorbell.resident_bytes)

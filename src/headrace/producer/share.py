@@ -31,21 +31,23 @@ class RingShare:
         self._counts_ranks = not knows_local_ranks() and bool(settings.memory_mb or not settings.ring_mb)
         self._others: dict[str, int] = {}  # the bytes that each running rank's ring takes, by its sign
         self._looked_at, self._top = -math.inf, 0
+        self._left_bytes = 0  # by earlier members
         self._share_bytes = self._share_of(self._told_ranks)
 
+    def read_notes(self) -> None:
+        """Only as the rank opens, when it reads the run directory anyway. No put may wait for that."""
+        if self._run.config.simulation.ranks_per_member and self._doorbell.is_connected:
+            self._left_bytes = bytes_left_behind(self._run, self._node)
+
     def most_bytes(self, writer: RingWriter) -> int:
-        """For the step that begins. It may wait for a file system."""
+        """For the step that begins. It may read /proc."""
         now, top = time.monotonic(), writer.extents.top
         if self._counts_ranks and (now - self._looked_at > LOOK_EVERY_S or top > self._top + MB):
             self._looked_at, self._top = now, max(top, self._top)
             self._look()
-        if (
-            self._run.config.simulation.ranks_per_member
-            and self._doorbell.is_connected
-            and not writer.is_taken
-        ):
+        if self._doorbell.is_connected and not writer.is_taken:
             ranks = max(self._told_ranks, 1 + len(self._others))
-            return max(0, self._share_bytes - bytes_left_behind(self._run, self._node) // ranks)
+            return max(0, self._share_bytes - self._left_bytes // ranks)
         return self._share_bytes
 
     def _look(self) -> None:

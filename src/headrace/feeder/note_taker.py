@@ -1,0 +1,78 @@
+"""Keeps a node's notes of endings (ring/endings.py) for its feeder, on a thread of its own.
+
+The run directory may be on a shared file system that is slow or hung. If the feeder waited for that, it would
+send no samples meanwhile. It would not answer a closing rank either, which would then wait for it too.
+"""
+
+import threading
+import time
+from collections.abc import Callable
+from functools import partial
+
+from headrace.core.run import Run
+from headrace.ring.endings import LastWords, forget_bytes, forget_endings, leave_ending
+
+PATIENCE_S = 0.02  # half of what a closing rank has for its feeder
+
+
+class NoteTaker:
+    def __init__(self, run: Run, node: str | None) -> None:
+        self._run, self._node = run, node
+        self._changed = threading.Condition()
+        self._endings: list[LastWords] = []  # neither written yet, nor filed
+        self._forgets_endings = self._forgets_bytes = False
+        self._is_working = False
+        self._in_call_since: float | None = None
+
+    def leave_ending(self, words: LastWords) -> None:
+        """Returns once it is written, unless the file system turns out to be slow."""
+        with self._changed:
+            self._endings.append(words)
+            self._wake()
+            while self._is_working:
+                since = self._in_call_since
+                left_s = PATIENCE_S if since is None else since + PATIENCE_S - time.monotonic()
+                if left_s <= 0:
+                    return
+                self._changed.wait(left_s)
+
+    def forget_endings(self) -> None:
+        with self._changed:
+            self._endings, self._forgets_endings = [], True
+            self._wake()
+
+    def forget_bytes(self) -> None:
+        with self._changed:
+            self._forgets_bytes = True
+            self._wake()
+
+    def finish(self) -> None:
+        """So that nothing is lost, and a successor's notes are not removed."""
+        with self._changed:
+            self._changed.wait_for(lambda: not self._is_working)
+
+    def _wake(self) -> None:
+        if not self._is_working:
+            threading.Thread(target=self._work, name="headrace-notes", daemon=True).start()
+            self._is_working = True
+
+    def _work(self) -> None:
+        while True:
+            with self._changed:
+                job = self._next_job()
+                self._is_working, self._in_call_since = bool(job), time.monotonic() if job else None
+                self._changed.notify_all()
+            if job is None:
+                return
+            job()
+
+    def _next_job(self) -> Callable[[], None] | None:
+        if self._forgets_endings:  # first, since the endings that wait came after it
+            self._forgets_endings = False
+            return partial(forget_endings, self._run, self._node)
+        if self._endings:
+            return partial(leave_ending, self._run, self._node, self._endings.pop(0))
+        if self._forgets_bytes:
+            self._forgets_bytes = False
+            return partial(forget_bytes, self._run, self._node)
+        return None
