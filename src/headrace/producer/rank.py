@@ -577,9 +577,11 @@ def _is_plain(value: Any) -> bool:
 
 
 def _box(cut: Cut, origin: tuple[int, ...], earlier_puts: int, layout: Sequence[int]) -> int:
-    """What a put shares with its target: its origin and layout, or with ids, its place in the step."""
+    """What a put shares with its target: its layout, and its origin or, with ids, its place in the step."""
     if cut.target_after and not cut.id_field:
         return checksum(struct.pack(f"<{cut.axes + len(layout)}q", *origin, *layout)) >> 1
+    if layout:
+        return checksum(struct.pack(f"<{1 + len(layout)}q", earlier_puts, *layout)) >> 1
     return earlier_puts
 
 
