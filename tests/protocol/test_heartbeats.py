@@ -85,3 +85,18 @@ def test_an_answer_to_the_leader_before_is_no_answer_though_its_heartbeat_has_th
     leader.hears(0.001, 1, 2)
     leader.hears(0.001, 3, term=TERM - 1)
     assert [answer.stager for answer in leader.membership.answering(leader.now)] == [1, 2]
+
+
+@pytest.mark.parametrize("lives", [False, True])
+def test_a_stager_that_restarts_before_it_is_missed_is_replaced_as_soon_as_it_is(lives):
+    """One that answers again was a namesake on another machine, and keeps all its time."""
+    leader = Leader()
+    leader.heartbeat()
+    leader.hears(0.001, *STAGERS)
+    leader.membership._admit(Member(4, "node-3", "", ""), (), leader.now)
+    leader.heartbeat()
+    leader.hears(0.001, *(STAGERS if lives else (1, 2)))
+    while leader.now < 0.6:
+        leader.heartbeat()
+        leader.hears(0.001, 1, 2)
+    assert (3 in leader.membership.members) == lives

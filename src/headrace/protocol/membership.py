@@ -137,7 +137,7 @@ class Membership:
         self.heartbeat = 0
         self.heartbeat_s, self.patience_s, self.answer_s = MIN_HEARTBEAT_S, MIN_PATIENCE_S, 0.0
         self._members = {member.id: member for member in commit_log.log_state.layout.members()}
-        self._succeeded: set[int] = set()  # another of the same name joined before they could be found silent
+        self._succeeded: dict[int, float] = {}  # when a namesake joined, before they could be found silent
         # By each restarted stager that has yet to answer, the last status from its node.
         self.predecessors: dict[int, Status] = {}
         self._uncallable: set[str] = set()  # by name
@@ -318,7 +318,7 @@ class Membership:
             if old in needed:
                 continue
             effects += self._expel(old)
-        self._succeeded.update(old for old in namesakes if self._never_heard(old))
+        self._succeeded |= dict.fromkeys(namesakes, now)
         self._members[member.id] = member
         effects.append(Notice(logging.INFO, f"Stager {member.name} joins"))
         return [*effects, Append(Joined(member.id, "stager", member.name)), *self._rearrange()]
@@ -327,8 +327,8 @@ class Membership:
         horizon = now - max(self._config.run.lost_after_s, 4 * self.patience_s)
         # I17: silence counts from the first heartbeat left unanswered, which may be long after the last.
         horizon = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), horizon)
-        self._succeeded = set(filter(self._never_heard, self._succeeded))
-        replaced = self._succeeded & self.silent(now) if self._succeeded else ()
+        self._succeeded = {old: at for old, at in self._succeeded.items() if self._is_unheard_since(old, at)}
+        replaced = self._succeeded.keys() & self.silent(now) if self._succeeded else ()
         dead = [
             s
             for s, seen in self.seen.items()
@@ -338,8 +338,9 @@ class Membership:
         effects = [effect for stager in dead for effect in self._expel(stager)]
         return effects + self._rearrange() if dead else []
 
-    def _never_heard(self, stager: int) -> bool:
-        return stager in self.seen and self.seen[stager].status is None
+    def _is_unheard_since(self, stager: int, at: float) -> bool:
+        seen = self.seen.get(stager)
+        return seen is not None and (seen.status is None or seen.answered_at <= at)
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
         name = self._members.pop(stager).name
