@@ -1,6 +1,16 @@
 """Records wait in memory while no keeper takes them, and only up to a bound."""
 
+import tracemalloc
+
+from msgspec import msgpack
+
 from headrace.core import event_buffer
+from headrace.core.records import CommitPointer, EventBatch, Superseded
+from headrace.protocol.commit_log import CommitLog
+from headrace.protocol.commit_log_events import BatchesArrived, FileSegment, TermBegan
+from headrace.protocol.log_state import Account
+from headrace.protocol.peers import PointerCopied
+from headrace.protocol.swap import POINTER_KEY
 from tests.protocol.script import KEEPERS, story
 
 
@@ -20,3 +30,32 @@ def test_stagers_stop_taking_samples_once_their_records_fill_the_bound_and_no_fa
         run.start(*KEEPERS)
         run.train(5, within_s=20.0)
         run.close_and_audit()
+
+
+def test_a_leader_that_cannot_file_holds_little_more_than_its_bound_and_takes_the_rest_later(monkeypatch):
+    monkeypatch.setattr("headrace.protocol.commit_log.MAX_UNFILED_BYTES", most := 1 << 20)
+    feeder, sent = event_buffer.EventBuffer(1), []
+    for step in range(400):  # with figures that take far more than the rows
+        feeder.write(Superseded(step))
+        for rank in range(64):
+            feeder.note_put(rank, step, 1000, 1000, 0.1 * rank, 0.0)
+        sent += map(msgpack.encode, feeder.batches_to_send(0))
+    log = CommitLog((1, {POINTER_KEY: msgpack.encode(CommitPointer())}), 0.0)
+    log.step(TermBegan(), 0.0, 0.0)
+    log.log_state.accounts[1] = Account(is_stager=False)
+
+    def last_taken():
+        for encoded in sent:
+            log.step(BatchesArrived(1, 0, [msgpack.decode(encoded, type=EventBatch)]), 0.0, 0.0)
+        return log.log_state.accounts[1].last_batch
+
+    tracemalloc.start()
+    try:
+        taken, (nbytes, _) = last_taken(), tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert most / 2 < nbytes < 1.5 * most
+    assert last_taken() == taken < len(sent)
+    log.step(PointerCopied(), 0.0, 0.0)
+    log.step(FileSegment(), 0.0, 0.0)
+    assert last_taken() > taken

@@ -4,6 +4,7 @@ import pytest
 
 from headrace.core.messages import Ask
 from headrace.keeper.metrics import LONGEST_LOAD_S
+from headrace.storage.hung_disk import WatchedDisk
 from tests.protocol.script import story
 from tests.simulator.storage import Disk
 
@@ -95,3 +96,25 @@ def test_a_new_leader_whose_read_hangs_does_not_keep_the_ledger_in_memory(hang, 
         run.wait(6.0 if others_have_it else LONGEST_LOAD_S + 6.0)
         assert run.leader == new
         assert len(run.site.posts[new].program.leader.commit_log.take_news()) < 10
+
+
+def test_a_leader_whose_disk_stays_hung_makes_way_for_one_that_can_compact(hang, monkeypatch):
+    monkeypatch.setattr("headrace.keeper.leader.MAKE_WAY_AFTER_S", 3.0, raising=False)
+    with story(homes=(0,)) as run:
+        hang.begin(run, hung := run.leader)
+        run.until("a standby leads", lambda: run.leader != hung, within_s=10.0)
+        term = run.pointer.term
+        run.train(3)
+        run.wait(6.0)
+        assert run.pointer.term == term and not run.restores
+        hang.end()
+        run.close_and_audit()
+
+
+def test_keepers_whose_disks_all_hang_do_not_take_turns_without_pause(monkeypatch):
+    monkeypatch.setattr("headrace.keeper.leader.MAKE_WAY_AFTER_S", 5.0)
+    monkeypatch.setattr(WatchedDisk, "overdue_s", 1000.0)
+    with story(homes=(0,)) as run:
+        term = run.pointer.term
+        run.wait(10.0)
+        assert term < run.pointer.term <= term + 2

@@ -104,6 +104,7 @@ log = logging.getLogger(__name__)
 
 TICK_S = 0.02
 UNCALLED_S = 2.0
+MAKE_WAY_AFTER_S = 60.0  # of leading with a hung disk
 HUNG_DISK = "a copy of the checkpoint: mend the disk of keeper {}, which hangs, or start the other keepers"
 
 Request = StagerJoin | FeederJoin | Ask | Stop | WantTrace
@@ -233,8 +234,11 @@ class Leader:
         if self.commit_log.pointer.phase is Phase.CLOSED:
             return LeaderReach()
         hears_too_few = 1 + len(self._peers.fresh()) < self._peers.copies
+        # The compactor needs this disk, so the others' would fill with segments. Only this term counts, or
+        # keepers whose disks all hang would take turns without pause.
+        cannot_compact = min(self._blobs.disk_overdue_s, self._clock()) > MAKE_WAY_AFTER_S
         return LeaderReach(
-            cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors,
+            cannot_commit=hears_too_few or self._checkpoints.is_cut_from_donors or cannot_compact,
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),

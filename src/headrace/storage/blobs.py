@@ -47,6 +47,10 @@ class BlobStore:
     def disk_hangs(self) -> bool:
         return self._disk.hangs or self.checkpoints.disk.hangs
 
+    @property
+    def disk_overdue_s(self) -> float:
+        return max(self._disk.overdue_s, self.checkpoints.disk.overdue_s)
+
     def tick(self, now: float) -> None:
         """Call it often, with a time that leaves out this process's pauses."""
         self._disk.tick(now)

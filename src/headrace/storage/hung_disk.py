@@ -48,6 +48,10 @@ class WatchedDisk:
     def hangs(self) -> bool:
         return any(map(self._is_stuck, self._jobs))
 
+    @property
+    def overdue_s(self) -> float:
+        return max([0.0, *(self.now - jobs[0].due_at for jobs in self._jobs.values() if jobs)])
+
     def hangs_on_reading(self, file: FileRef) -> bool:
         return self._is_stuck(f"read {file.kind}")
 

@@ -13,7 +13,8 @@ from headrace.core.records import CommitPointer, FileRef, TrainOn
 class LeaderReach(Struct, array_like=True, frozen=True):
     """What a leader tells the standbys of whom it reaches, in case they are better placed."""
 
-    cannot_commit: bool = False  # it hears too few keepers, or can call no stager that has the state
+    # It hears too few keepers, or can call no stager that has the state. Or its disk has hung for long.
+    cannot_commit: bool = False
     hears_no_feeder: bool = False
     is_uncalled: bool = False  # no request has come to it lately
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
