@@ -54,8 +54,8 @@ def test_a_file_set_is_a_sorted_set(added, others):
         assert held.after(file) == next((each for each in expected if order(each) > order(file)), None)
 
 
-def most_calls_in_a_turn(count):
-    """From a keeper's start, through a manifest of so many parts, to the deleting of what that replaces."""
+def started_with_parts(count):
+    """A keeper, and the files of its archive."""
     keeper = Keeper()
     held = [keeper.file("archive", 1 + n // 4, b"%d" % n) for n in range(2 * count + 1)]
     listed = [ArchivePart(held[2 * n], (held[2 * n + 1],), None, None, 1, n, 1, 0.0) for n in range(count)]
@@ -66,6 +66,12 @@ def most_calls_in_a_turn(count):
     keeper.platter.files = dict(keeper.elsewhere)
     keeper.platter.mark = keeper.platter.mark._replace(whole_to=SEGMENTS, archive_to=count)
     keeper.start(scrub_mb_s=0.1)
+    return keeper, {*held, file}
+
+
+def most_calls_in_a_turn(count):
+    """From a keeper's start, through a manifest of so many parts, to the deleting of what that replaces."""
+    keeper, held = started_with_parts(count)
     pruned, calls = [], [0]
     keeper.disk.prune = lambda kind, below, keep: pruned.append(set() if kind == "segment" else keep)
 
@@ -77,9 +83,18 @@ def most_calls_in_a_turn(count):
         keeper.world.run(DELETE_AFTER_S + 2, or_until=lambda: calls.append(0))
     finally:
         sys.setprofile(None)
-    assert set(pruned[0]) == {*held, file}
+    assert set(pruned[0]) == held
     return max(calls)
 
 
 def test_a_turn_of_the_loop_is_no_longer_with_a_larger_archive():
     assert most_calls_in_a_turn(3000) < 1.5 * most_calls_in_a_turn(300)
+
+
+def test_the_last_check_of_a_large_archive_shows_progress_so_that_it_is_waited_for():
+    keeper, held = started_with_parts(1500)
+    keeper.world.run(2)
+    before = keeper.copy.progress
+    keeper.copy.check_again()
+    keeper.world.run(1)
+    assert keeper.copy.progress - before >= len(held) // archive_files.SLICE

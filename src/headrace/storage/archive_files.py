@@ -21,14 +21,15 @@ PAGE_BYTES = 256 * RECORD.size
 Work = Generator[None, None, T]
 
 
-def in_slices(host: Host, work: Work[T], done: Callable[[T], None]) -> None:
+def in_slices(host: Host, work: Work[T], done: Callable[[T], None], on_slice: Callable[[], None]) -> None:
     """Work that never yields is done before this returns."""
     try:
         next(work)
     except StopIteration as end:
         result = end.value
     else:
-        return host.after(0, lambda: in_slices(host, work, done))
+        on_slice()
+        return host.after(0, lambda: in_slices(host, work, done, on_slice))
     done(result)
 
 

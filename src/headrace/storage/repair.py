@@ -18,7 +18,7 @@ from pyroaring import BitMap
 
 from headrace.core.columns import Bytes
 from headrace.core.config import MB, LedgerSettings
-from headrace.core.host import Host
+from headrace.core.host import Host, T
 from headrace.core.records import ArchiveRef, CommitPointer, FileRef, Phase, previous_segment
 from headrace.storage.archive_files import FileSet, Work, in_slices, named_by, paced, take_listing
 from headrace.storage.blobs import BlobStore
@@ -133,7 +133,9 @@ class LedgerRepair:
         self._scrubber = Scrubber(host, blobs, settings, self._mark.scrub_next, self._on_damage)
         self._started, self._next_manifest_at = False, 0.0
         self._listings = 0  # that `check_again` is waiting for
-        self.progress = 0  # grows with each file that was lacking or unchecked, and is now good
+        self.progress = (
+            0  # grows with each file that was lacking or unchecked and is now good, and each slice
+        )
         disk.listing("segment", self._trust_mark)
 
     @property
@@ -154,7 +156,7 @@ class LedgerRepair:
                 self._good = BitMap()  # only the chain has their names
 
         def listed_archive(present: list[FileRef]) -> None:
-            in_slices(self._host, self._look_for_gone(files, present), looked)
+            self._in_slices(self._look_for_gone(files, present), looked)
 
         def looked(any_gone: bool) -> None:
             self._listings -= 1
@@ -164,6 +166,14 @@ class LedgerRepair:
         self._disk.listing("archive", listed_archive)
         self._scrubber.start_again()
 
+    def _in_slices(self, work: Work[T], done: Callable[[T], None]) -> None:
+        """A week's archive takes longer than a closed run's keeper waits for a copy that gets no further."""
+
+        def on_slice() -> None:
+            self.progress += 1
+
+        in_slices(self._host, work, done, on_slice)
+
     def _trust_mark(self, segments: list[FileRef]) -> None:
         """Only if no segment has gone from behind it. Otherwise the chain is walked to its start."""
         noted = self._peers.noted
@@ -171,9 +181,7 @@ class LedgerRepair:
         marked = BitMap(range(noted.first_segment, last + 1))
         if marked <= BitMap(file.number for file in segments if file.number <= last):
             self._good = marked
-        self._disk.listing(
-            "archive", lambda present: in_slices(self._host, take_listing(present), self._start)
-        )
+        self._disk.listing("archive", lambda present: self._in_slices(take_listing(present), self._start))
 
     def _start(self, archived: FileSet) -> None:
         self._found_at_start, self._trusted_to = archived, self._mark.archive_to
@@ -233,7 +241,7 @@ class LedgerRepair:
                 self.progress += 1
                 if latest and file == latest.manifest and latest != self._archive:
                     self._fetching = True
-                    return in_slices(self._host, self._take_manifest(latest, data), taken)
+                    return self._in_slices(self._take_manifest(latest, data), taken)
                 return self._fetch()
             if wanted:
                 self._lacking[file] = None  # at the back of the line
@@ -310,7 +318,7 @@ class LedgerRepair:
 
         # A file may have gone, or been found damaged, since it was read.
         def check(present: list[FileRef]) -> None:
-            in_slices(self._host, self._look_for_gone(files, present), checked)
+            self._in_slices(self._look_for_gone(files, present), checked)
 
         def checked(any_gone: bool) -> None:
             if not any_gone and not any(file in files for file in self._lacking):
