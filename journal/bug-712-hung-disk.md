@@ -11,6 +11,10 @@ a read hung kept every ledger entry in memory. And a hung disk gained up to 24 M
 waits for is also read from the other keepers, without touching this disk. Nothing is timed out, since a slow disk may have the only copy: silence never counts as "no such file", and `status` says what the restore waits for.
 The metrics history starts from what it has once a single read has taken 30 s. A keeper whose disk hangs says so in its log, and exits at the close without waiting for it.
 
-**Cost.** A disk that is over 3 s behind is treated as a full one until it has caught up, and fetches what it missed afterwards. While a keeper with a hung disk leads, the ledger is not compacted.
+**Cost.** A disk that is over 3 s behind is treated as a full one until it has caught up, and fetches what it missed afterwards.
 
 **Test.** `tests/storage/test_hung_disk.py`.
+
+**Tried by a second tester.** With every read and write of the leader's files hanging, restores, commits and the close went on. But nothing was compacted, so the other disks filled with segments.
+A keeper that has led for a minute with a hung disk now says that it cannot commit, and a standby takes over. If every disk hangs, that costs a change of leader each minute.
+The test is `test_a_leader_whose_disk_stays_hung_makes_way_for_one_that_can_compact`.

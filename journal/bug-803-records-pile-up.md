@@ -13,3 +13,5 @@ A stager that is full also leaves blocks from other stagers unanswered, as it di
 **Cost.** In a long outage, a stager now stops taking samples once it has 8 MB of records. A feeder with many ranks and short steps reaches its bound sooner than before.
 
 **Test.** `tests/protocol/test_records_in_an_outage.py`, and `test_a_full_one_takes_little_more_memory_than_its_bound_and_sends_a_little_at_a_time` in `tests/core/test_event_buffer.py`.
+
+**Tried by a second tester.** The leader's bound had no test. `test_a_leader_that_cannot_file_holds_little_more_than_its_bound_and_takes_the_rest_later` finds five times the bound in memory without the fix.

@@ -11,3 +11,7 @@
 **Cost.** After such a silence, `trainer.committed` may be out of date for a heartbeat.
 
 **Test.** `test_nothing_piles_up_for_a_hung_trainer_and_it_is_told_the_latest_when_it_wakes` in `tests/protocol/test_session.py`.
+
+**Tried by a second tester.** A trainer that validated through a commit, and closed while the keepers were down, waited for a commit that its stager knew of. Before the fix it had left after 8 s.
+A silent trainer is now told of commits until one covers every version that it has been sent, which is a bounded number.
+The test is `test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_later_assignment_may_come`.

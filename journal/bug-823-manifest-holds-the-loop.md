@@ -13,3 +13,7 @@ A thread would not have helped, as msgspec holds the interpreter's lock while it
 The manifest still lists every part, so the compactor's own work on it grows with the run. The format is unchanged.
 
 **Test.** `tests/storage/test_archive_files.py`, and `test_a_compactor_that_has_fallen_behind_is_no_longer_nice` in `tests/keeper/test_compactor.py`.
+
+**Tried by a second tester.** Both tests fail without their fixes. Fifty seeds of the simulator with compaction, faults and slices of one file deleted nothing too early.
+But the last manifest and the last check take about a second of processor time for each day of the run, and a closed run's keeper gives up on a copy that shows no progress for 10 s.
+So after a week, or sooner on a busy core, it could have called a whole copy incomplete. Each slice now counts as progress: see `test_the_last_check_of_a_large_archive_shows_progress_so_that_it_is_waited_for`.

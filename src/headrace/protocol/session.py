@@ -233,7 +233,8 @@ class TrainerSession:
                     self.speed.joining.note_wanting(run.version, now)
                 is_reading, told = not self._is_hung(run, now), self._told_committed
                 is_restored = run.assignment is not None and run.assignment.restore > told.restore
-                is_awaited = run.closing or self.leaving > told.version or is_restored
+                # It may leave as soon as it wakes, and the keepers or this stager may be gone by then.
+                is_awaited = run.closing or max(self.leaving, self.sent) > told.version or is_restored
                 effects = self._tell_committed(run) if is_reading or is_awaited else []
                 effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
                 return effects + self._set_deadline(run, node_time) if is_reading else effects
