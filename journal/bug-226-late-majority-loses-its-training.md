@@ -24,3 +24,11 @@ The checkpoint could have had a new number instead. But the ledger would then ha
 **What stays.** After a true tie no live replica is known to be right, and the run goes back to its last commit. A majority that leaves or dies before it has saved takes its state along.
 
 **Test.** `test_a_late_majority_keeps_its_training` and the three after it in `tests/protocol/test_late_vote.py`; `Overrule` in `tests/model/LateVotes.tla`, with three planted bugs.
+
+**Tried by a second tester.** Two things broke, and each now has a story in `tests/protocol/test_late_vote.py`.
+
+- The faulty trainer left at the very version that was overruled. With real processes, its `close()` returned and `committed` was its version, though the checkpoint had other weights. Trainers are now told the digest of the latest
+  commit that overrules, and `close()` raises if theirs is another. That is one more field in `Assignment`, `Committed` and the log state. One that hears nothing until a second overruling is told only of that.
+- One dissenter could overrule the record. Between its `Outvoted` and its `Reached`, its stager reported it twice. Votes are now counted by trainer, whose id makes a status 9 bytes longer for each.
+
+Restarts of any process or of all, pauses, broken links, joins, leaves and stops were drawn between the dissent and the restore. No wrong step was committed once a majority had disputed it.

@@ -6,7 +6,17 @@ from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Answer, Load, Outvoted, Save, Snapshot, Unavailable, WantSnapshot
+from headrace.core.messages import (
+    Answer,
+    Gradient,
+    Load,
+    Outvoted,
+    Reached,
+    Save,
+    Snapshot,
+    Unavailable,
+    WantSnapshot,
+)
 from headrace.core.records import Phase
 from headrace.protocol.donor import AnswerReader, ReaderAsked
 from tests.protocol.script import KEEPERS, Run, story
@@ -178,6 +188,55 @@ def test_a_late_tie_that_the_third_replica_ends_in_favour_of_the_record_undoes_n
         run.until("it is back", lambda: "trainer-1" in run.contributors(run.version))
         assert run.restores == []
         run.close_and_audit()
+
+
+def test_a_dissenter_that_is_reported_twice_has_one_vote():
+    """Between two of its messages, its stager has both the state that it holds and the one given up."""
+    with story() as run:
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        heal(run, "node-1")
+        run.spoil_next_update("trainer-1")
+        going_blank = run.hold(Reached, lambda reached: reached.version < 0, sender="trainer-1")
+        run.next(Outvoted)
+        run.wait(1)
+        going_blank.release()
+        heal(run, "node-2")
+        run.until("it is back", lambda: "trainer-1" in run.contributors(run.version))
+        assert run.restores == []
+        run.close_and_audit()
+
+
+@pytest.mark.parametrize("hears", ["at once", "after a later commit and leader"])
+def test_one_that_leaves_with_an_overruled_step_is_not_told_that_it_is_saved(hears):
+    """The commit has the number of its version, and other weights."""
+    with story(homes=(0, 1, 1)) as run, patch.object(replicas, "_check_wrong_state"):
+        run.cut("node-1", ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        run.next(Gradient, sender="trainer-0")
+        run.leave("trainer-0")
+        saving = run.hold(Save, to="trainer-0")
+        run.spoil_next_update("trainer-0")
+        machine, wrong = run.loop("trainer-0").driver.machine, run.version
+        run.until("its step is on record", lambda: run.pointer.state in run.site.truth.wrong)
+        heal(run, "node-1")
+        if hears != "at once":
+            run.next(Save, lambda save: save.untrained, within_s=10)
+            run.cut("node-0", ["node-1", *KEEPERS])
+            run.until("it is overruled", lambda: run.restores, 20)
+            run.train(2, 10)
+            run.leave("trainer-2")
+            run.until("a later one is committed", lambda: run.committed > wrong, 20)
+            run.restart(run.leader)
+            heal(run, "node-0")
+        run.until("it is overruled", lambda: run.restores, 20)
+        saving.release()
+        run.until("it hears of a commit", lambda: machine.committed >= wrong, 20)
+        assert run.restores == [wrong] == [machine.leaves_at]
+        assert not machine.has_left_nothing_unsaved
 
 
 def test_a_commit_that_waits_says_so_and_is_made_once_the_other_agrees():

@@ -106,6 +106,7 @@ class Broadcaster(Receiver):
         donors = Donors(answering, commit_log.pointer)
         commit = latest = published.pointer.commit  # only a published commit is shown (C3)
         latest = commit_log.pointer.commit  # I12: the checkpoint to load goes with the version and its state
+        overruling = commit_log.log_state.overruling  # as entered, so perhaps not published yet
         laggards = find_laggards(statuses) if last_samples else set()
         handovers = self._handovers.update(statuses, admission.stocks, laggards, now)
         wanted = admission.demand_weights(statuses)
@@ -158,6 +159,7 @@ class Broadcaster(Receiver):
                 burst_bytes=admission.burst_bytes,
                 stocking=admission.stocking(members),
                 restore=commit_log.log_state.restore,
+                overruling=overruling if commit and overruling[0] <= commit.file.number else (0, 0),
                 handovers={member: handovers[member] for member in members if member in handovers},
                 laggards=tuple(member for member in members if member in laggards),
                 returning=tuple(member for member in members if member in returning),

@@ -61,12 +61,13 @@ class LateVotes:
 
     def dissents(self, statuses: list[Status], record: Record) -> list[int]:
         """For each replica that got an unchecked version otherwise than the record, that version."""
-        return [
-            each.version
+        dissents = {
+            (each.trainer, each.version)
             for each in _computed(statuses)
             if each.version in self._unchecked
             if each.is_outvoted or record(each.version) not in (0, each.state)
-        ]
+        }
+        return [version for _, version in dissents]
 
     def unchecked_in(self, version: int, statuses: list[Status], record: Record) -> int | None:
         """The last version up to this one that wants a second replica's vote, if there is any."""
@@ -78,7 +79,8 @@ class LateVotes:
 
 def find_majority(statuses: list[Status], version: int, record: Record) -> int:
     """The digest that overrules the record of a disputed version, or 0."""
-    votes = Counter(each.state for each in _computed(statuses) if each.loaded < each.version == version)
+    voters = (each for each in _computed(statuses) if each.loaded < each.version == version)
+    votes = Counter({each.trainer: each.state for each in voters}.values())
     votes[record(version)] = max(1, _backers(statuses, version, version, record))
     (state, count), *rival = votes.most_common(2)
     if rival and rival[0][1] == count:  # I3: neither side of a late tie overrules the other
@@ -121,7 +123,5 @@ def _computed(statuses: list[Status]) -> Iterator[Computed]:
 
 def _backers(statuses: list[Status], first: int, last: int, record: Record) -> int:
     """The replicas that have computed all of these versions, and got the digests on record."""
-    return sum(
-        each.loaded < first <= last <= each.version and (each.version > last or each.state == record(last))
-        for each in _computed(statuses)
-    )
+    voters = (each for each in _computed(statuses) if each.loaded < first <= last <= each.version)
+    return len({each.trainer for each in voters if each.version > last or each.state == record(last)})

@@ -183,6 +183,7 @@ class LogState(Struct):
     is_set_back: bool = False  # a restore undid samples or came in the drain, and none has been used since
     is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
     last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
+    overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
 
     @property
     def closed(self) -> bool:
@@ -295,6 +296,8 @@ class LogState(Struct):
                     (first, _), *rest = self.uncommitted
                     self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
+                if entry.overrules:
+                    self.overruling = file.number, entry.state
             case PhaseChange(phase):
                 self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase

@@ -174,6 +174,8 @@ class ReplicaMachine:
         self.final: tuple[int, int] | None = None  # see Dismiss
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
+        self._leaves_with = 0  # its digest of that version
+        self._overruling = 0, 0  # see Committed
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
         self._undone: list[range] = []  # by the latest restores
         # The replica.
@@ -257,7 +259,15 @@ class ReplicaMachine:
         return min(undone, default=self.committed)
 
     @property
+    def is_overruled(self) -> bool:
+        """The version that it leaves at was committed as most replicas got it, and it got another state."""
+        version, state = self._overruling
+        return 0 < version == self.leaves_at and state != self._leaves_with
+
+    @property
     def has_left_nothing_unsaved(self) -> bool:
+        if self.is_overruled:
+            return False
         return self.saved_through >= self.leaves_at or (self.dismissed and not self._was_trained)
 
     @property
@@ -357,7 +367,8 @@ class ReplicaMachine:
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version, (restored_at, checkpoint)):
+            case Committed(version, (restored_at, checkpoint), overruling):
+                self._overruling = max(self._overruling, overruling)
                 if version > self.committed:
                     self.committed, self._changes.set_back = version, False
                 if restored_at and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
@@ -399,7 +410,7 @@ class ReplicaMachine:
             self._forfeit(self.phase.ref, "missed", "unused") if isinstance(self.phase, Submitting) else []
         )
         if not self.is_leaving:
-            self.is_leaving, self.leaves_at = True, self.version
+            self.is_leaving, self.leaves_at, self._leaves_with = True, self.version, self._state
             self._was_trained = self.decision is not None and self.decision.version == self.version
         return [*effects, *self._want(0, 0), Leave()]
 
@@ -739,7 +750,7 @@ class ReplicaMachine:
             self._loads = (*self._loads, (version, state))[-MAX_LOADS:]
         effects.append(Reached(version, state, answers=True))
         if self.is_leaving and self.outcome and self.outcome.version == version:  # its own last gradient's
-            self.leaves_at, self._was_trained = version, True
+            self.leaves_at, self._leaves_with, self._was_trained = version, state, True
             effects.append(Leave())
         if self._has_on_version:
             self._distrust()

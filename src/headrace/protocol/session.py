@@ -167,10 +167,13 @@ class TrainerSession:
 
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
-        now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
+        now = [self._holding(is_active=is_active)] if self.version >= 0 else []
         if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
             past = replace(past, is_active=is_active, is_past=False)
         return [] if self.dismissed else [*now, past] if past else now
+
+    def _holding(self, is_active: bool = False, is_past: bool = False) -> Computed:
+        return Computed(self.trainer, self._loaded, self.version, self.state, is_active, is_past)
 
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
@@ -306,7 +309,9 @@ class TrainerSession:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
             case Outvoted(version, state, loaded):
-                self._given_up = Computed(loaded, version, state, is_past=True, is_outvoted=True)
+                self._given_up = Computed(
+                    self.trainer, loaded, version, state, is_past=True, is_outvoted=True
+                )
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -497,7 +502,8 @@ class TrainerSession:
     def _tell_committed(self, run: RunFacts) -> Effects:
         told = self._told_committed
         restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
-        self._told_committed = Committed(max(told.version, run.committed), restore)
+        overruling = max(told.overruling, run.assignment.overruling) if run.assignment else told.overruling
+        self._told_committed = Committed(max(told.version, run.committed), restore, overruling)
         return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
@@ -516,7 +522,7 @@ class TrainerSession:
         if reached.answers and self.owed:
             is_load = self.owed.popleft() is None and reached.version >= 0
             if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
-                self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
+                self._given_up = self._holding(is_past=True)
             self._loaded = reached.version if is_load else self._loaded
             if is_load:
                 self.speed.backlog.note_load(lag := run.version - reached.version)

@@ -16,8 +16,10 @@ import time
 
 from headrace.core.errors import HeadraceError
 from headrace.core.files import transfer_time_s
+from headrace.core.messages import Committed
 from headrace.core.records import Phase
 from headrace.core.run import Run
+from headrace.ledger.close_detector import latest_pointer
 from headrace.ledger.source import Source
 
 log = logging.getLogger(__name__)
@@ -45,6 +47,22 @@ def not_saved_again(committed: int, why: str) -> HeadraceError:
         f"No keeper in reach has a good copy of checkpoint {committed}, and this trainer left before it was "
         f"saved again, so save its model yourself: {why or 'see `headrace status`.'}"
     )
+
+
+def overruled(version: int) -> HeadraceError:
+    return HeadraceError(
+        f"Most trainers got version {version} otherwise than this one, and the checkpoint has their result: "
+        "discard this model, take the run's from `headrace export`, and check this node."
+    )
+
+
+def news_on_disk(run: Run) -> Committed:
+    """For a trainer that has no stager to tell it of commits."""
+    pointer = latest_pointer(run)
+    if (commit := pointer.commit if pointer else None) is None:
+        return Committed(-1)
+    overruling = (commit.file.number, commit.state) if commit.overrules else (0, 0)
+    return Committed(commit.file.number, overruling=overruling)
 
 
 def is_crashing() -> bool:

@@ -50,7 +50,7 @@ from headrace.core.records import Decision
 from headrace.core.run import Run, check_settled, node_name
 from headrace.core.trace import Recorder
 from headrace.ledger.client import close_before_stop
-from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector, committed_on_disk
+from headrace.ledger.close_detector import LOOK_EVERY_S, CloseDetector
 from headrace.ledger.exits import tell_launcher_of_name
 from headrace.protocol.replica import Outcome
 from headrace.trainer import ending, left_open, signals
@@ -395,7 +395,7 @@ class Trainer:
                 if self._connection:
                     self._receive_while_leaving()
                 elif not self._dial():
-                    driver.on_message(Committed(committed_on_disk(self._run)), NOTHING)
+                    driver.on_message(ending.news_on_disk(self._run), NOTHING)
                     with self._giving_way():
                         time.sleep(RECONNECT_S)
                 if machine.lacks_only_the_check and wait.gives_up_check(self._connection is not None):
@@ -407,6 +407,8 @@ class Trainer:
             takeover.close()
         if machine.is_checkpoint_intact is False:
             raise ending.not_saved_again(self.committed, why)
+        if machine.is_overruled:
+            raise ending.overruled(machine.leaves_at)
         if not machine.has_left_nothing_unsaved:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             undone = "the run was restored without it, and its log says why."

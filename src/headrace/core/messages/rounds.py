@@ -93,6 +93,7 @@ class Assignment(Message):
     returning: tuple[int, ...] = ()  # suspected members that answer again, and wait for the routes to change
     # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
     checked: dict[int, bool] = field(default_factory=dict)
+    overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
 
 
 class Absent(Struct, array_like=True):
@@ -107,6 +108,7 @@ class Absent(Struct, array_like=True):
 class Computed(Struct, array_like=True, gc=False):
     """The versions that a replica has computed by itself: see protocol/late_votes.py."""
 
+    trainer: int  # one that is reported twice, as by its stager and by that one's successor, has one vote
     loaded: int  # the one before them, or -1 if that is not known
     version: int  # the last of them
     state: int  # its digest

@@ -219,6 +219,7 @@ class Leave(Message):
 class Committed(Message):
     version: int
     restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
+    overruling: tuple[int, int] = (0, 0)  # as in Assignment. No other state of that version is saved.
 
 
 class Checked(Message):
