@@ -255,7 +255,7 @@ class CheckpointSchedule:
         model = self._rounds.layout.model
         if model != self._commit_log.log_state.layout.model:  # a change is on its way to the stagers
             return True
-        statuses = (seen.status for seen in self._membership.seen.values() if seen.status)
+        statuses = self._membership.not_superseded()
         return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
 
     @property

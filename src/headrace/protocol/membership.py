@@ -277,6 +277,20 @@ class Membership:
         self.predecessors.pop(status.stager, None)
         return True
 
+    def not_superseded(self) -> list[Status]:
+        """The last statuses, but for those of stagers that have fallen silent while a namesake answers.
+
+        One that was restarted before it could be found silent stays a member until it is lost.
+        """
+        latest: dict[str, float] = {}
+        for seen in self.seen.values():
+            latest[seen.member.name] = max(seen.answered_at, latest.get(seen.member.name, seen.answered_at))
+        return [
+            seen.status
+            for seen in self.seen.values()
+            if seen.status and seen.answered_at >= latest[seen.member.name] - self.patience_s
+        ]
+
     # Joining and dying.
 
     def _on_join(self, join: StagerJoin, needed: Container[int], now: float) -> list[MembershipEffect]:
