@@ -9,3 +9,5 @@
 **Fix.** A job that finds its own earlier start in `jobs/` is not new, so it heeds a stop or a close for good.
 
 **Test.** `test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end` in `tests/cli/test_last_exits.py`.
+
+**After a local launch.** A second tester saw that `headrace run` left a paused job's mark in place, so that job would still open the run. A local launch now removes it at its close.

@@ -17,7 +17,7 @@ from headrace.core.errors import INCOMPLETE
 from headrace.launch import reaper
 from headrace.launch.policy import Launch
 from headrace.launch.slurm import job
-from headrace.ledger.exits import is_stop_asked
+from headrace.ledger.exits import PAUSE_FILE, is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -269,16 +269,24 @@ def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, tro
     assert outcome(run)[0] is False
 
 
-def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(
+    tmp_path, monkeypatch, is_stopped
+):
     with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
         run.wait(PATIENCE_S)
-    headrace.stop(tmp_path)
+    (tmp_path / PAUSE_FILE).touch()
+    if is_stopped:
+        headrace.stop(tmp_path)
+    else:
+        with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+            run.wait(PATIENCE_S)
     (tmp_path / "jobs" / "7.0").mkdir(parents=True)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
     monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
     job.run_job(tmp_path, None)
-    assert is_stop_asked(tmp_path) and headrace.overview(tmp_path)["succeeded"]
+    assert is_stop_asked(tmp_path) == is_stopped and headrace.overview(tmp_path)["succeeded"]
 
 
 def test_a_resumed_run_whose_rank_finds_no_feeder_has_failed(tmp_path):

@@ -22,7 +22,7 @@ from headrace.core.records import FileRef, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
 from headrace.ledger.close_detector import last_close, latest_pointer
-from headrace.ledger.exits import Exits, ExitsWriter, last_launch
+from headrace.ledger.exits import PAUSE_FILE, Exits, ExitsWriter, last_launch
 from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
@@ -153,6 +153,11 @@ class Launch:
         if exits.close and exits.simulation == "" and not paused:
             self.record.note(simulation=self._failure_in_ledger(exits))
             gave_up = gave_up or self._unheard_rank(exits)
+        if (
+            exits.close and not exits.job
+        ):  # a local launch has gone on from any pause, and its close is for good
+            with contextlib.suppress(OSError):
+                (self.run.directory / PAUSE_FILE).unlink()
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
 
     def leave(self) -> None:

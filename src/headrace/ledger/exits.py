@@ -27,6 +27,7 @@ from headrace.core.run import Run
 from headrace.ledger.close_detector import last_close
 
 EXITS_FILE, LOCK_FILE, STOP_FILE = "exits.json", "exits.lock", "stop-asked"
+PAUSE_FILE = "pausing"  # see launch/slurm/job.py
 NAMES_VARIABLE = "HEADRACE_NAMES_FILE"
 LOCK_PATIENCE_S = 2.0  # a reader holds the lock only for an instant
 

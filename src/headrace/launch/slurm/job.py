@@ -42,7 +42,14 @@ from headrace.launch.slurm.steps import TICK_S, Nodes, Simulation, end_steps, ha
 from headrace.launch.supervisor import Supervisor
 from headrace.ledger.client import GIVE_UP_S
 from headrace.ledger.close_detector import phase_on_disk
-from headrace.ledger.exits import Exits, forget_stop, is_stop_asked, last_launch, note_unseen_close
+from headrace.ledger.exits import (
+    PAUSE_FILE,
+    Exits,
+    forget_stop,
+    is_stop_asked,
+    last_launch,
+    note_unseen_close,
+)
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
 from headrace.transport.machine import RANKS_VARIABLE
@@ -58,7 +65,6 @@ RESTART_FILE, DRAINING, BUSY_TRAINERS, EVERYTHING = 0.4, 0.6, 0.8, 0.9
 ASK_SLURM_EVERY_S = 5.0  # and only while something is amiss
 LOCKS_S = 300.0  # a file server frees a dead node's locks only after a while
 ROLES_START_S = 120.0
-PAUSE_FILE = "pausing"
 
 PATIENCE_S = 600.0  # with no keeper in charge, before the nodes are given back
 
