@@ -12,6 +12,6 @@ No stager was lost in 25 further runs of 4 to 24 stagers, with round trips of 0.
 
 **Cost.** While members are silent the leader has up to six links to a row, where it had two.
 
-**What is left.** A feeder gives up on its parent, and on a call, after a second. With round trips of 0.6 s and delays of up to 2.8 s, one was lost in 2 runs of 22. None was at 0.4 s, in 29.
+**Tried by a second tester.** Feeders had the same fault, which is [bug 834](bug-834-slow-round-trips-lose-a-feeder.md). With that mended, nobody was lost in 60 runs of two stagers at round trips of 0.6 and 1 s.
 
 **Test.** `test_nobody_is_lost_when_round_trips_jump` in `tests/simulator/test_healthy_stagers.py`.

@@ -24,7 +24,7 @@ from headrace.core.messages import (
 from headrace.core.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
-MOST_SILENT = 4  # links that are kept only for a Farewell
+MOST_SILENT = 4  # links that are kept for a Farewell, or in case they speak again
 
 
 def patience_s(every_s: float) -> float:
@@ -45,7 +45,7 @@ class Children(Receiver):
         self._host, self._fanout, self._on_reports = host, fanout, on_reports
         self._children: dict[Link, _Child] = {}
         # Those of children that may only be paused. Nobody will be left to ask if the run closes meanwhile.
-        self._silent: dict[Link, None] = {}
+        self._silent: dict[Link, _Child] = {}
         self._routes: dict[int, tuple[Link, float]] = {}  # for each feeder below: which way, and since when
         self._last: FeederAssignment | None = None
         self._turn = 0
@@ -57,8 +57,10 @@ class Children(Receiver):
 
     def accept(self, link: Link, join: FeederJoin) -> None:
         """Take the link over, or redirect it to a child."""
-        for stale in [old for old, child in self._children.items() if child.feeder == join.feeder]:
-            self._drop(stale)
+        # A feeder may have gone back to its older link since it called, and hangs up on whichever is spare.
+        if len(self._children) >= self._fanout:
+            for older in [old for old, child in self._children.items() if child.feeder == join.feeder]:
+                self._drop(older)
         if len(self._children) >= self._fanout:
             link.send(Redirect(self._next_address()))
             link.finish()
@@ -75,8 +77,7 @@ class Children(Receiver):
         self._broadcast_at, self._last = now, assignment
         horizon = self._awake_s - 3 * patience_s(assignment.every_s)
         for silent in [link for link, child in self._children.items() if child.heard_at < horizon]:
-            del self._children[silent]
-            self._silent[silent] = None
+            self._silent[silent] = self._children.pop(silent)
         for oldest in list(self._silent)[:-MOST_SILENT]:
             self._drop(oldest)
         if assignment.phase is Phase.CLOSED:
@@ -103,6 +104,8 @@ class Children(Receiver):
         self._last = None
 
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
+        if link in self._silent and len(self._children) < self._fanout:  # the network may only be slow
+            self._children[link] = self._silent.pop(link)
         if not isinstance(message, FeederReports) or link in self._silent:
             self._drop(link)
             return

@@ -8,6 +8,10 @@ feeder that was itself paused accuses nobody.
 The leader writes off a feeder that does not find it soon. So the keepers are asked in turn, all of them
 in about a second: the call to one that is silent stays open while the next is asked. So does the call to a
 feeder that a keeper has named.
+
+Silence may only mean that the network has slowed down, and then a new link takes longest of all. So a parent
+that has *lapsed* into silence is still reported to, and taken back if it speaks before another does. And a
+call that is overdue is made again, but stays open.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -32,6 +36,7 @@ FANOUT = 32
 FIRST_EVERY_S = 0.25
 FIRST_BACKOFF_S = 0.05
 MAX_REDIRECTS = 12
+MOST_PATIENCE = 4  # times the usual
 MESSAGE_BYTES, MAX_RELAYED_BYTES = 256 << 10, 16 << 20
 BATCH_OVERHEAD_BYTES = 512
 
@@ -53,7 +58,9 @@ class FeederUplink(Receiver):
         self._relayed: dict[int, FeederReport] = {}
         self._relayed_bytes = 0
         self._parent: Link | None = None
+        self._lapsed: tuple[Link, bytes | None] | None = None  # with the last layout that came that way
         self._calls: dict[Link, tuple[int, float]] = {}  # unanswered: to which keeper, and at what `_lost_s`
+        self._overdue: set[Link] = set()  # of those
         self._lost_s = 0.0  # the time that it has spent without a place in the tree, since it was last rooted
         self._is_call_due = False
         self._joined = self.rooted = self._stopped = False
@@ -86,6 +93,8 @@ class FeederUplink(Receiver):
     def on_message(self, link: Link, message: Message, payload: Bytes) -> None:
         if link in self._calls:
             self._on_answer(link, message)
+        elif self._lapsed and link is self._lapsed[0]:
+            self._on_late_word(message, *self._lapsed)
         elif link is not self._parent:
             if (
                 isinstance(message, FeederJoin)
@@ -111,6 +120,19 @@ class FeederUplink(Receiver):
             self._start_over()
         elif link in self._calls:
             self._give_up(link)
+        elif self._lapsed and link is self._lapsed[0]:
+            self._lapsed = None
+
+    def _on_late_word(self, message: Message, link: Link, layout: bytes | None) -> None:
+        if not isinstance(message, FeederAssignment) or self._event_buffer.writer in message.path:
+            self.has_had_farewell |= isinstance(message, Farewell)
+            self._drop_lapsed()
+        elif not message.term or self._is_outdated(message):  # it has no place to offer yet
+            self._lapsed = link, layout if message.layout is None else message.layout
+        else:
+            self._leave_parent()
+            self._parent, self._layout, self._lapsed, self._redirects = link, layout, None, 0
+            self._hear(message)
 
     def _on_answer(self, link: Link, message: Message) -> None:
         """Only a place in the tree ends the other calls, as a redirection may lead nowhere."""
@@ -168,11 +190,20 @@ class FeederUplink(Receiver):
         self._lost_s += every_s * (not self._joined)
         # A keeper that thousands are dialling is slow to answer, and asking again would not help it.
         limit_s = patience_s(every_s) * (
-            1 if self._joined else min(4, 1 + self._failures // len(self._keepers))
+            1 if self._joined else min(MOST_PATIENCE, 1 + self._failures // len(self._keepers))
         )
-        for link in [link for link, (_, since_s) in self._calls.items() if self._lost_s - since_s > limit_s]:
-            self._give_up(link)
+        oldest_s = self._lost_s - MOST_PATIENCE * patience_s(every_s)
+        for link, (_, since_s) in list(self._calls.items()):
+            if since_s < oldest_s:
+                self._give_up(link)
+            elif self._lost_s - since_s > limit_s and link not in self._overdue:
+                self._overdue.add(link)
+                self._failures += 1
+        if oldest_s > 0:
+            self._drop_lapsed()
         if self._parent and (self._silent_s > limit_s or self._no_news_s > self._loyalty * limit_s):
+            if self._joined and self._silent_s > limit_s:
+                self._lapsed, self._parent = (self._parent, self._layout), None
             self._start_over()
         elif not self._joined or self._silent_s > 2.5 * every_s:
             self._send_no_news()
@@ -209,7 +240,7 @@ class FeederUplink(Receiver):
         self._is_call_due = False
         if self._stopped or self._has_hope_of_parent:
             return
-        called = {keeper for keeper, _ in self._calls.values()}
+        called = {keeper for link, (keeper, _) in self._calls.items() if link not in self._overdue}
         for _ in self._keepers:
             keeper, self._keeper = self._keeper, (self._keeper + 1) % len(self._keepers)
             if keeper not in called:
@@ -219,12 +250,20 @@ class FeederUplink(Receiver):
     def _give_up(self, call: Link) -> None:
         del self._calls[call]
         call.close()
-        self._failures += 1
+        self._failures += call not in self._overdue
+        self._overdue.intersection_update(self._calls)
         self._call_later()
 
     def _end_calls(self) -> None:
         while self._calls:
             self._calls.popitem()[0].close()
+        self._overdue.clear()
+        self._drop_lapsed()
+
+    def _drop_lapsed(self) -> None:
+        if self._lapsed:
+            self._lapsed[0].close()
+        self._lapsed = None
 
     def _ask(self, address: str) -> None:
         self._silent_s = self._no_news_s = 0.0
@@ -239,7 +278,7 @@ class FeederUplink(Receiver):
         """Keep each feeder's latest state and as many event batches as fit. An event buffer sends lost event
         batches again.
         """
-        if not self.rooted:
+        if not (self.rooted or self._lapsed):
             return
         for report in reports:
             earlier = self._relayed.get(report.feeder)
@@ -253,10 +292,11 @@ class FeederUplink(Receiver):
     def _send_reports(self) -> None:
         reports = [self._report(), *self._relayed.values()]
         self._relayed, self._relayed_bytes = {}, 0
-        if self._parent is None or not self._joined or self._parent.backlog > MAX_RELAYED_BYTES:
+        way = self._parent if self._joined else self._lapsed[0] if self._lapsed else None
+        if way is None or way.backlog > MAX_RELAYED_BYTES:
             return
         for batch in _batches(reports):
-            self._parent.send(FeederReports(batch))
+            way.send(FeederReports(batch))
 
 
 def _size(report: FeederReport) -> int:
