@@ -27,3 +27,7 @@ A restore for trainers that are too far behind to catch up comes up to 3 s later
 
 **Test.** In `tests/simulator/test_stragglers.py`: `test_trainers_that_are_many_times_slower_contribute_and_cost_the_rest_little`, `test_one_that_applies_updates_more_slowly_than_they_come_contributes`,
 and `test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_skip_ahead`.
+
+**Tried by a second tester.** Nothing broke. In 36 simulated runs with trainers 1.5 to 20 times as slow, the fast trainers or their nodes were killed, or a trainer or the leader was paused, and no version was undone.
+On real processes, a trainer that had skipped ahead ended with the others' weights, also after they had both been killed.
+If only a trainer that is far behind survives, no version is made until it has applied every update. That took 80 s for 134 of them.

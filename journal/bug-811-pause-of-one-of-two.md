@@ -15,3 +15,5 @@ One test relied on this bug. In `test_a_restore_that_leaves_nothing_to_train_on_
 Without that, four were left at the restore, and the run rightly trained on from them. The story now waits until there are none, and asserts the same.
 
 **Test.** `test_the_pause_of_one_of_two_does_not_hold_up_each_round_of_the_other` in `tests/simulator/test_stragglers.py`.
+
+**Tried by a second tester.** The story without that wait was rerun. It had made all 130 versions that were asked for, so its success was the right verdict, and the story was wrong.
