@@ -178,7 +178,7 @@ def offer_files_that_are_no_rings(insider):
             fcntl.fcntl(fd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
         for fd in descriptors:
             files.callback(os.close, fd)
-            socket.send_fds(sock := raw(insider.rings), [_token(insider.run, fd)], [fd])
+            socket.send_fds(sock := raw(insider.rings), [_token(insider.run, os.fstat(fd))], [fd])
             await_hang_up(sock)
 
 
