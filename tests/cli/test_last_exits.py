@@ -183,11 +183,15 @@ def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tm
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
-def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path):
-    once = f"[ -e {tmp_path}/failed ] || {{ touch {tmp_path}/failed; echo 'KeyError: 1'; exit 1; }}"
+def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.mistakes.SETTLED_S", PATIENCE_S)
+    waiting = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    once = f"mkdir {tmp_path}/begun && {{ {waiting}; echo 'KeyError: 1'; exit 1; }}"
     with headrace.LocalRun(tmp_path / "run", simulation=shell(once, ENDLESS), restart_ranks=True) as run:
+        until(lambda: run._launch.phase)  # only in a run that is open does a new start clear the failure
+        (tmp_path / "go").touch()
         until(lambda: run.status().get("ranks"))
-        assert run.end_on_mistake(lambda: False)
+        assert not run.failures() and run.end_on_mistake(lambda: False)
     assert run.exits.simulation == "rank-0 exited with 1" and outcome(run) == (False, "simulation_failed")
 
 
@@ -305,3 +309,16 @@ def test_a_rank_of_an_earlier_launch_does_not_get_a_finished_simulation_ended(tm
         headrace.stop(tmp_path, 0)
         run.wait(PATIENCE_S)
     assert True in verdicts
+
+
+def test_a_rank_that_opens_its_producer_after_a_stop_does_not_fail_a_resumed_run(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    code = f"import time, headrace\n{awaiting(tmp_path / 'ready')}\nheadrace.Producer().put(0, x=[[1.0]])"
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", code]) as run:
+        headrace.stop(tmp_path, 0)
+        until(lambda: run.exits.close and not run.pid("feeder-0"))
+        (tmp_path / "ready").touch()
+        until(lambda: "rank-0" in run.exit_codes())
+        run.wait(PATIENCE_S)
+    assert run.exit_codes()["rank-0"] == 0 and not run.exits.gave_up and outcome(run)[0] is True
