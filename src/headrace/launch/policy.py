@@ -22,7 +22,7 @@ from headrace.core.records import FileRef, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
 from headrace.ledger.close_detector import last_close, latest_pointer
-from headrace.ledger.exits import Exits, ExitsWriter, last_launch
+from headrace.ledger.exits import PAUSE_FILE, Exits, ExitsWriter, last_launch
 from headrace.ledger.keepers import ask
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import lives_since
@@ -76,6 +76,7 @@ class Launch:
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
         self._has_trained, self._told_of = False, ""
         self._noted_before = self._noted()
+        self._noted_by_the_end: set[tuple[int, int]] | None = None  # a start after a stop is no failure
         after_segment = pointer.segment.number if pointer and pointer.segment else 0
         exits = Exits(job=job, earlier_close=self.earlier_close, after_segment=after_segment)
         is_closing = pointer is not None and pointer.phase in (Phase.DRAINING, Phase.CLOSING)
@@ -104,7 +105,8 @@ class Launch:
         if not self._has_trained and (pointer := latest_pointer(self.run)) and pointer.decision:
             updated = pointer.decision.version if pointer.decision.restores is None else 0
             committed = pointer.commit.file.number if pointer.commit else 0
-            self._has_trained = max(updated, committed) > self._after_version
+            is_later = max(updated, committed) > self._after_version
+            self._has_trained = is_later and not pointer.decision.is_untrained
         return self._has_trained
 
     def gives_up(self, dead_end: str, is_simulating: bool) -> bool:
@@ -135,6 +137,8 @@ class Launch:
         `simulation` is None if this launch has started none.
         """
         phase, news = self.phase, dict[str, object]()
+        if phase not in (None, Phase.RUNNING) and self._noted_by_the_end is None:
+            self._noted_by_the_end = self._noted()
         if simulation is not None:
             news["simulation"] = simulation
             if phase is not Phase.RUNNING:  # or each member's end would rewrite the list
@@ -149,6 +153,11 @@ class Launch:
         if exits.close and exits.simulation == "" and not paused:
             self.record.note(simulation=self._failure_in_ledger(exits))
             gave_up = gave_up or self._unheard_rank(exits)
+        if (
+            exits.close and not exits.job
+        ):  # a local launch has gone on from any pause, and its close is for good
+            with contextlib.suppress(OSError):
+                (self.run.directory / PAUSE_FILE).unlink()
         self.record.note(gave_up=gist(gave_up), paused=paused, final=True)
 
     def leave(self) -> None:
@@ -171,7 +180,7 @@ class Launch:
         """A resumed run that is offered nothing has not failed, unless that is since no feeder was found."""
         if not exits.after_segment or self.has_trained():
             return ""
-        noted = self._noted() - self._noted_before
+        noted = (self._noted_by_the_end or set()) - self._noted_before
         with contextlib.suppress(HeadraceError):
             heard = Source.with_records(self.run).follow(Ledger.of).summary.incarnations if noted else {}
             if unheard := [rank for rank, _ in noted - heard.keys()]:

@@ -59,6 +59,7 @@ from headrace.protocol.speed import EXTENSION_AFTER_MISSES, MOST_MISSES_IN_A_ROW
 
 LONG_COMPUTE_S = 0.1
 PROBE_AFTER_S = 1.0
+OLD_NEWS_S = 1.0  # a corrected model waits this long for the leader to hear that the last trainer has gone
 MOVING_SHARE = (
     0.3  # of `lost_after_s`: half the time for which the leader waits before it gives up on replicas
 )
@@ -93,7 +94,7 @@ class TrainerSession:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
         self._random = random
-        self.heard_at = now
+        self.heard_at = self._had_hope_at = now  # the last: that the run may take its model
         self._is_probed = False  # until it is next heard
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
@@ -167,15 +168,26 @@ class TrainerSession:
 
     def computed(self, is_active: bool) -> list[Computed]:
         """For the stager's status."""
-        now = [Computed(self._loaded, self.version, self.state, is_active)] if self.version >= 0 else []
+        now = [self._holding(is_active=is_active)] if self.version >= 0 else []
         if (past := self._given_up) and self.sent < 0 and self.state == past.state:  # until it is reloaded
             past = replace(past, is_active=is_active, is_past=False)
         return [] if self.dismissed else [*now, past] if past else now
 
+    def _holding(self, is_active: bool = False, is_past: bool = False) -> Computed:
+        return Computed(self.trainer, self._loaded, self.version, self.state, is_active, is_past)
+
     def is_candidate(self, run: RunFacts) -> bool:
-        """A new trainer with other hyperparameters. It takes no part until the leader has adopted those."""
-        is_new = self.furthest < 0 and not self.dismissed
-        return is_new and run.model is not None and self.model.could_succeed(run.model)
+        """A new trainer with other hyperparameters or, if the run has never trained, with another model.
+
+        It takes no part until the leader has adopted that.
+        """
+        if self.furthest >= 0 or self.dismissed or run.model in (None, self.model):
+            return False
+        return _is_untrained(run) or self._fits(run)
+
+    def _fits(self, run: RunFacts) -> bool:
+        """Whether it could load the run's state."""
+        return run.model is None or self.model == run.model or self.model.could_succeed(run.model)
 
     def is_awaited(self, version: int, node_time: float) -> bool:
         """Whether the round that builds on this version has reason to wait for it, if it is active."""
@@ -233,7 +245,8 @@ class TrainerSession:
                     self.speed.joining.note_wanting(run.version, now)
                 is_reading, told = not self._is_hung(run, now), self._told_committed
                 is_restored = run.assignment is not None and run.assignment.restore > told.restore
-                is_awaited = run.closing or self.leaving > told.version or is_restored
+                # It may leave as soon as it wakes, and the keepers or this stager may be gone by then.
+                is_awaited = run.closing or max(self.leaving, self.sent) > told.version or is_restored
                 effects = self._tell_committed(run) if is_reading or is_awaited else []
                 effects += self._answer_orphan(run) + self._answer_leave(run) + self._reconcile(run, now)
                 return effects + self._set_deadline(run, node_time) if is_reading else effects
@@ -273,6 +286,8 @@ class TrainerSession:
                 # I5: a gradient that may be in the last version is not called missed.
                 if 0 < self.orphaned_gradient <= self.last_gradient or in_doubt:
                     return self._dismiss(NO_VERDICT)
+                if not self._fits(run):
+                    return self._refuse(WRONG_MODEL)
                 return self._tell_committed(run) + self._dismiss(final=_final(run))
             case ev.LinkLost():
                 return self._on_link_lost()
@@ -298,7 +313,9 @@ class TrainerSession:
                 effects = self._on_abandon(message)
             case Saved() if self.saving:
                 asked, self.saving, self.has_begun_save = self.saving, None, False
-                effects = [ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message)]
+                effects = [
+                    ev.ShareSaved(asked.request.share, asked.room, asked.request.room, message, self.model)
+                ]
             case Leave():
                 if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
                     effects = self._dismiss()
@@ -306,7 +323,9 @@ class TrainerSession:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
             case Outvoted(version, state, loaded):
-                self._given_up = Computed(loaded, version, state, is_past=True, is_outvoted=True)
+                self._given_up = Computed(
+                    self.trainer, loaded, version, state, is_past=True, is_outvoted=True
+                )
             case Present(is_saving):
                 self.has_begun_save |= is_saving and self.saving is not None
             case WantEvalBatch() | EvalLoss() | Trace():  # these are no part of the protocol
@@ -497,7 +516,8 @@ class TrainerSession:
     def _tell_committed(self, run: RunFacts) -> Effects:
         told = self._told_committed
         restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
-        self._told_committed = Committed(max(told.version, run.committed), restore)
+        overruling = max(told.overruling, run.assignment.overruling) if run.assignment else told.overruling
+        self._told_committed = Committed(max(told.version, run.committed), restore, overruling)
         return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
@@ -516,7 +536,7 @@ class TrainerSession:
         if reached.answers and self.owed:
             is_load = self.owed.popleft() is None and reached.version >= 0
             if is_load and self.version >= 0:  # it was too far behind to learn whether it was right
-                self._given_up = Computed(self._loaded, self.version, self.state, is_past=True)
+                self._given_up = self._holding(is_past=True)
             self._loaded = reached.version if is_load else self._loaded
             if is_load:
                 self.speed.backlog.note_load(lag := run.version - reached.version)
@@ -537,8 +557,12 @@ class TrainerSession:
         assignment = run.assignment
         if assignment is None or self.dismissed:
             return []
-        if assignment.model_may_change and not assignment.error and self.is_candidate(run):
-            return []
+        if not assignment.error and self.is_candidate(run):
+            if assignment.model_may_change:
+                self._had_hope_at = now
+                return []
+            if _is_untrained(run) and now - self._had_hope_at < OLD_NEWS_S:
+                return []
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
         restored_at, _ = assignment.restore
@@ -579,6 +603,10 @@ class TrainerSession:
 
     def _record(self, what: TrainerNews) -> TrainerEvent:
         return TrainerEvent(self.trainer, self.name, what, self.version, 0)
+
+
+def _is_untrained(run: RunFacts) -> bool:
+    return bool(run.assignment and run.assignment.decision and run.assignment.decision.is_untrained)
 
 
 def _final(run: RunFacts) -> tuple[int, int] | None:

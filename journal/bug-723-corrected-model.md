@@ -1,0 +1,19 @@
+# Bug 723: a corrected model was refused, though nothing was trained
+
+**How it showed.** A layer had the wrong width, and the launcher said "Correct it, and run again". The corrected model was then refused at every launch.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** Version 0 is committed before the first forward pass, and tied the directory to its model.
+
+**Fix.** A run that has never trained takes another model, once no trainer with its own is attached. The leader does it, so it works under any launcher, and with roles that were never stopped.
+The new first weights are stored as version 0's were. One swap then makes them the *next* version, which restores itself, with its commit and the new model.
+
+- A run has never trained exactly if its latest version restores itself. An update or a restore ends that for good, even if all training is undone.
+- Until the swap, the old commit is the run's. So nothing is lost if the new trainer or the leader dies.
+- No number is used twice. The swap is entered only while no round is planned, and none is planned until it has landed.
+
+**Cost.** The protocol and the ledger change: a version other than 0 may restore itself, and those before it do not survive. A wrong model in an untrained run is refused a second later than before.
+The TLA+ models do not cover this.
+
+**Test.** `tests/protocol/test_corrected_model.py` and `tests/system/test_corrected_model.py`.
