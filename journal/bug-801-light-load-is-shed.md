@@ -35,10 +35,10 @@ trained on. If it lasts, an even sample of an eighth of a period is left of it (
 **Cost.**
 
 - An overload's first 30 s are copied and sent in full, and held up to `unseen_mb`. A stager's crash in that time loses more.
-- A run that ends in that time drains for the rest of it, where it took a few seconds. If the leader changes in that drain, all of the backlog is trained on.
+- A run that ends in that time drains for the rest of it, where it took a few seconds. A new leader begins the 30 s again.
 - The few samples that stand for the backlog have weights of a hundred times the usual or more. The weighted sum is unbiased, but noisier by step.
-- A steady overload of 60 s is nearer its bounds. Over eight seeds at 3x, the bias by time was 0.031 to 0.056, and the wait 5.2 to 8.5 s: one seed broke each bound.
-- `Stocking` has one more field, so the protocol's number is 5.
+- A steady overload of 60 s is nearer its bound of 0.05 on the bias by time: see the last paragraph.
+- `Stocking` has one more field, so the protocol's number is 5. The log's state has one more too, in format 4.
 
 **What is left.** What lasts for longer than the patience is an overload, whatever follows it. No finite wait can avoid that; `stock = "memory"` is the endless one.
 
@@ -47,3 +47,14 @@ The example and the four tests have the default stock again, as have the simulat
 
 Four older tests in that file required an overload to be shed within 5 to 12 s, which is this bug. They keep their limits, and apply them from the 36th second on.
 The bias, the waits and the drain of a steady overload are still judged from its first second.
+
+**Tried by a second tester.** Two things broke, both in the simulator.
+
+- A new leader in a drain knew nothing of the doubt, so the whole backlog was trained on: 108 s after 14 s at 10x, and without a bound but memory's. The log's state now has the doubted load,
+  and that drain takes 32 s: `test_that_drain_has_an_end_under_a_new_leader_too`.
+- The steady 3x overload broke a bound on 2 of 9 seeds, and on none of 13 before the fix. One pause of a rank doubles the reading of a step for up to 16 s, which outlasted the median's 64 readings,
+  and also doubled the age at which samples are hurried. Both now go by the lesser of the latest reading and the median since the load grew heavy.
+  Over 20 seeds the wait's p99 is 5.1 to 7.3 s, and the bias 0.027 to 0.051. So one seed is still over 0.05; the worst before the fix was 0.042. The third step gets about half its share, for a cause that was not found.
+
+A flood of 20x for 5 s has a bias of 0.02 to 0.065 over 12 seeds, where it had 0.17 to 0.27. Its test allows 0.1.
+An overload that begins after a light spell leaves two or three steps at its start with a tenth to a half of their share, as it did before. Their chances are now as noisy as the rest of the backlog's.

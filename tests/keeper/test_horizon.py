@@ -66,6 +66,23 @@ def test_a_drain_thins_the_backlog_in_the_end_unless_the_trainers_have_warmed_up
     assert not any(limits_s[:19]) and bool(limits_s[-1]) == is_thinned
 
 
+def test_a_new_leader_keeps_the_doubt_until_it_sees_no_backlog():
+    horizon = Horizon(1.0, 0.0, DEMAND)
+    rates(horizon, 0, 2, intake=0.0, stock=20 * DEMAND)
+    assert horizon.doubted_load == DEMAND
+    rates(horizon, 2, 4, intake=INTAKE, stock=0.0)
+    assert horizon.doubted_load == 0
+
+
+@pytest.mark.parametrize("odd_s", [range(4, 24), range(22, 32)])
+def test_a_backlog_is_thinned_by_the_usual_step_though_a_pause_lengthened_the_readings(odd_s):
+    horizon = Horizon(1.0, 0.0)
+    for tick in range(4 * 31):
+        step_s = 4 if tick // 4 in odd_s else 2
+        horizon.update(tick / 4, Flows(**HEAVY, demand=DEMAND, latest_demand=DEMAND, step_s=step_s))
+    assert horizon.stocking.limit_s and horizon.stocking.step_s == 2
+
+
 def test_trainers_that_are_short_of_samples_get_more_soon_but_no_flood():
     found = rates(overloaded(), 20, 10, intake=0.0, stock=0.0)
     assert 0.15 < found[4 * 2] < 0.25 and found[-1] == 1

@@ -159,6 +159,7 @@ def test_under_overload_every_step_has_its_share_and_no_sample_waits_long(load, 
     assert run.used.sum() > 0.75 * CAPACITY * 60
     reasons = run.reasons_since(began + SHEDS_AFTER_S)
     assert reasons["buffer_full"] < 0.25 * reasons["keep_rate"]
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
 def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory():
@@ -172,6 +173,18 @@ def test_a_lasting_overload_is_all_trained_on_if_the_stock_may_fill_the_memory()
 def test_the_drain_after_a_short_flood_has_an_end():
     with running(20, step_s=1) as run:
         run.world.run(5)
+        run.finish()
+    assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
+    assert distance(run.used, run.offered) <= 0.1
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+
+
+def test_that_drain_has_an_end_under_a_new_leader_too():
+    with running(20, step_s=1, faults=True) as run:
+        run.world.run(6)
+        run.site.stopping, run.site.resuming = True, False
+        run.world.run(3)
+        run.site.of("keeper")[0].process.exit()
         run.finish()
     assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
 

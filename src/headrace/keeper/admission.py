@@ -59,9 +59,11 @@ class Admission:
         self._resumes, self._resumed_s = commit_log.log_state.resumes, 0.0
         self.children = Children(host, FANOUT, self._on_reports)
         self.throttle = Throttle(commit_log.log_state.keep_rate)
-        self._horizon = Horizon(
-            commit_log.log_state.keep_rate if config.staging.stock == "steps" else 1.0, clock()
-        )
+        self._horizon = Horizon(1.0, clock())
+        if config.staging.stock == "steps":
+            self._horizon = Horizon(
+                commit_log.log_state.keep_rate, clock(), commit_log.log_state.doubted_load
+            )
         self._steered_in = Phase.RUNNING  # the phase that the horizon's limit is meant for
         self.stocks = balance.Stocks({})
         self.reports: dict[int, FeederReport] = {}
@@ -285,7 +287,7 @@ class Admission:
                         is_full=self.throttle.rate < 1,
                     ),
                 )
-            self._writer.step(SetKeepRate(self.keep_rate))
+            self._writer.step(SetKeepRate(self.keep_rate, self._horizon.doubted_load))
             self._supply = self.keep_rate * demand
             # An empty buffer cannot say how much of it would be overhead, so go by those that hold something,
             # or that did last. Otherwise a step that finds them all empty overflows the trainers' stagers.

@@ -69,8 +69,8 @@ class Patience:
     A run that has long been light is given longer, up to a limit that keeps its drain short.
     """
 
-    def __init__(self) -> None:
-        self.load = 0.0  # the last that added to the backlog; 0 if there is no such backlog
+    def __init__(self, load: float) -> None:
+        self.load = load  # the last that added to the backlog; 0 if there is no such backlog
         self._heavy_s = self._earned_s = 0.0
         self._shed_at = float("-inf")
 
@@ -93,20 +93,26 @@ class Patience:
 
 
 class Horizon:
-    def __init__(self, rate: float, now: float) -> None:
+    def __init__(self, rate: float, now: float, doubted_load: float = 0.0) -> None:
+        """The rate and the load are the last leader's. The patience with that load begins again."""
         self.rate = rate  # the highest keep rate that it allows; below 1 means overload
         self.period_s = LEAST_PERIOD_S
         self.stocking = Stocking()  # what it asks of the stagers
         self._steer_from = now + TAKEOVER_S if rate < 1 else now
         self._trainers, self._joined_at = 0, now
-        self._patience, self._updated_at = Patience(), now
+        self._patience, self._updated_at = Patience(doubted_load), now
         self._doubted_at = float("-inf")  # when the load was last above the intake, with nothing shed
         self._reserve = float("inf")  # in bytes, at the last intake that was known
         self._excessive_at = float("-inf")
-        self._steps_s: deque[float] = deque(maxlen=64)  # the latest readings
+        self._steps_s: deque[float] = deque(maxlen=512)  # the readings since the load grew heavy
         self._follows_latest = False
         self._tried_intake = 0.0  # what is supplied in place of the measured one, since the stock ran dry
         self._history: deque[tuple[float, float, float]] = deque(maxlen=1 << 14)  # time, demand and stock
+
+    @property
+    def doubted_load(self) -> float:
+        """The load that left a backlog which may yet be thinned, or 0."""
+        return self._patience.load
 
     def update(self, now: float, flows: Flows) -> None:
         tick_s, self._updated_at = now - self._updated_at, now
@@ -114,22 +120,22 @@ class Horizon:
             self._joined_at = now
         self._trainers = flows.trainers
         step_s = min(flows.step_s, LONGEST_S)
-        if step_s:
-            self._steps_s.append(step_s)
-            if now - self._doubted_at < self.period_s:  # one odd reading must not decide what is thinned
-                step_s = median_low(self._steps_s)
+        usual_s = self._usual_step_s(now, step_s)
+        if now - self._doubted_at < self.period_s:  # a pause must not decide what is thinned
+            step_s = usual_s
         # The stock must outlast whole rounds. With a light load those wait for samples, and say nothing.
         batch_s = max(flows.batch_s, flows.cycle_s if self.rate < 1 else 0.0)
-        period_s = max(step_s, LEAST_PERIOD_S, LEAST_PERIOD_BATCHES * min(batch_s, LONGEST_S))
+        least_s = max(LEAST_PERIOD_S, LEAST_PERIOD_BATCHES * min(batch_s, LONGEST_S))
+        period_s = max(step_s, least_s)
         self.period_s, limit_s = period_s, step_s + (RESERVE + EXCESS) * period_s
         if flows.demand > 0 and now >= self._steer_from:
             self._steer(now, tick_s, flows, excessive=flows.stock > limit_s * flows.intake > 0)
         if self.rate < 1:
             self._patience.note_shedding(now)
-        elif flows.trainers and self._least_stock(now - 1.1 * flows.step_s, flows.stock) < self._reserve:
+        elif flows.trainers and self._is_without_backlog(now, flows):
             self._patience.note_light(tick_s)
         self.stocking = Stocking(
-            overdue_s=OVERDUE * period_s if step_s else 0.0,
+            overdue_s=OVERDUE * max(usual_s, least_s) if step_s else 0.0,
             limit_s=limit_s if self.rate < 1 else 0.0,
             reserve_s=THINNED_RESERVE * period_s,
             step_s=step_s,
@@ -147,8 +153,26 @@ class Horizon:
             patience.note_heavy(tick_s, patience.load)
         self.stocking = replace(self.stocking, limit_s=0.0)
         if patience.load and patience.is_spent(now, self.period_s):
-            limit_s, after_s = (RESERVE + EXCESS) * self.period_s, BACKLOG_AFTER * self.period_s
-            self.stocking = replace(self.stocking, limit_s=limit_s, backlog_after_s=after_s)
+            self.stocking = replace(
+                self.stocking,
+                limit_s=(RESERVE + EXCESS) * self.period_s,
+                reserve_s=THINNED_RESERVE * self.period_s,
+                backlog_after_s=BACKLOG_AFTER * self.period_s,
+            )
+
+    def _usual_step_s(self, now: float, step_s: float) -> float:
+        """One pause of a rank lengthens the readings for several steps."""
+        if self.rate >= 1 and now - self._doubted_at >= self.period_s:
+            self._steps_s.clear()
+        if not step_s:
+            return 0.0
+        self._steps_s.append(step_s)
+        return min(step_s, median_low(self._steps_s))
+
+    def _is_without_backlog(self, now: float, flows: Flows) -> bool:
+        if self._reserve == float("inf"):  # no intake has been measured, so a new leader goes by the last
+            return not self._patience.load
+        return self._least_stock(now - 1.1 * flows.step_s, flows.stock) < self._reserve
 
     def _least_stock(self, since: float, default: float) -> float:
         recent = takewhile(lambda reading: reading[0] > since, reversed(self._history))

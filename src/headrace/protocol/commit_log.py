@@ -204,8 +204,8 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
-            case SetKeepRate(rate):
-                log_state.keep_rate = rate
+            case SetKeepRate(rate, doubted_load):
+                log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at):
                 self._stop_in = log_state.segments + 1
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline

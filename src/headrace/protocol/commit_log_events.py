@@ -40,6 +40,7 @@ class NoteLostNode:
 @dataclass(slots=True)
 class SetKeepRate:
     rate: float
+    doubted_load: float
 
 
 @dataclass(slots=True)

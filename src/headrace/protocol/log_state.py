@@ -162,6 +162,7 @@ class LogState(Struct):
     restore: tuple[int, int] = (0, 0)  # the latest version that is a restore, and its checkpoint's
     phase: Phase = Phase.RUNNING  # as entered; the commit pointer has it once it is durable
     keep_rate: float = 1.0
+    doubted_load: float = 0.0  # in bytes a second, if its backlog may yet be thinned: see keeper/horizon.py
     stop_patience_s: float | None = None
     stop_deadline: float | None = None  # a time of day
     scores: dict[int, Evaluated] = field(default_factory=dict)  # of the last two versions evaluated
@@ -302,7 +303,7 @@ class LogState(Struct):
                     self.opened_ranks = self.finished_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
-                    self.outages = []
+                    self.outages, self.doubted_load = [], 0.0
                     self.is_set_back = self.is_training_on_cut = False
 
     def forget_the_long_gone(self) -> None:
