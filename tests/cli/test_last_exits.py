@@ -17,7 +17,7 @@ from headrace.core.errors import INCOMPLETE
 from headrace.launch import reaper
 from headrace.launch.policy import Launch
 from headrace.launch.slurm import job
-from headrace.ledger.exits import is_stop_asked
+from headrace.ledger.exits import PAUSE_FILE, is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -183,11 +183,15 @@ def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tm
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
-def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path):
-    once = f"[ -e {tmp_path}/failed ] || {{ touch {tmp_path}/failed; echo 'KeyError: 1'; exit 1; }}"
+def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("headrace.launch.mistakes.SETTLED_S", PATIENCE_S)
+    waiting = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"
+    once = f"mkdir {tmp_path}/begun && {{ {waiting}; echo 'KeyError: 1'; exit 1; }}"
     with headrace.LocalRun(tmp_path / "run", simulation=shell(once, ENDLESS), restart_ranks=True) as run:
+        until(lambda: run._launch.phase)  # only in a run that is open does a new start clear the failure
+        (tmp_path / "go").touch()
         until(lambda: run.status().get("ranks"))
-        assert run.end_on_mistake(lambda: False)
+        assert not run.failures() and run.end_on_mistake(lambda: False)
     assert run.exits.simulation == "rank-0 exited with 1" and outcome(run) == (False, "simulation_failed")
 
 
@@ -265,16 +269,24 @@ def test_a_drain_that_no_trainer_will_see_to_is_ended(tmp_path, monkeypatch, tro
     assert outcome(run)[0] is False
 
 
-def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_end(
+    tmp_path, monkeypatch, is_stopped
+):
     with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
         run.wait(PATIENCE_S)
-    headrace.stop(tmp_path)
+    (tmp_path / PAUSE_FILE).touch()
+    if is_stopped:
+        headrace.stop(tmp_path)
+    else:
+        with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+            run.wait(PATIENCE_S)
     (tmp_path / "jobs" / "7.0").mkdir(parents=True)
     monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
     monkeypatch.setattr(job, "SlurmJob", lambda *_: pytest.fail("it goes on with the run"))
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
     job.run_job(tmp_path, None)
-    assert is_stop_asked(tmp_path) and headrace.overview(tmp_path)["succeeded"]
+    assert is_stop_asked(tmp_path) == is_stopped and headrace.overview(tmp_path)["succeeded"]
 
 
 def test_a_resumed_run_whose_rank_finds_no_feeder_has_failed(tmp_path):
@@ -305,3 +317,16 @@ def test_a_rank_of_an_earlier_launch_does_not_get_a_finished_simulation_ended(tm
         headrace.stop(tmp_path, 0)
         run.wait(PATIENCE_S)
     assert True in verdicts
+
+
+def test_a_rank_that_opens_its_producer_after_a_stop_does_not_fail_a_resumed_run(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    code = f"import time, headrace\n{awaiting(tmp_path / 'ready')}\nheadrace.Producer().put(0, x=[[1.0]])"
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", code]) as run:
+        headrace.stop(tmp_path, 0)
+        until(lambda: run.exits.close and not run.pid("feeder-0"))
+        (tmp_path / "ready").touch()
+        until(lambda: "rank-0" in run.exit_codes())
+        run.wait(PATIENCE_S)
+    assert run.exit_codes()["rank-0"] == 0 and not run.exits.gave_up and outcome(run)[0] is True
