@@ -23,3 +23,13 @@ Commit 51345ad has those mends, and the doorman of [607](bug-607-handshake-crash
 | | The trainers' CPU time for a version, ms | 200 (186 to 210) | 227 (223 to 232) |
 
 So a swap takes half a millisecond longer, and the trainers of a small model use about 13% more CPU time. A model with many buffers, which 506's hooks copy, was not timed.
+
+Commit d71185c has the later fixes on the rank's side, to the rounds and to the stagers' stock. It ran against ef7119d in the same way, on both frozen workloads, with windows of 20 s.
+
+| `goodput --no-peer` | Figure | Before: median (range) | After |
+|---|---|---|---|
+| `default.toml` | MB/s | 648 (611 to 657) | 640 (637 to 652) |
+| | Longest block, ms | 111 (111 to 328) | 127 (126 to 141) |
+| `layered.toml` | MB/s | 46.9 (46.6 to 46.9) | 45.7 (45.4 to 47.0) |
+
+The ranges overlap, but two of the three layered runs were about 3% slower than any before. Much of so short a window lies within the time in which [an overload is not shed yet](bug-801-light-load-is-shed.md).
