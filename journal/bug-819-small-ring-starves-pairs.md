@@ -14,3 +14,6 @@ kinds without targets have of room in that step. That run now delivers 55% and 5
 **What is left.** A large whole kind can still wait for good if small kinds never leave it a gap, as behind a feeder that is always late. Room is not saved up over steps.
 
 **Test.** `test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts` in `tests/producer/test_room.py`, for both libraries and both orders.
+
+**A target that is its step's first put.** The new test failed now and then. In Python such a put had taken its chain before the step was planned, so it was not served first, and pairs got 0.72 against 0.48.
+The plan now counts it. The test has five times the steps, and narrower limits that tell the two apart.

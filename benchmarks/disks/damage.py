@@ -18,6 +18,7 @@ IN_DIRECTORY = {
     "head": "keeper-K/head.json",
     "mark": "keeper-K/mark.json",
     "identity": "keeper-K/identity.json",
+    "home": "keeper-K/home",
     "settled": "keeper-K/settled.json",
     "custody": "keeper-K/etcd.custody",
     "tls": "keeper-K/tls/*",

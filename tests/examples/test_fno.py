@@ -46,12 +46,19 @@ def train_with_a_late_joiner_and_a_crash(example, training):
         run.add_trainer(stager=1)
         until(lambda: len(contributors(notes)) == 2, "for the joiner to train")
         wait_for_shared_versions(run, notes)
-        for name in ("trainer-0", "trainer-1"):
-            os.kill(run.pid(name), signal.SIGKILL)
-        until(lambda: len(contributors(notes)) == 4, "for both to come back")
+        # A crash at the very version that is being committed loses nothing, and so needs no restore.
+        while not any(version.restores for version in headrace.Ledger.open(example.directory).versions()):
+            crash(run, notes)
         headrace.stop(example.directory)
     settings = example.directory / "run.toml"
     settings.write_text(re.sub(r"(?m)^unseen_mb.*$", "", settings.read_text()))
+
+
+def crash(run, notes):
+    before = len(contributors(notes))
+    for name in ("trainer-0", "trainer-1"):
+        os.kill(run.pid(name), signal.SIGKILL)
+    until(lambda: len(contributors(notes)) == before + 2, "for both to come back")
 
 
 def wait_for_shared_versions(run, notes):

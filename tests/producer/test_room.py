@@ -105,7 +105,7 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
     world.feeder()
     out, receipts = world.producer(), {kind: [] for kind in order}
     out.declare("paired", bunch=1, target_after=1, match="@row")
-    for step in range(STEPS):
+    for step in range(5 * STEPS):  # the parts are drawn at random, and fewer would vary too much
         for kind in order:
             receipts[kind].append(out.put(step, kind, x=np.ones((100, 540), "u1")))
         # The first steps have no plan, so their pairs may not find room.
@@ -113,4 +113,4 @@ def test_a_pair_and_a_plain_kind_get_like_parts_of_a_ring_that_holds_two_puts(ma
         marker = out.put(step, "nothing", x=np.ones(0))
         world.until(lambda due=due, last=marker: last.staged and all(r.staged for r in due if r.kept))
     parts = [np.mean([len(world.delivered(r)) for r in own[10:-1]]) / 100 for own in receipts.values()]
-    assert 0.4 < min(parts) <= max(parts) < 0.75
+    assert 0.45 < min(parts) <= max(parts) < 0.67

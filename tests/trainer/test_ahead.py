@@ -525,3 +525,8 @@ print(token)
     done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, cwd=root)
     assert done.returncode == 0, done.stderr
     assert int(done.stdout) > 100
+
+
+def test_an_optimizer_of_pytorchs_is_still_known_for_one_after_something_was_compiled():
+    torch.compile(lambda x: x + 1, backend="eager")(torch.ones(1))
+    assert Rig(True, build=CASES["sparse"][0], optimizer=optim.SparseAdam).replica.steps_ahead

@@ -260,7 +260,8 @@ class Rank:
         if budget.puts < RECLAIMING_PUTS or writer.slots_for_puts < 4:
             self._reclaim()
         if is_first:
-            self._room.begin_step(self._chains.due_series)
+            own = {series} if is_target else set()  # this put has taken its chain already
+            self._room.begin_step(self._chains.due_series | own)
             self._passing_bytes = 0
         if not earlier_puts:
             earlier.turns = self._draw_turns(kind)

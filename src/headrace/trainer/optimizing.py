@@ -152,7 +152,9 @@ def _is_stock(step: Any) -> bool:
     """Whether it is PyTorch's own function, inside none but PyTorch's own wrappers, such as a scheduler's."""
     while step is not None:
         module = getattr(step, "__globals__", {}).get("__name__", "")  # `wraps` copies `__module__`, not this
-        if not module.startswith(("torch.optim.", "torch.utils._contextlib")):
+        # Once anything is compiled, PyTorch fences off the steps that it cannot compile.
+        is_fence = module == "torch._dynamo.eval_frame" and getattr(step, "_torchdynamo_disable", False)
+        if not (is_fence or module.startswith(("torch.optim.", "torch.utils._contextlib"))):
             return False
         step = getattr(step, "__wrapped__", None)
     return True
