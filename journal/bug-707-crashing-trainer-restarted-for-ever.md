@@ -50,3 +50,9 @@ Its fate stays `held_out`, which was final when it came.
 **Cost.** Three deaths for each such sample, and a call of `evaluate` for each suspect.
 
 **Test.** `tests/protocol/test_fatal_evaluation.py`.
+
+**Tried by a second tester.** After two crashes, every later score could be of one sample. Both causes have a test in that file.
+
+- A trial was lent after the real evaluation, so it came too late whenever that outlasted the round, and the suspects were never cleared. A trial that came too late now goes first at the next evaluation.
+  The cost is that such a trainer gives no score for up to one evaluation for each suspect.
+- A death in the forward pass counted against samples that had been lent and not yet read, and the log blamed them. A trainer that dies while it computes a gradient no longer counts.

@@ -17,3 +17,6 @@ The new first weights are stored as version 0's were. One swap then makes them t
 The TLA+ models do not cover this.
 
 **Test.** `tests/protocol/test_corrected_model.py` and `tests/system/test_corrected_model.py`.
+
+**Tried by a second tester.** `headrace export` knew untrained weights by the number 0, so it wrote a corrected model's first weights as if they were trained. It now asks the ledger
+(`test_its_first_weights_are_not_exported_as_if_they_were_trained`). Where that segment is damaged or archived, and an update has been decided since, it cannot tell, and writes them.

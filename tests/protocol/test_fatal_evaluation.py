@@ -5,6 +5,7 @@ from unittest.mock import patch
 
 import pytest
 
+from headrace.core.messages import EvalBatch, EvalLoss, Gradient
 from headrace.stager.eval_buffer import EvalBuffer
 from headrace.stager.replay_buffer import Draw
 from tests.protocol.script import story
@@ -67,3 +68,36 @@ def test_one_that_two_trainers_died_with_by_chance_counts_again():
             lambda: evaluations and {killer} < samples_in(evaluations[-1].parts),
             within_s=30,
         )
+
+
+def test_it_counts_again_though_each_evaluation_outlasts_its_round():
+    """So the trial that follows one finds its trainer at the next version."""
+    answer = EvalBuffer.answer
+
+    def too_late_after_a_loss(buffer, session, message, schemas):
+        lent = answer(buffer, session, message, schemas)
+        return None if isinstance(message, EvalLoss) else lent
+
+    with (
+        patch.object(EvalBuffer, "answer", too_late_after_a_loss),
+        with_a_killer((0,), most_deaths=2) as (run, _, deaths),
+    ):
+        run.until("the second death", lambda: len(deaths) == 2, within_s=30)
+        (evaluations := run.site.truth.evaluations).clear()
+        run.until(
+            "all are in a score",
+            lambda: evaluations and deaths[0] & deaths[1] <= samples_in(evaluations[-1].parts),
+            within_s=30,
+        )
+
+
+def test_a_trainer_that_dies_before_its_gradient_is_not_held_against_what_it_was_lent():
+    with (
+        with_a_killer((0,), most_deaths=0) as (run, _, _),
+        patch("headrace.stager.eval_buffer.Death") as death,
+    ):
+        run.next(Gradient)
+        run.next(EvalBatch)
+        run.kill("trainer-0")
+        run.wait(0.1)
+        assert not death.called

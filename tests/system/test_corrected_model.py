@@ -1,11 +1,16 @@
 """A model that is corrected before it has ever trained is taken, while the roles go on running."""
 
 import copy
+import subprocess
+import sys
 
 import pytest
 import torch
 from torch import nn
 
+import headrace
+from tests.cli.programs import training
+from tests.cli.test_verbs import headrace_command
 from tests.system.test_script_takes_effect import BATCHES, site  # noqa: F401
 
 
@@ -26,3 +31,23 @@ def test_the_run_starts_from_the_corrected_models_own_weights(site):  # noqa: F8
     assert torch.allclose(model.weight, plain.weight)
     ledger = site.ledger()
     assert ledger.totals()["used"] == 4 * BATCHES and ledger.audit() == []
+
+
+def test_its_first_weights_are_not_exported_as_if_they_were_trained(site):  # noqa: F811
+    directory = site.options["run"]
+
+    def is_refused():
+        result = headrace_command("export", directory)
+        return result.returncode == 2 and "untrained weights of version 1" in result.stderr
+
+    for inputs in 3, 2:
+        next((trainer := site.trainer(nn.Linear(inputs, 1), 0.01)).batches(4))
+        trainer.close()
+    assert is_refused()
+    _, _, code = training(4, step="trainer.step(loss).applied and os._exit(0)")
+    code = "import os" + code.replace("0.01))", f"0.01), run={str(directory)!r}, node='stager-0')")
+    subprocess.run([sys.executable, "-c", code], check=True, timeout=120)
+    assert is_refused()  # what was trained has no checkpoint
+    headrace.stop(directory, 0)
+    assert [each.restores for each in site.ledger().versions()][:3] == [0, 1, None]
+    assert is_refused()

@@ -334,10 +334,10 @@ def export(
 
     source, output = Source.with_records(Run.open(run_dir), at_hand), output or run_dir / "model.pt"
     commit = source.pointer.commit if source.pointer else None
-    if commit and commit.file.number == 0:
+    if commit and source.is_untrained(commit):
         raise HeadraceError(
-            "The only checkpoint holds the untrained weights of version 0: wait for the next if the run is "
-            "training, or else see `headrace status` for why it did not."
+            f"The only checkpoint holds the untrained weights of version {commit.file.number}: wait for the "
+            "next if the run is training, or else see `headrace status` for why it did not."
         )
     if optimizer and output.suffix == ".safetensors":
         raise HeadraceError("safetensors cannot hold an optimizer's settings: export to a .pt file.")

@@ -27,6 +27,7 @@ from headrace.core.records import (
     Segment,
     Stalled,
     Started,
+    Version,
     previous_in_start,
     previous_segment,
 )
@@ -246,6 +247,18 @@ class Source:
 
     def notes(self) -> list[Started]:
         return all_notes(self._run.directory)
+
+    def is_untrained(self, commit: Commit) -> bool:
+        """Whether it is of a model's first weights. Their version is filed in one segment with it."""
+        decision = self.pointer.decision if self.pointer else None
+        if commit.file.number == 0 or (decision and decision.is_untrained):
+            return True
+        with suppress(HeadraceError):  # a checkpoint can be read where the rest of the ledger is damaged
+            for _, segment in self.backwards():
+                if commit in segment.entries:
+                    made = (entry.decision for entry in segment.entries if isinstance(entry, Version))
+                    return any(each.is_untrained and each.version == commit.file.number for each in made)
+        return False
 
     def checkpoint(self, commit: Commit) -> tuple[Commit, bytes]:
         """Reads this checkpoint or, if the run has moved on and deleted it, a later one, and says which."""

@@ -515,6 +515,7 @@ class CheckpointSchedule:
         effects: list[ScheduleEffect] = []
         if not self._is_new(snapshot) or self._commit_log.log_state.closed:
             return effects
+        # I1: a new model does not take the number of a round that is under way.
         if snapshot.version < 0 and self._entered and not self._may_start_afresh(attempt):
             return effects
         if snapshot.file == self._missing:  # the very file is back, so its commit stands

@@ -346,7 +346,7 @@ class Coordinator:
             return []
         if self.deciding or self.routes is None:
             return []
-        if commit_log.is_starting_afresh:  # that takes the next version's number (I1)
+        if commit_log.is_starting_afresh:  # I1: no round takes the number that a new model is taking
             return []
         if commit_log.congested and self.round.phase is not RoundPhase.SUMMING:
             return []

@@ -78,7 +78,9 @@ class EvalBuffer:
             return None
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.
         size = 0 if isinstance(message, EvalLoss) else math.ceil(session.scale * min(message.size, MAX_COUNT))
-        scored = _unsuspected(self.draw(size)) if size else []
+        # A trial that follows a slow evaluation comes too late every time, so it goes first once it has.
+        overdue = self._next_trial() if draws and draws[0].is_apart else []
+        scored = overdue or (_unsuspected(self.draw(size)) if size else [])
         if not (draws := scored or self._next_trial()):
             return None
         self._lent[session] = version, draws, view.clock()
@@ -88,6 +90,8 @@ class EvalBuffer:
         """Its link is down. Had it reached a later version, it would have been past its evaluation."""
         version, draws, _ = self._lent.pop(session, (-1, [], 0.0))
         if version != session.version or session.dismissed or session.leaving >= 0:
+            return
+        if session.is_computing:  # it evaluates only once it has offered its gradient
             return
         for draw in draws:
             block, self._has_suspects = draw.block, True
