@@ -5,7 +5,7 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from headrace.core.messages import BatchRef, Begin, Gradient, Save
+from headrace.core.messages import BatchRef, Begin, Gradient, Save, Saved
 from headrace.protocol.session import WRONG_MODEL
 from tests.protocol.script import Run, story
 
@@ -115,3 +115,20 @@ def test_the_leader_may_die_in_that_swap(lands):
         run.kill(leader)
         run.until("the new one trains", lambda: run.loop("trainer-0").contributed_at > 0, within_s=20)
         assert first_weights(run) == [0, 1]
+
+
+def test_it_does_not_take_the_number_of_an_update_that_is_being_decided():
+    with after_a_faulty_model() as run:
+        saved = run.hold(Saved, sender="trainer-0")
+        start(run, "trainer-0", CORRECTED)
+        run.until("it has saved its first weights", lambda: saved.caught)
+        start(run, "trainer-1", FAULTY)
+        swap = run.catch_decision()
+        saved.release()
+        run.wait(0.3)
+        swap.release()
+        run.train(3, within_s=10)
+        run.until("the new one is refused", lambda: run.errors)
+        assert first_weights(run) == [0] and set(run.errors) == {WRONG_MODEL}
+        run.errors.clear()
+        run.close_and_audit()
