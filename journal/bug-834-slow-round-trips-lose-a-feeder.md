@@ -20,3 +20,5 @@ An overdue call is made again, and stays open for 4 s. A parent with room takes 
 A feeder that is heard but hears nothing is declared lost 4 s later.
 
 **Test.** `tests/simulator/test_healthy_feeders.py`.
+
+**Tried by a second tester.** A parent kept only four silent links, and a stall silences all its children at once: 4 of 8 feeders were still declared lost. Silent children now keep every place that no other has taken. The first test has a case with eight.

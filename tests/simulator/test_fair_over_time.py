@@ -175,7 +175,7 @@ def test_the_drain_after_a_short_flood_has_an_end():
         run.world.run(5)
         run.finish()
     assert run.drain_s <= SHEDS_AFTER_S and run.dropped["buffer_full"] > run.used.sum()
-    assert distance(run.used, run.offered) <= 0.1
+    assert distance(run.used, run.offered) <= 0.05
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 

@@ -17,8 +17,9 @@ def uplinks(site: Site) -> set[End]:
 
 
 @pytest.mark.parametrize("stall_s", [1.5, 3.6])  # the feeder's patience ends, and then the leader's too
-def test_a_link_that_stalls_is_kept_while_calls_are_slower_still(stall_s: float):
-    with grid(2) as site:
+@pytest.mark.parametrize("feeders", [2, 8])
+def test_a_link_that_stalls_is_kept_while_calls_are_slower_still(stall_s: float, feeders: int):
+    with grid(2, feeders=feeders) as site:
         network, before = site.network, uplinks(site)
         for held, seconds in (
             (FeederJoin | FeederReports | FeederAssignment, stall_s),
@@ -29,7 +30,9 @@ def test_a_link_that_stalls_is_kept_while_calls_are_slower_still(stall_s: float)
             network.retry(within_s=0.0)
             site.world.run(seconds)
         assert lost(site) == []
-        assert uplinks(site) == before and len(before) == 2  # the calls that came late have ousted nobody
+        assert (
+            uplinks(site) == before and len(before) == feeders
+        )  # the calls that came late have ousted nobody
         mend_and_check(site, 0)
 
 

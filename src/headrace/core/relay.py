@@ -24,7 +24,7 @@ from headrace.core.messages import (
 from headrace.core.records import Phase
 
 MAX_BACKLOG_BYTES = 1 << 20
-MOST_SILENT = 4  # links that are kept for a Farewell, or in case they speak again
+MOST_SILENT = 4  # links that are kept for a Farewell, or in case they speak, even if no place is free
 
 
 def patience_s(every_s: float) -> float:
@@ -78,7 +78,8 @@ class Children(Receiver):
         horizon = self._awake_s - 3 * patience_s(assignment.every_s)
         for silent in [link for link, child in self._children.items() if child.heard_at < horizon]:
             self._silent[silent] = self._children.pop(silent)
-        for oldest in list(self._silent)[:-MOST_SILENT]:
+        # A stall here silences all at once, and they keep the places that nobody else has taken.
+        for oldest in list(self._silent)[: -max(MOST_SILENT, self._fanout - len(self._children))]:
             self._drop(oldest)
         if assignment.phase is Phase.CLOSED:
             self._hang_up_on_the_silent(Farewell())
