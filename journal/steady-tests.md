@@ -46,3 +46,9 @@ What the tests' imports leave on the heap is also frozen now (`tests/conftest.py
 
 **A rank that is frozen in a put** (`tests/producer/test_stopwatch.py`). A timer stopped the rank 2 ms after it was set. On a busy machine that could be before the put had begun, so no put was long.
 The rank now stops itself when the copy reaches a page that it cannot read. What is asserted is the same.
+
+## After the fixes of the light loads and the stragglers
+
+- A planted bug's search took over 300 s in a worker that had run other tests, and takes about 55 s alone. It was stopped in the full collection with which each seed begins.
+  The simulator's tests now freeze what earlier tests have left. That this was the whole cause is not proved. The seeds and the limit are as they were.
+- The FNO example's crash struck at the very version that was being committed, so there was nothing to restore, and the test demanded a restore. It now crashes again in that one case, which it checks in the ledger, and at most three times.

@@ -46,19 +46,24 @@ def train_with_a_late_joiner_and_a_crash(example, training):
         run.add_trainer(stager=1)
         until(lambda: len(contributors(notes)) == 2, "for the joiner to train")
         wait_for_shared_versions(run, notes)
-        # A crash at the very version that is being committed loses nothing, and so needs no restore.
-        while not any(version.restores for version in headrace.Ledger.open(example.directory).versions()):
-            crash(run, notes)
+        assert any(crash_undoes_something(run, notes) for _ in range(3))
         headrace.stop(example.directory)
     settings = example.directory / "run.toml"
     settings.write_text(re.sub(r"(?m)^unseen_mb.*$", "", settings.read_text()))
 
 
-def crash(run, notes):
-    before = len(contributors(notes))
+def crash_undoes_something(run, notes):
+    """It need not, if it strikes at the very version that is being committed. Nothing else excuses it."""
+    earlier, known = contributors(notes), len(headrace.Ledger.open(run.directory).versions())
     for name in ("trainer-0", "trainer-1"):
         os.kill(run.pid(name), signal.SIGKILL)
-    until(lambda: len(contributors(notes)) == before + 2, "for both to come back")
+    until(lambda: len(contributors(notes)) == len(earlier) + 2, "for both to come back")
+    ledger = headrace.Ledger.open(run.directory)
+    if any(version.restores for version in ledger.versions()[known:]):
+        return True
+    last = max(v.version for v in ledger.versions() if any(c.trainer in earlier for c in v.contributions))
+    assert last in {commit.version for commit in ledger.commits()}
+    return False
 
 
 def wait_for_shared_versions(run, notes):

@@ -32,7 +32,8 @@ def grid(
         training=TrainingSettings(checkpoint_every_s=10.0),
     )
     scenario = replace(
-        draw(0), config=config, calm=False, stagers=stagers, homes=tuple(range(trainers)), feeders=feeders, ranks=2,
+        draw(0), config=config, calm=False, stagers=stagers, homes=tuple(range(trainers)), feeders=feeders,
+        ranks=2,
         batch=batch, compute_s=compute_s, step_s=0.5,
         put_samples=max(2, round(0.4 * trainers / compute_s)),
         slices=slices or stagers, layers=0, rewrite_share=0.0, threads=False, block_samples=8, latency_s=1e-4,

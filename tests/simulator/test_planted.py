@@ -125,7 +125,7 @@ def a_replica_is_not_checked_before_it_submits(patch):
     wrap(patch, ReplicaMachine, "_needs_check", needs_check)
 
 
-@plant("P3", "not decided", first_seed=36)
+@plant("P3", "not decided")
 def a_swap_that_timed_out_is_taken_for_done(patch):
     def step(original, self, event, now):
         timed_out = event == SwapAnswered(None)
