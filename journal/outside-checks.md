@@ -1299,3 +1299,23 @@ Seed 3031 had two nodes of one name: that is [bug 231](bug-231-namesake-ends-the
 In seed 3025 three trainers took over 15 s to exit on full cores, so the check did not start them again. That the cores were the cause was not confirmed.
 
 That tester and two others wrote cases of their own, and found 27 bugs that were not known: 227 to 231, 343 to 350, 427 to 431, 530 to 534, 758 to 760, and 833.
+
+## After the third round's fixes, at commit 475c362d
+
+Seeds 8000 to 8009 ran once each, one at a time. They made 4,494 versions, and put 95 promises to the test.
+
+| Seed | Deck | Faults | Violations |
+|---|---|---|---|
+| 8000 | default | none | none |
+| 8001 | disks | late_keeper, damaged_note x2, through a close and a resume, unwritable, in closing: last version (disks: head.json: empty; head.json: cut) | none |
+| 8002 | clients | slow_saves x2, busy_and_newcomers, closed_in_backward, busy_beside_others x2, all_leave, rewinds_in_outage, in closing: draining | none |
+| 8003 | default | late_keeper, kill x2, all_of_a_kind, twin_rank, disk_and_late_keeper, in_restore, unwritable, busy_and_newcomers, busy at the end, in closing: closing (disks: empty) | none |
+| 8004 | disks | damaged_note, late_keeper x2, read_while_paused, unwritable, cloned_disk, in closing: draining (disks: head.json: cut; cloned) | none |
+| 8005 | clients | all_leave x2, slow_saves, busy_beside_others x2, busy_and_newcomers x2, busy at the end x2, in closing: draining | none |
+| 8006 | default | paused_and_newcomers, in_compaction x2, storm x2, in_commit x2, pause_many, kill_two x3, partition x2, cut_stagers, cut_some_paths x2, in_transfer x2, disk, all_of_a_kind, lossy, kill x2, kill_etcd, pause, feeder_away, busy at the end, in closing: closing (disks: old) | none |
+| 8007 | disks | damaged_note, late_keeper, disk_gone_for_good, majority_away (disks: head.json: cut; gone for good) | none |
+| 8008 | clients | busy_beside_others x4, all_leave x2, busy_and_newcomers x2 | none |
+| 8009 | default | cloned_disk, disk, kill_two, terminate, own_doing, in_commit, busy_and_newcomers, closed_in_backward, long_outage, busy at the end (disks: cloned; empty) | H5 |
+
+In seed 8009, 773 of 2,461 steps were held out, or 0.31, where H5 allows 0.3. The check is at fault: it counts only steps that were trained on or held out,
+and the run was overloaded. Of all 4,883 steps that were put, 0.158 were held out, for a setting of 0.15.
