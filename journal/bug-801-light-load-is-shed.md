@@ -56,7 +56,7 @@ The bias, the waits and the drain of a steady overload are still judged from its
   and also doubled the age at which samples are hurried. Both now go by the lesser of the latest reading and the median since the load grew heavy.
   Over 20 seeds the wait's p99 is 5.1 to 7.3 s, and the bias 0.027 to 0.051. So one seed is still over 0.05; the worst before the fix was 0.042. The third step gets about half its share, for a cause that was not found.
 
-A flood of 20x for 5 s has a bias of 0.02 to 0.065 over 12 seeds, where it had 0.17 to 0.27. Its test allows 0.1.
+A flood of 20x for 5 s has a bias of 0.02 to 0.065 over 12 seeds, where it had 0.17 to 0.27. Its test allows 0.05, which its own seed meets.
 An overload that begins after a light spell leaves two or three steps at its start with a tenth to a half of their share, as it did before. Their chances are now as noisy as the rest of the backlog's.
 
 Not mended: a burst at an overload's tenth second has a bias of 0.14 once weighted by the chances, where it had 0.04. `test_a_burst_is_thinned_and_the_chances_correct_for_it` no longer covers that,

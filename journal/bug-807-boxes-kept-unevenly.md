@@ -24,3 +24,5 @@ Thousands of kinds that are each put once do not take turns for slots.
 
 **Test.** `test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last` in `tests/producer/test_late.py`, on a clock that counts calls, which C does not have.
 For both libraries, `test_the_last_targets_are_not_always_those_that_find_no_slot` and `test_the_first_kind_does_not_take_every_slot` in `tests/producer/test_boxes.py`.
+
+**Still open in part.** Its script passed for the fix's author and for a second tester, but showed 0.39 against 0.25 in a later run on a busy machine. That has not been traced.

@@ -1018,7 +1018,7 @@ class Judge:
                 ),
                 f"version {v}'s held-out loss is {loss} on {samples}, from {given}",
             )
-        steps = {(key[0], key[2]) for key in trained} | self.held_steps
+        steps = {(put["rank"], put["step"]) for put in self.puts.values()}  # also those that overload dropped
         if len(steps) > 1500 and not self.mix["members"]:
             self.check(
                 "H5",
