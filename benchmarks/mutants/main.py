@@ -30,9 +30,13 @@ def scenarios_of(invariant: str) -> list[Path]:
     return [path for path in SCENARIOS if re.search(rf"\b{invariant}\b", path.read_text())]
 
 
-def run_scenarios(guard: Guard | None) -> dict[str, Any]:
+def run_mutant(guard: Guard) -> dict[str, Any]:
+    return run_scenarios(scenarios_of(guard.invariant), guard)
+
+
+def run_scenarios(tests: list[Path], guard: Guard | None = None) -> dict[str, Any]:
     """On a copy of the package that lacks this guard, or none. Returns the report of judge.py."""
-    if not (tests := scenarios_of(guard.invariant) if guard else SCENARIOS):
+    if not tests:
         return {"killed_by": None, "errors": ["any scenario, as none names this invariant"]}
     with tempfile.TemporaryDirectory(prefix="headrace-mutant-") as scratch:
         copy, report = Path(scratch, "src"), Path(scratch, "report.json")
@@ -72,11 +76,14 @@ def main(argv: list[str]) -> dict[str, Any]:
         return {"guards": len(guards)}
 
     began, survivors = time.monotonic(), []
-    unchanged = run_scenarios(None)
-    if unchanged["killed_by"] or unchanged["errors"] or not unchanged["passed"]:
-        sys.exit(f"The scenarios must pass with every guard in place: {unchanged}")
+    files = sorted({path for guard in guards for path in scenarios_of(guard.invariant)})
     with ThreadPoolExecutor(args.jobs) as pool:
-        for guard, result in zip(guards, pool.map(run_scenarios, guards), strict=True):
+        # File by file: together they take longer than one run may.
+        unchanged = list(pool.map(run_scenarios, [[path] for path in files]))
+        for result in unchanged:
+            if result["killed_by"] or result["errors"] or not result["passed"]:
+                sys.exit(f"The scenarios must pass with every guard in place: {result}")
+        for guard, result in zip(guards, pool.map(run_mutant, guards), strict=True):
             if result["killed_by"]:
                 print(f"killed    {guard}\n          by {result['killed_by']}\n          {result['how']}")
             else:
@@ -87,6 +94,6 @@ def main(argv: list[str]) -> dict[str, Any]:
         "mutants": len(guards),
         "survivors": len(survivors),
         "surviving": survivors,
-        "scenarios": unchanged["passed"],
+        "scenarios": sum(result["passed"] for result in unchanged),
         "seconds": round(time.monotonic() - began),
     }

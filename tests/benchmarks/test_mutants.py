@@ -41,7 +41,7 @@ def test_a_citation_beside_what_cannot_be_left_out_is_refused(tmp_path, line):
         list(mutants(tmp_path, f"def admit(limit):\n    {line}  # I1: why\n"))
 
 
-def test_only_an_assertion_or_an_invariant_kills(tmp_path, monkeypatch):
+def test_only_an_assertion_or_an_invariant_kills(tmp_path):
     (scenario := tmp_path / "test_story.py").write_text(
         "from headrace.protocol.invariants import require\n"
         "from headrace.protocol.attempt import Send, _stage_of\n"
@@ -50,7 +50,6 @@ def test_only_an_assertion_or_an_invariant_kills(tmp_path, monkeypatch):
         "def test_invariant(): require('I1', False, 'broken')\n"
         "def test_not_reached(): pass\n"
     )
-    monkeypatch.setattr(main, "SCENARIOS", [scenario])
-    result = main.run_scenarios(None)
+    result = main.run_scenarios([scenario])
     assert result["killed_by"].endswith("test_invariant")
     assert (len(result["errors"]), result["passed"]) == (2, 0)
