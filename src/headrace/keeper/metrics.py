@@ -52,6 +52,8 @@ from headrace.protocol.membership import Membership
 from headrace.storage.blobs import BlobStore
 
 MEASURE_EVERY_S = 0.5
+# Rounds pass over a stager within a tenth of a second, which a busy node often takes. That is no outage.
+SHOWN_SILENT_S = 0.5
 SAVE_EVERY_S, SAVE_EVERY_SEGMENTS = 10.0, 20
 LONGEST_LOAD_SEGMENTS, LONGEST_LOAD_S = 1000, 30.0
 FIND_KEEPER_S = 5.0
@@ -205,7 +207,7 @@ class MetricsCollector:
     def _place(self, current: CurrentState, heard: dict[int, StagerMetrics]) -> None:
         """Puts each stager in its group, and works out which trainers have gone."""
         before, current.nodes = current.nodes, {}
-        silent = self._membership.silent(self._clock())
+        silent = self._membership.silent(self._clock(), SHOWN_SILENT_S)
         for group, members in enumerate(self._commit_log.log_state.layout.groups):
             for member in members:
                 known = before.get(member.id)

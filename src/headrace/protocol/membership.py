@@ -170,9 +170,9 @@ class Membership:
         seen = self.seen.get(member.id)
         return member.name in self._uncallable and not (seen and seen.status)
 
-    def silent(self, now: float) -> set[int]:
+    def silent(self, now: float, at_least_s: float = 0.0) -> set[int]:
         """The stagers that have left a heartbeat unanswered for too long."""
-        horizon = now - self.patience_s
+        horizon = now - max(self.patience_s, at_least_s)
         overdue = next((at for at in reversed(self._heartbeat_times.values()) if at < horizon), float("-inf"))
         return {stager for stager, seen in self.seen.items() if seen.answered_at < overdue}
 
