@@ -6,7 +6,7 @@
 
 **Cause.** The leader answered from the log state alone, which is bounded.
 
-**Fix.** A gradient can be only in the version after its base, so the leader reads that version in the ledger, from the segments or the archive (`keeper/old_verdicts.py`).
+**Fix.** A gradient can be only in the version after its base, so the leader reads that version in the ledger, from the segments or the archive (`keeper/old_versions.py`).
 The error is left only for a record that is lost on every keeper.
 
 **Cost.** That trainer waits while the leader reads, one file at a time and in a thread, the segments since that version or one part's events.

@@ -225,6 +225,19 @@ def test_a_laggard_does_not_hide_what_its_neighbour_holds():
         assert run.restores == [held]
 
 
+def test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager():
+    with story(homes=(0, 1), **SPARSE) as run:
+        run.keep_busy("trainer-1", 12)
+        run.kill("stager-1")
+        run.wait(4)  # until the versions after its own have left etcd for the ledger
+        held = run.loop("trainer-1").driver.version
+        assert run.committed < held < run.version - 2
+        run.restart(run.leader, "stager-0", "trainer-0")
+        run.start("stager-1")
+        run.until("the run goes back", lambda: run.restores, 25)
+        assert run.restores == [held]
+
+
 def test_what_a_busy_laggard_holds_is_saved_by_a_stager_that_never_knew_its_digest():
     with story(homes=(0, 1), **SPARSE) as run:
         run.keep_busy("trainer-1", 8)

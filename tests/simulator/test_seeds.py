@@ -34,6 +34,7 @@ REGRESSIONS = {
     201664: "undeclared ranks whose feeders never reached a keeper",
     413857: "a burst of wrong steps that was taken for a step that is not reproducible",
     900095: "a rank that ended while its last incarnations waited for a slot",
+    1250105: "a trainer far behind, whose digest neither its stager nor the leader had seen",
     2050021: "a start that came and went before a resumed run's feeder",
     2050264: "a second start before a resumed run's feeder",
     2050429: "a third start before a resumed run's feeder",

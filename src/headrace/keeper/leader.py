@@ -35,7 +35,7 @@ from headrace.keeper.broadcast import Broadcaster
 from headrace.keeper.checkpoint_links import CheckpointLinks
 from headrace.keeper.log_writer import LogWriter
 from headrace.keeper.metrics import MetricsCollector, Tracer, describe
-from headrace.keeper.old_verdicts import OldVerdicts
+from headrace.keeper.old_versions import OldVersions
 from headrace.keeper.peers import PeerLinks
 from headrace.protocol.checkpoint import StartCollecting, StopCollecting
 from headrace.protocol.checkpoint_schedule import (
@@ -45,6 +45,8 @@ from headrace.protocol.checkpoint_schedule import (
     CloseAttempt,
     ConsiderCommit,
     ConsiderRestore,
+    DigestLookedUp,
+    LookUpDigest,
     Outlook,
     ReadCheckpoint,
     ReleaseDonors,
@@ -213,7 +215,7 @@ class Leader:
             self._settle_orphan,
         )
         self._archiver = compactor and Archiver(host, writer, blobs, compactor, config.ledger)
-        self._old_verdicts = OldVerdicts(host, commit_log, blobs)
+        self._old_versions = OldVersions(host, commit_log, blobs)
         self._checkpoint_links: CheckpointLinks | None = None
         self._phase = commit_log.pointer.phase  # as last published
         self._feeders_due_at = self._confirmed_at = self._called_at = 0.0
@@ -284,7 +286,7 @@ class Leader:
         """See `OrphanSettled`. None if it is too soon to say."""
         effects = self._rounds.step(OrphanReported(trainer, gradient, base), self._clock())
         version = next((effect.version for effect in effects if isinstance(effect, OrphanSettled)), None)
-        return self._old_verdicts.verdict(trainer, gradient, base + 1) if version == FORGOTTEN else version
+        return self._old_versions.verdict(trainer, gradient, base + 1) if version == FORGOTTEN else version
 
     def _on_published(self) -> None:
         assert self.commit_log.published is not None
@@ -436,6 +438,9 @@ class Leader:
                     self._blobs.checkpoints.find(
                         file, lambda found, _: self._step_checkpoints(CheckpointRead(found))
                     )
+                case LookUpDigest(old):
+                    if (digest := self._old_versions.digest(old)) is not None:
+                        self._step_checkpoints(DigestLookedUp(old, digest))
                 case CheckHold():
                     if not self._held_open():
                         self._step_shutdown(HoldReleased())

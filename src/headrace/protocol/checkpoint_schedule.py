@@ -112,7 +112,17 @@ class CheckpointRead:
     found: bool
 
 
-ScheduleEvent = ConsiderCommit | ConsiderRestore | CheckpointEvent | CheckpointRead | Restored
+@dataclass(slots=True)
+class DigestLookedUp:
+    """Answers `LookUpDigest`. The digest is 0 if no keeper has that record any more."""
+
+    version: int
+    state: int
+
+
+ScheduleEvent = (
+    ConsiderCommit | ConsiderRestore | CheckpointEvent | CheckpointRead | DigestLookedUp | Restored
+)
 
 
 # Effects.
@@ -146,9 +156,16 @@ class ReadCheckpoint:
     file: FileRef
 
 
+@dataclass(slots=True)
+class LookUpDigest:
+    """In the ledger. It is asked for at each heartbeat until it is answered."""
+
+    version: int
+
+
 ScheduleEffect = (
     AskDonors | StartCollecting | StopCollecting | ReleaseDonors | CloseAttempt | ReadCheckpoint
-    | RecordState | ProposeRestore | SetModel | Append | FileSegment | Notice
+    | LookUpDigest | RecordState | ProposeRestore | SetModel | Append | FileSegment | Notice
 )  # fmt: skip
 
 
@@ -225,6 +242,7 @@ class CheckpointSchedule:
         self._restoring = (-1, -1)  # from which version, and to which checkpoint
         self._replica_seen_at = now.awake
         self._salvaged: set[int] = set()  # the versions that have been tried since a replica was last seen
+        self._looked_up: dict[int, int] = {}  # digests from before this term, by version
         self._split_commit, self._splits = -1, 0
         self._probation = -1, float("-inf")  # from which version, and until when
         self._is_dismissing = False  # the trainers that keep splitting, until none is left
@@ -303,6 +321,9 @@ class CheckpointSchedule:
                 return self._consider_restore(outlook, now) + self._note_wait(outlook, now)
             case CheckpointRead(found):
                 return self._on_read(found, now)
+            case DigestLookedUp(version, state):
+                self._looked_up[version] = state
+                return []
             case Restored():
                 self.restore_phase, self._replica_seen_at = RestorePhase.NONE, now.awake
                 return []
@@ -348,6 +369,8 @@ class CheckpointSchedule:
         self.absences.survey(statuses, bool(donors), is_needed or is_ending, outlook.past_deadline, now.awake)
         if donors or not is_needed:
             self._replica_seen_at, self._salvaged = now.awake, set()
+        if donors:
+            self._looked_up = {}
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
@@ -412,9 +435,7 @@ class CheckpointSchedule:
             machine, version, chosen[0].model, now.monotonic, in_dispute, overrules
         )
         members = [self._membership.seen[donor.stager].member for donor in chosen]
-        ask = AskDonors(
-            machine, members, version, majority or self._commit_log.states.get(version, 0), overrules
-        )
+        ask = AskDonors(machine, members, version, majority or self._digest_of(version), overrules)
         return [*effects, ask, *self._watch(donors, outlook, now)]
 
     def _is_moving(self, donors: list[Status], outlook: Outlook, now: Instant) -> bool:
@@ -558,6 +579,10 @@ class CheckpointSchedule:
     def _consider_restore(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         commit, statuses, ruined = self._commit_log.pointer.commit, outlook.statuses, self._is_ruined(outlook)
         donors = self._donors(statuses)
+        # I20: a state that is far behind can be saved only once its digest has been read from the ledger.
+        if not donors and (unknown := self._unknown_digest(statuses)) and self.absences.is_patient:
+            self._replica_seen_at = now.awake
+            return [LookUpDigest(unknown)]
         best = None if donors else self._worth_salvaging(statuses)
         disputed, is_patient = self._rounds.first_disputed, self.absences.is_patient
         if (
@@ -627,9 +652,8 @@ class CheckpointSchedule:
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
         """The latest version that an active trainer still holds, if that is not saved, and its stager.
 
-        One whose digest this leader never saw gets a single try, since its stager may not know that either.
+        One whose digest the leader lacks gets a single try, since its stager may not know that either.
         """
-        states, is_patient = self._commit_log.states, self.absences.is_patient
         if self._commit_log.is_overruled:
             return None
         doubtful_from = self._rounds.first_disputed or self._commit_log.version
@@ -637,10 +661,22 @@ class CheckpointSchedule:
             (version, status)
             for status in statuses
             for version, state in status.behind
-            if self._newest_saved < version < doubtful_from and state in (0, states.get(version, state))
-            if version not in self._salvaged or (version in states and is_patient)
+            if self._newest_saved < version < doubtful_from
+            if state in (0, self._digest_of(version) or state)
+            if version not in self._salvaged or (self._digest_of(version) and self.absences.is_patient)
         ]
         return max(held, key=lambda each: each[0], default=None)
+
+    def _digest_of(self, version: int) -> int:
+        """Of a version before the current one, or 0 if it is not known."""
+        return self._commit_log.states.get(version) or self._looked_up.get(version, 0)
+
+    def _unknown_digest(self, statuses: list[Status]) -> int:
+        """The latest unsaved version that a trainer holds, whose digest has yet to be looked up; or 0."""
+        unsaved = range(self._newest_saved + 1, self._commit_log.version)
+        held = {version for status in statuses for version, _ in status.behind if version in unsaved}
+        unknown = (each for each in held - self._looked_up.keys() if each not in self._commit_log.states)
+        return max(unknown, default=0)
 
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         before, self.waiting_for, seen = self.waiting_for, "", self._membership.seen
@@ -656,6 +692,8 @@ class CheckpointSchedule:
             )
         elif self._overrulers(outlook.statuses):
             self.waiting_for = f"version {self._rounds.first_disputed} to be saved as most trainers got it"
+        elif not self._donors(outlook.statuses) and (unknown := self._unknown_digest(outlook.statuses)):
+            self.waiting_for = f"the ledger's record of version {unknown + 1}: start any keeper that is down"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self._awaited(self._newest_saved)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]

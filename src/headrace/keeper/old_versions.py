@@ -1,14 +1,15 @@
-"""Looks up in the ledger what became of a gradient whose trainer the log state has forgotten.
+"""Looks up in the ledger a version that the leader does not remember.
 
 The log state remembers only so many trainers, but a gradient can be in just one version, and the ledger lists
-that version's contributions. The leader follows the segments back to it, or finds its part of the archive.
-Files are read one at a time and decoded in a thread, so rounds go on meanwhile. A stager asks at each
-heartbeat, so a search that fails is simply made again.
+that version's contributions. And a new leader has not seen the digest of what a trainer far behind holds.
+The leader follows the segments back to the version, or finds its part of the archive. Files are read one at a
+time and decoded in a thread, so rounds go on meanwhile. The question comes again at each heartbeat, so a
+search that fails is simply made again.
 """
 
 from collections.abc import Callable
 from functools import partial
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from msgspec import MsgspecError, Struct, msgpack
 
@@ -24,7 +25,11 @@ RETRY_S = 0.5
 MOST_KEPT = 16  # versions. A stager's trainers all lose their verdicts on the same one.
 
 T = TypeVar("T")
-Gradients = set[tuple[int, int]]  # each by its trainer and its number
+
+
+class _Record(NamedTuple):
+    gradients: set[tuple[int, int]]  # each by its trainer and its number
+    base_state: int
 
 
 class _Timeline(Struct):
@@ -33,22 +38,33 @@ class _Timeline(Struct):
     timeline: list[Entry]
 
 
-class OldVerdicts:
+class OldVersions:
     def __init__(self, host: Host, commit_log: CommitLog, blobs: BlobStore) -> None:
         self._host, self._commit_log, self._blobs = host, commit_log, blobs
-        self._found: dict[int, Gradients | None] = {}  # by version; None if no keeper has its record
+        self._found: dict[int, _Record | None] = {}  # by version; None if no keeper has its record
         self._wanted, self._pointer = 0, CommitPointer()  # of the search that is under way
         self._retry_at = 0.0
 
     def verdict(self, trainer: int, gradient: int, version: int) -> int | None:
         """`version` if that has this gradient, 0 if not, or FORGOTTEN. None until the ledger is read."""
-        if version in self._found:
-            gradients = self._found[version]
-            return FORGOTTEN if gradients is None else version * ((trainer, gradient) in gradients)
-        if not self._wanted and self._host.now() >= self._retry_at:
+        if not self._has_read(version):
+            return None
+        record = self._found[version]
+        return FORGOTTEN if record is None else version * ((trainer, gradient) in record.gradients)
+
+    def digest(self, version: int) -> int | None:
+        """As the next version has it on record, or 0 if that is gone. None until the ledger is read."""
+        if not self._has_read(version + 1):
+            return None
+        record = self._found[version + 1]
+        return record.base_state if record else 0
+
+    def _has_read(self, version: int) -> bool:
+        """If not, it begins to, as soon as it is free."""
+        if version not in self._found and not self._wanted and self._host.now() >= self._retry_at:
             self._wanted, self._pointer = version, self._commit_log.pointer
             self._follow(self._pointer.segment)
-        return None
+        return version in self._found
 
     def _follow(self, segment: FileRef | None) -> None:
         archive = self._pointer.archive
@@ -72,7 +88,7 @@ class OldVerdicts:
         part = next((part for part in manifest.parts if part.last_version >= self._wanted), None)
         self._search(part.events if part else (), {})
 
-    def _search(self, events: tuple[FileRef, ...], versions: dict[int, Gradients]) -> None:
+    def _search(self, events: tuple[FileRef, ...], versions: dict[int, _Record]) -> None:
         if self._wanted in versions:
             self._end(versions[self._wanted])
         elif events:
@@ -100,8 +116,8 @@ class OldVerdicts:
 
         self._blobs.get(file, on_read)
 
-    def _end(self, gradients: Gradients | None) -> None:
-        self._found[self._wanted], self._wanted = gradients, 0
+    def _end(self, record: _Record | None) -> None:
+        self._found[self._wanted], self._wanted = record, 0
         if len(self._found) > MOST_KEPT:
             del self._found[next(iter(self._found))]
 
@@ -109,13 +125,16 @@ class OldVerdicts:
         self._wanted, self._retry_at = 0, self._host.now() + RETRY_S
 
 
-def _versions(entries: list[Entry]) -> dict[int, Gradients]:
+def _versions(entries: list[Entry]) -> dict[int, _Record]:
     return {
-        entry.decision.version: {(c.trainer, c.number) for each in entry.partials for c in each.contributions}
+        entry.decision.version: _Record(
+            {(c.trainer, c.number) for each in entry.partials for c in each.contributions},
+            entry.decision.base_state,
+        )
         for entry in entries
         if isinstance(entry, Version)
     }
 
 
-def _archived_versions(data: bytes) -> dict[int, Gradients]:
+def _archived_versions(data: bytes) -> dict[int, _Record]:
     return _versions(msgpack.decode(inflate(data), type=_Timeline).timeline)
