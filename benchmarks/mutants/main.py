@@ -31,13 +31,17 @@ def scenarios_of(invariant: str) -> list[Path]:
 
 
 def run_mutant(guard: Guard) -> dict[str, Any]:
-    return run_scenarios(scenarios_of(guard.invariant), guard)
+    """File by file, as for the unchanged copy, until one kills it."""
+    errors = [] if scenarios_of(guard.invariant) else ["any scenario, as none names this invariant"]
+    for path in scenarios_of(guard.invariant):
+        if (result := run_scenarios([path], guard))["killed_by"]:
+            return result
+        errors += result["errors"]
+    return {"killed_by": None, "errors": errors}
 
 
 def run_scenarios(tests: list[Path], guard: Guard | None = None) -> dict[str, Any]:
     """On a copy of the package that lacks this guard, or none. Returns the report of judge.py."""
-    if not tests:
-        return {"killed_by": None, "errors": ["any scenario, as none names this invariant"]}
     with tempfile.TemporaryDirectory(prefix="headrace-mutant-") as scratch:
         copy, report = Path(scratch, "src"), Path(scratch, "report.json")
         shutil.copytree(SOURCE / "headrace", copy / "headrace", ignore=shutil.ignore_patterns("__pycache__"))

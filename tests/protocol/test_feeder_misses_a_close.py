@@ -2,7 +2,9 @@
 
 import pytest
 
-from headrace.core.records import Phase
+from headrace.core.messages import FeederReports
+from headrace.core.records import Joined, Phase
+from headrace.protocol.commit_log import CommitLog
 from tests.protocol.script import KEEPERS, story
 
 STAGERS, TRAINERS = ([f"{role}-{n}" for n in range(3)] for role in ("stager", "trainer"))
@@ -44,3 +46,24 @@ def test_what_the_closed_ledger_called_lost_is_never_trained_on(away):
         assert {
             s: (fate, now[s]) for s, fate in at_close.items() if fate.state != "open" and now[s] != fate
         } == {}
+
+
+def test_a_report_from_before_the_close_does_not_bring_its_feeder_back(monkeypatch):
+    entries, append = [], CommitLog._append
+    monkeypatch.setattr(CommitLog, "_append", lambda log, entry: (entries.append(entry), append(log, entry)))
+    with story() as run:
+        stale = run.next(FeederReports, to=run.leader).message
+        run.kill("feeder-0")
+        run.close_and_audit()
+        run.kill(*KEEPERS, *STAGERS, *TRAINERS)
+        run.site.resuming, run.site.stopping = True, False
+        for post in run.site.posts.values():
+            post.retired = False
+        run.start(*KEEPERS, *STAGERS, *TRAINERS, "feeder-0")
+        run.until("the run is open again", lambda: run.pointer.phase is Phase.RUNNING, 20)
+        run.site.resuming = False
+        link = run.next(FeederReports, to=run.leader).end
+        entries.clear()
+        link.receiver.on_message(link, stale, b"")  # as a relay that was paused would pass it on
+        old = {report.feeder for report in stale.reports}
+        assert old and not [each for each in entries if isinstance(each, Joined) and each.process in old]
