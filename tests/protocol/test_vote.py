@@ -1,4 +1,4 @@
-"""Which state a version is, when its replicas disagree."""
+"""Which state a version is, when its replicas disagree (I3)."""
 
 from random import Random
 from types import SimpleNamespace
@@ -9,6 +9,7 @@ from headrace.protocol.commit_log_events import RecordDigest
 from headrace.protocol.coordinator import Coordinator
 from headrace.protocol.effects import RecordState
 from headrace.protocol.log_state import LogState
+from headrace.protocol.quorums import Vote
 
 RIGHT, WRONG = 11, 22
 
@@ -32,3 +33,12 @@ def test_a_tie_waits_for_the_replicas_that_lag():
     statuses[2].votes = {RIGHT: 1}
     (record,) = rounds.step(RecordState(), 1.0)
     assert isinstance(record, RecordDigest) and (record.version, record.state) == (3, RIGHT)
+
+
+def test_once_all_have_voted_neither_side_of_a_tie_is_the_version():
+    statuses = [
+        SimpleNamespace(version=3, replicas=2, active=2, blank=0, votes={state: 2})
+        for state in (WRONG, RIGHT)
+    ]
+    vote = Vote(3, lost_after_s=5.0)
+    assert vote.count(statuses, 0, 0.1, 0.0) == 0 and vote.disputed
