@@ -3,35 +3,23 @@
 The README's [known issues](../README.md#known-issues) list the open bugs by number, and each bug that was fixed since that review has its own entry, `bug-NUMBER-name.md`.
 In those entries, K and a number stands for a fault that this project's own documents had admitted, and W and a number for a check that had been weakened. This page has the earlier bugs.
 
-What is still wrong comes first. [promises.md](promises.md#the-present-state) has what the outside checks left open, and
-[guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) the limits that are meant. When you fix a bug, move it down to the part for what found it.
+[guarantees.md](../docs/reference/guarantees.md#what-is-not-promised) has the limits that are meant.
 
 ## Seen, and not fixed
 
-- **Just after a start, trainers whose speed varies at random can have their batches cut to 2 samples for a dozen versions.** A light load is then taken for an overload, and samples are dropped and reported, against P1: [simulator seed 3122400](outside-checks.md#seed-3122400-failed).
-- **At [full size](full-size.md), a stager that stands in for a missing one can have more than 128 sockets:** 135 with 1 M parameters, and up to 166 with 10 M.
-- **An overloaded run's first steps are all kept, until the trainers' pace is known.** With slow rounds that takes 5 to 25 s. The longest gaps fall in that flood,
-  ranks drop 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters on 512 nodes.
-- The scaling benchmark's keepers take two minutes or more to list every fate of a full-size window, through `Ledger.fates`.
-- In `protocol/`, some words still have two meanings (share, state, donor, update), and some things two words (slice and piece, row and group).
-- **Blocks of up to 609 ms [when the host suspended the virtual machine](outside-checks.md#seeds-12008-and-12009-failed).** Probably the host's doing; not proved.
-- **SIGKILL to a bridge that is joining crashes its SST writer**, in ADIOS2's `WriterParticipateInReaderOpen`: 8 of 200 kills at random moments.
-- **The ADIOS2 plugin [depends on the layout of ADIOS2 2.12's objects](adios2-plugin.md#what-adios2s-interface-for-plugins-leaves-out).** When it runs out of time, it is always a step's last blocks that are dropped.
+The README's [known issues](../README.md#known-issues) are the list. These are smaller, or were seen once and never traced:
+
+- **An overloaded run's first steps are all kept, until the trainers' pace is known.** The longest gaps fall in that flood. At [full size](full-size.md),
+  ranks dropped 2 to 3% of a short run's samples at their deadline, and selection bias reached 0.13 with 10 M parameters.
+- **A start that is starved of cores was biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. That was before [808](bug-808-first-seconds-mix.md) was worked on.
+- A cut among stagers [stops training for up to 5 s](bug-813-cut-among-stagers.md) in the simulator, while its sides are found. Before that fix, one on an overloaded machine [lasted all of its 16 s](outside-checks.md#chaos-with-a-layered-model).
+- Where sizes vary from step to step, a whole mesh fares worse than plain samples in a ring that is too small: 44% kept against 94%, at worst.
+- A step hook that is reproducible at the first update, and not later, is outvoted, or dismisses the trainers after five or more even splits over 15 s. So does a burst of passing faults that lasts as long, though [new trainers may try at once](bug-745-passing-splits.md).
+- **The ADIOS2 plugin [depends on the layout of ADIOS2 2.12's objects](adios2-plugin.md#what-adios2s-interface-for-plugins-leaves-out).**
 - A bridge reads each field, and each end of a periodic halo, by a request of its own. From a writer with several blocks in one process each took
   about 25 ms, however small, on a busy machine. A stream that no bridge ever read is in no record.
-- **A start that is starved of cores can still be biased:** on 8 cores `overload` [missed twice in three](outside-checks.md#overload-missed-on-bias), at 0.086 and 0.055. And its bias by time missed once in three, at 0.062: see [first-seconds.md](first-seconds.md).
-- **A put can break P1 by its arguments alone:** 4,000 kinds in a Python step took 0.6 s of CPU. An object that NumPy is slow to convert does too: a `deque` of 30 million floats took 1.0 to 1.5 s.
-  [Lists no longer do](#long-lists).
-- A ring that is too small is shared unevenly with a kind that waits for a target (10 to 17% used, against 64 to 71%), and its 3,968 records are not shared among kinds at all.
-  Where sizes vary from step to step, a whole mesh also fares worse there than plain samples: 44% kept against 94%, at worst.
-- A step hook that is reproducible at the first update, and not later, is outvoted, or stops the run after five or more even splits over 15 s. A burst of passing faults that splits the replicas for that long, with no commit, is refused too.
-- **A cut among stagers can still undo the one version in which it begins,** and stops training for up to 5.3 s while its sides are found.
-  A slow link that never quite stalls sets everybody's pace, and 5% loss on all links [costs nine tenths of the goodput](slow-networks.md). See [bad-links.md](bad-links.md#what-is-left).
-- **On an overloaded machine such a cut stopped training for all of its 16 s:** see [chaos seed 14001](outside-checks.md#chaos-with-a-layered-model).
-- **In a run's first seconds, a trainer can still get most of its samples from one rank.** See [bug 808](bug-808-first-seconds-mix.md).
-- Gaps of 0.6 s on 14 machines, and up to 1.85 s on 128, with no fault. They were not traced.
-- With 512 trainers on 32 stagers and 24 shared cores, the dashboard's count of trainers answering fell by up to two thirds for a second or two, a few times a minute, with no fault.
-  In one of the two runs the keep rate also went back to 100% for about 4 s. Neither was traced.
+- The scaling benchmark's keepers took two minutes or more to list every fate of a full-size window, through `Ledger.fates`.
+- In `protocol/`, some words still have two meanings (share, state, donor, update), and some things two words (slice and piece, row and group).
 
 ## Finding a fixed one
 

@@ -196,7 +196,7 @@ Apart from the first two rows, the observer does not check these.
 | After the close a trainer may work on | `cli/test_verbs` |
 | One that idles is then killed; the launcher and the keeper's log name a full disk | No test was found then. Now `cli/test_verbs`, with 1 s for the 20, and `cli/test_full_disk` |
 | A masked array loses its mask; one keeper's `--resume` is enough | Likewise: `producer/test_conformance`, `system/test_missed_end` |
-| Kinds share a ring or a deadline that is too small, whatever their order | `producer/test_room`, `producer/test_limits`. [Not evenly for pairs](bugs.md#seen-and-not-fixed). |
+| Kinds share a ring or a deadline that is too small, whatever their order | `producer/test_room`, `producer/test_limits`. [Not among thousands of kinds](bug-840-thousands-of-kinds.md). |
 | A loop that keeps changing its weights is stopped | `simulator/test_meddling` |
 | A new `Trainer` may join with a trained optimizer; a compiled step runs as written; small `float64` buffers keep their range; a wrapped `SparseAdam` works | `trainer/test_replica`, `system/test_loops` |
 | A process with another seed is refused, and so is an edited list of keepers; a run whose ledger is damaged can still be exported | `system/test_mishaps`, `producer/test_faults` |

@@ -66,7 +66,7 @@ and each must be named by that promise's own checker, without the ledger's audit
 | 9f5195f | 0 to 19,999, twenty of them with 512 trainers | 325,695 | 1899, fixed | 6.0 s |
 | 3a1136e | 0 to 9,999 | | none | 5.5 s |
 | f10d250 | 30,000 to 35,999; 1,000 with a held-out share; 1,000 with meshes and pairs | 97,060 in the first range | none | 4.9 s |
-| cc5ca6c | 4,000 from 412,999; 2,000 with a held-out share; 2,000 with meshes and pairs | 129,321 | 413857 and 414176, [open](bugs.md#seen-and-not-fixed) | 5.8 s |
+| cc5ca6c | 4,000 from 412,999; 2,000 with a held-out share; 2,000 with meshes and pairs | 129,321 | 413857 and 414176, open at the time | 5.8 s |
 | cc5ca6c | 12,000 from 3,010,999, with a miss in 62% of rounds, and pauses and crashes aimed at all eight phases | | 3014622 and 3016732, fixed; one thousand did not finish | |
 | 78da1b0 | The same 12,000 | over 162,000 | none; one thousand was cut off by a time limit, and had passed at cc5ca6c | 8.9 s |
 
