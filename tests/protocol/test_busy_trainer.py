@@ -226,6 +226,7 @@ def test_a_laggard_does_not_hide_what_its_neighbour_holds():
 
 
 def test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager():
+    """Seed 1250105. Neither had seen its digest, so its save was thrown away."""
     with story(homes=(0, 1), **SPARSE) as run:
         run.keep_busy("trainer-1", 12)
         run.kill("stager-1")
