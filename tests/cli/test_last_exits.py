@@ -14,10 +14,14 @@ import pytest
 
 import headrace
 from headrace.core.errors import INCOMPLETE
+from headrace.core.messages import ATTEMPT_BITS
+from headrace.core.records import CommitPointer, Decision, Phase
+from headrace.core.run import Run
 from headrace.launch import reaper
 from headrace.launch.policy import Launch
+from headrace.launch.rundir import create_run
 from headrace.launch.slurm import job
-from headrace.ledger.exits import PAUSE_FILE, is_stop_asked
+from headrace.ledger.exits import PAUSE_FILE, STOP_FILE, forget_stop, is_stop_asked
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_failures import ENDLESS, after_loop, awaiting, shell
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -30,6 +34,18 @@ for member in range(3):
             out.put(step, x=np.ones((8, 2), "f4"))
             began = time.monotonic()
             while time.monotonic() < began + 0.1: pass
+"""
+OLDER_RANK = """
+import os, time, headrace
+from headrace.ring import layout
+layout.MAGIC -= 1 << 56
+out = headrace.Producer()
+try:
+    for step in range(6000):
+        out.put(step, x=[[1.0]])
+        time.sleep(0.01)
+except headrace.HeadraceError:
+    os._exit(0)  # as the plugin lets a simulation go on
 """
 
 
@@ -287,6 +303,49 @@ def test_a_paused_job_does_not_open_a_run_that_another_launch_has_seen_to_its_en
     monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
     job.run_job(tmp_path, None)
     assert is_stop_asked(tmp_path) == is_stopped and headrace.overview(tmp_path)["succeeded"]
+
+
+def test_a_stopped_job_does_not_take_a_later_jobs_pause_for_its_own(tmp_path, monkeypatch):
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    (tmp_path / "jobs" / "7.0").mkdir(parents=True)
+    (tmp_path / STOP_FILE).touch()
+    forget_stop(tmp_path)  # as job 8 begins
+    (tmp_path / "jobs" / "8.0").mkdir()
+    (tmp_path / PAUSE_FILE).touch()
+    monkeypatch.setattr(job, "SlurmJob", lambda *_: sys.exit("it goes on with the run"))
+    monkeypatch.setattr(job, "signal", SimpleNamespace(SIGUSR1=0, signal=lambda *_: None))
+    monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="7", requeues=1))
+    job.run_job(tmp_path, None)
+    monkeypatch.setattr(job, "Allocation", lambda: SimpleNamespace(id="8", requeues=1))
+    with pytest.raises(SystemExit, match="goes on"):
+        job.run_job(tmp_path, None)
+
+
+def test_versions_that_only_etcd_had_at_a_crash_are_not_the_next_launchs_training(tmp_path, monkeypatch):
+    def show(term, version, decided_in):
+        decision = Decision(version, attempt=decided_in << ATTEMPT_BITS | 1)
+        pointer = CommitPointer(term=term, phase=Phase.RUNNING, decision=decision)
+        monkeypatch.setattr("headrace.launch.policy.latest_pointer", lambda run: pointer)
+
+    create_run(tmp_path, {"run": {"keepers": ["127.0.0.1:1"]}})
+    monkeypatch.setattr("headrace.launch.policy.status_of", lambda run: {"samples": {"offered": 0}})
+    show(term=3, version=40, decided_in=3)
+    launch = Launch(Run.open(tmp_path))
+    show(term=4, version=47, decided_in=3)
+    assert not launch.has_trained()
+    show(term=4, version=48, decided_in=4)
+    assert launch.has_trained()
+    launch.leave()
+
+
+def test_a_resumed_run_whose_ranks_ring_is_of_another_version_has_failed(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", OLDER_RANK]) as run:
+        until(lambda: "rank-0" in run.exit_codes())
+        headrace.stop(tmp_path, 1)
+        run.wait(PATIENCE_S)
+    assert outcome(run) == (False, "launch_failed") and "ring has been refused" in run.exits.gave_up
 
 
 def test_a_resumed_run_whose_rank_finds_no_feeder_has_failed(tmp_path):

@@ -5,8 +5,9 @@ import pytest
 from headrace.core.config import Config
 from headrace.core.messages import GroupReport
 from headrace.core.metrics import MetricsHistory
-from headrace.core.records import TrainOn
+from headrace.core.records import Phase, TrainOn
 from headrace.core.run import Run
+from headrace.protocol.log_state import FinalAttendance
 from headrace.watch.overview import compose
 from tests.protocol.script import story
 
@@ -86,3 +87,26 @@ def test_a_second_restore_to_the_same_checkpoint_keeps_what_that_holds():
         assert run.committed == checkpoint
         versions = run.close_and_audit().ledger.versions()[began + 1 :]
         assert sum(v.survives and v.loss is not None for v in versions) == 2 * VERSIONS
+
+
+def test_training_on_that_was_cut_is_still_cut_after_a_resume_with_no_new_samples():
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0) as run:
+        run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
+        run.train(20)
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+        run.train(20)
+        run.restart("stager-0", "trainer-0")
+        for resumes in (True, False):
+            run.until(
+                "it has closed", lambda: run.pointer.attendance and run.pointer.phase is Phase.CLOSED, 40
+            )
+            assert FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut
+            if resumes:
+                run.wait(2)
+                run.site.resume()
+                run.kill("rank-0")
+                run.until("it is open again", lambda: run.pointer.phase is Phase.RUNNING, 20)
+                run.site.resuming = False
+                run.wait(1)
+                run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))

@@ -17,7 +17,7 @@ import time
 from collections.abc import Collection, Mapping
 
 from headrace.core.errors import HeadraceError
-from headrace.core.messages import Stop
+from headrace.core.messages import ATTEMPT_BITS, Stop
 from headrace.core.records import FileRef, Phase, TrainOn
 from headrace.core.run import Run
 from headrace.ledger.client import GIVE_UP_S, REPLY_S, status_of
@@ -74,6 +74,7 @@ class Launch:
         self.run, pointer = run, latest_pointer(run)
         self.earlier_close = last_close(run)
         self._after_version = pointer.decision.version if pointer and pointer.decision else 0
+        self._after_term = pointer.term if pointer else 0
         self._has_trained, self._told_of = False, ""
         self._noted_before = self._noted()
         self._noted_by_the_end: set[tuple[int, int]] | None = None  # a start after a stop is no failure
@@ -104,6 +105,8 @@ class Launch:
         """Whether this launch has made an update. Ask often, since a restore hides those before it."""
         if not self._has_trained and (pointer := latest_pointer(self.run)) and pointer.decision:
             updated = pointer.decision.version if pointer.decision.restores is None else 0
+            if updated and pointer.decision.attempt >> ATTEMPT_BITS <= self._after_term:
+                self._after_version = updated  # after a crash, the disks were some versions behind etcd
             committed = pointer.commit.file.number if pointer.commit else 0
             is_later = max(updated, committed) > self._after_version
             self._has_trained = is_later and not pointer.decision.is_untrained
@@ -177,14 +180,18 @@ class Launch:
         return {(n.rank, n.incarnation) for n in all_notes(self.run.directory) if n.rank is not None}
 
     def _unheard_rank(self, exits: Exits) -> str:
-        """A resumed run that is offered nothing has not failed, unless that is since no feeder was found."""
+        """A resumed run that is offered nothing has not failed, unless no feeder took a rank's ring."""
         if not exits.after_segment or self.has_trained():
             return ""
         noted = (self._noted_by_the_end or set()) - self._noted_before
         with contextlib.suppress(HeadraceError):
-            heard = Source.with_records(self.run).follow(Ledger.of).summary.incarnations if noted else {}
-            if unheard := [rank for rank, _ in noted - heard.keys()]:
+            summary = Source.with_records(self.run).follow(Ledger.of).summary
+            if unheard := [rank for rank, _ in noted - summary.incarnations.keys()]:
                 return f"rank {min(unheard)} never reached a feeder, and nothing was trained on"
+            # A feeder names no incarnation for a ring that it cannot read.
+            unread = {rank for rank, incarnation in summary.started if rank is not None and not incarnation}
+            if refused := unread - lives_since(summary, lambda rank: exits.after_segment).keys():
+                return f"rank {min(refused)}'s ring has been refused, and nothing was trained on"
         return ""
 
     def _failure_in_ledger(self, exits: Exits) -> str:

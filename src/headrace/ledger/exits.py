@@ -148,7 +148,14 @@ def forget_stop(directory: Path) -> None:
     """A new launch begins. If another is under way this one will be refused, and the stop is the other's."""
     if not _is_locked(directory / LOCK_FILE):
         with contextlib.suppress(OSError):
+            for start in directory.glob("jobs/*/") if is_stop_asked(directory) else ():
+                (start / STOP_FILE).touch(mode=0o600)  # it still holds for a job that is in Slurm's queue
             (directory / STOP_FILE).unlink()
+
+
+def was_job_stopped(directory: Path, job: str) -> bool:
+    """By a stop that a later launch has since set aside for itself."""
+    return any(directory.glob(f"jobs/{job}.*/{STOP_FILE}"))
 
 
 def tell_launcher_of_name(name: str) -> None:

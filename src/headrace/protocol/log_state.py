@@ -307,7 +307,8 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load = [], 0.0
-                    self.is_set_back = self.is_training_on_cut = False
+                    # Training on that was cut is still owed, until there are samples for it again.
+                    self.is_set_back, self.is_training_on_cut = self.is_training_on_cut, False
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS

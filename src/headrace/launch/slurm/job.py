@@ -49,6 +49,7 @@ from headrace.ledger.exits import (
     is_stop_asked,
     last_launch,
     note_unseen_close,
+    was_job_stopped,
 )
 from headrace.ledger.keepers import ask
 from headrace.ledger.source import pointers_on_disk
@@ -156,6 +157,8 @@ def run_job(directory: Path, options: Options) -> None:
     signal.signal(signal.SIGUSR1, lambda number, frame: warnings.append(number))
     with ExitStack() as exits:
         run = Run.open(directory)
+        if allocation.requeues and was_job_stopped(run.directory, allocation.id):
+            return log.info("The run was stopped while this job was in the queue")
         exits.enter_context(claim_directory(run.directory, LOCKS_S if allocation.requeues else 0))
         supervisor = Supervisor()
         exits.callback(supervisor.close)

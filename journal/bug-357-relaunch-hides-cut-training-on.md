@@ -1,0 +1,11 @@
+# Bug 357: the same command hid that training on had been undone
+
+**How it showed.** A launch was killed while it trained on. Given again, it restored the last checkpoint, had no member left to run, and succeeded with 16 of the 600 versions.
+
+**Who found it.** An independent tester.
+
+**Cause.** The launch saw the old close through, which noted the cut, and then opened the run again, which forgot it.
+
+**Fix.** A run whose training on was cut stays set back through a resume, until a new sample is used. So it fails again if training on is still asked for.
+
+**Test.** `test_training_on_that_was_cut_is_still_cut_after_a_resume_with_no_new_samples` in `tests/protocol/test_training_on.py`.
