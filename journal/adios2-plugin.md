@@ -92,3 +92,9 @@ In the fault test, with steps of 4 MB, the longest were 9 ms from Python and 13 
 A step of 4,096 small blocks took 55 ms in Python's `write` and 27 to 36 ms in `EndStep`; three of them with no pause between lost two thirds as `ring_full`.
 
 Also once by hand: a Fortran program on four MPI ranks, with ghost cells, gave all its 120 tiles exact; and the C++ writer ran clean under ASan and UBSan.
+
+## Room in the test against BP5
+
+On a busy machine, one program of 500 had two steps dropped as `ring_full`, which the test does not allow. The test set `ring_mb` to have room for all that is written, but that is only a ceiling:
+a ring grows by itself to three steps' worth, and that program writes five at once. With the stager paused, the same two steps go every time, and with `reserve_mb` none does. So each program
+that writes more than the smallest ring now reserves it all. The programs and what is asked of them are the same.

@@ -12,7 +12,14 @@
 
 **Test.** `test_nothing_is_made_up_at_the_seams_of_a_joined_array` and `test_joined_blocks_lie_along_their_axis` in `tests/plugin/test_calls.py`.
 
-**What is left.** With several ranks, `position` counts from the rank's own first block, as the guide now says. The place in the whole array depends on the other ranks' sizes, and the plugin waits for no other rank.
+## Several ranks
 
-**Tried by a second tester.** The positions of several ranks are still wrong. A rank cannot learn the lower ranks' sizes without waiting for them. To refuse would end the one use that a joined array has,
-and a rank cannot tell whether the run's other ranks add to its array or write their own. A fix needs the sizes to meet downstream, before a sample gets its position.
+Each rank's `position` still counted from its own first block. The place in the whole array depends on the lower ranks' sizes, and a rank cannot learn those without waiting.
+
+**Fix.** A rank does know whether there are lower ranks. Rank 0, of the simulation or of a member, is first in the array, so its positions are right. Any other refuses a joined array, in a line that names the ways out.
+One is `kinds.NAME.local = true`, for the many loops that never read `position`: it asks for the positions of local blocks.
+
+**Cost.** A joined array from several ranks needs that parameter, or the run fails. The true positions still come only through a global array or the bridge.
+For the plugin to give them, the sizes would have to meet downstream, and each step's samples wait for the slowest rank.
+
+**Test.** `test_only_a_members_first_rank_knows_its_place_in_a_joined_array` in `tests/plugin/test_calls.py`. In the test against BP5 each program is one rank among strangers, so the joined ones now set `local`.

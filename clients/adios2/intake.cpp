@@ -75,6 +75,15 @@ void check_seams(const Kind &kind, const Numbers &axes, const std::string &name,
     }
 }
 
+// A joined array has the lower ranks' blocks first, and only to wait for those ranks would tell their sizes.
+void refuse_joined(const Kind &kind, const Arrays &arrays) {
+    for (const auto &[name, blocks] : arrays)
+        if (blocks[0].joined_axis >= 0)
+            throw Mistake("Set kinds." + kind.name + ".local to true, if `position` may count from each rank's " +
+                          "own first block: only rank 0 can know where its blocks lie in the joined array " +
+                          quoted(name) + ". Otherwise write a global array, or use the bridge.");
+}
+
 // The kind's openPMD components that are constant.
 std::set<std::string> constants_of(const Kind &kind, const Frame &frame, const std::string &root) {
     std::set<std::string> names;
@@ -279,7 +288,7 @@ void Intake::follow(int64_t step) {
     latest_step = step;
 }
 
-std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
+std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame, int64_t rank) {
     bool is_openpmd = !frame.iteration.empty();
     if (!is_openpmd && (kind.moving || !kind.species.empty()))
         throw Mistake("Give `species` and `moving` only for openPMD.");
@@ -292,6 +301,7 @@ std::vector<Box> Intake::boxes(const Kind &kind, const Frame &frame) {
     }
     if (!has_names && (!kind.optional || !arrays.empty())) check_names(kind, frame, root);
     if (arrays.empty()) return {};
+    if (rank && !kind.local) refuse_joined(kind, arrays);
     bool has_ghosts = std::any_of(kind.ghosts.begin(), kind.ghosts.end(), [](int64_t n) { return n; });
     settle_overlaps(arrays, has_ghosts, frame.blocks);
 

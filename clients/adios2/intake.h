@@ -54,7 +54,8 @@ class Intake {
     void follow(int64_t step);
 
     // Empty if this rank has no block of the kind in this step. The boxes last until the next call.
-    std::vector<Box> boxes(const Kind &kind, const Frame &frame);
+    // `rank` counts within the simulation, or the ensemble's member.
+    std::vector<Box> boxes(const Kind &kind, const Frame &frame, int64_t rank);
 
     // For a kind that has had boxes. It points into the kind.
     headrace_declaration declaration(const Kind &kind) const;

@@ -104,7 +104,7 @@ void Process::put(const Frame &frame, int64_t step) {
     std::vector<std::vector<Box>> boxes;
     for (const Kind &kind : frame.settings.kinds)
         for_kind(kind, step, [&] {
-            boxes.push_back(intakes[kind.name].boxes(kind, frame));
+            boxes.push_back(intakes[kind.name].boxes(kind, frame, hr_rank_in_member(out)));
             if (boxes.back().empty() || !declared.insert(kind.name).second) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
             check(headrace_declare(out, kind.name.c_str(), &declaration));

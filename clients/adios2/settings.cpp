@@ -74,6 +74,7 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
     else if (word == "rename") kind.rename = given.pairs();
     else if (word == "optional") kind.optional = given.one(given.flags());
     else if (word == "moving") kind.moving = given.one(given.flags());
+    else if (word == "local") kind.local = given.one(given.flags());
     else if (word == "tile") kind.tile = given.numbers(1);
     else if (word == "axes") kind.axes = given.numbers(-HEADRACE_MAX_AXES);
     else if (word == "halo") kind.halo = given.numbers(0);
@@ -86,8 +87,8 @@ void set(Kind &kind, const std::string &word, const Parameter &given) {
     else
         throw Mistake(
             "Correct the parameter " + given.key +
-            ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, tile, axes, halo, "
-            "ghosts, periodic, bunch, target_after, targets or match.");
+            ": after kinds.NAME. comes take, scalars, species, rename, optional, moving, local, tile, axes, "
+            "halo, ghosts, periodic, bunch, target_after, targets or match.");
 }
 
 // The C client checks the rest, when the kind is declared.

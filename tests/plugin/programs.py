@@ -10,6 +10,8 @@ from random import Random
 
 import numpy as np
 
+from headrace.producer.rank import MB, MIN_CAPACITY_BYTES
+
 MOST_ROWS, MOST_TILES, MOST_PADDING = 5, 2, 2  # of a block
 
 
@@ -23,7 +25,7 @@ class Program:
             self.order = "C"  # Python cannot read back the other
         self.names = choice([["a"], ["a", "b"]])
         self.width = choice([32, 2**20]) // np.dtype(self.dtype).itemsize
-        self.kind = f"seed{seed}"
+        self.kind, self.nbytes = f"seed{seed}", 0
         self.calls = [self._fill(buffer) for buffer in range(2)]
         for file in range(choice([1, 1, 2, 3])):
             self.calls += ["reopen"] * bool(file)
@@ -38,7 +40,13 @@ class Program:
     @property
     def parameters(self):
         kind = {"tile": f"1, {self.width}", "scalars": "time", "optional": "true"}
-        return {f"kinds.{self.kind}.{key}": value for key, value in kind.items()}
+        if self.shape == "joined":
+            kind["local"] = "true"  # it is one rank among other programs, none of which adds to its arrays
+        parameters = {f"kinds.{self.kind}.{key}": value for key, value in kind.items()}
+        # By itself a ring grows only to a few steps' worth, which a busy machine may not empty in time.
+        if (room := self.nbytes + MB) > MIN_CAPACITY_BYTES:
+            parameters["reserve_mb"] = str(room // MB + 1)
+        return parameters
 
     def _chance(self, share):
         return self._random.random() < share
@@ -81,6 +89,7 @@ class Program:
 
     def _put(self, name, shape, start, sizes):
         random, corner, whole = self._random, [], []
+        self.nbytes += sizes[0] * sizes[1] * np.dtype(self.dtype).itemsize
         mode = random.choice(["sync", "deferred", "deferred", "deferred", "span", "preset"])
         if (
             mode in ("sync", "deferred") and start and sizes[0] and self._chance(0.25)

@@ -236,3 +236,18 @@ def test_joined_blocks_lie_along_their_axis(rig, axis, second):
     assert run_calls(rig, ROW, f"begin join a {axis} 1 1 join a {axis} 1 2 end") == [(0, 1), (0, 2)]
     places = {sample.fields["a"].max(): list(sample.position) for sample in rig.samples("k")}
     assert places == {1: [0, 0], 2: second}
+
+
+@pytest.mark.parametrize(
+    ("rank", "local", "is_refused"), [(1, "false", True), (1, "true", False), (2, "false", False)]
+)
+def test_only_a_members_first_rank_knows_its_place_in_a_joined_array(rig, rank, local, is_refused):
+    rig.serve(4, ranks_per_member=2)
+    writer = rig.rank(rank, rig.built / "calls", rig.xml(rank, output=ROW | {"kinds.k.local": local}))
+    writer.write(line="begin join a 0 1 7 end ack")
+    if is_refused:
+        assert "Set kinds.k.local to true" in writer.close()
+        return
+    until(lambda: rig.notes.read("sample"))
+    assert writer.close() == ""
+    assert [(sample.fields["a"].max(), list(sample.position)) for sample in rig.samples("k")] == [(7, [0, 0])]

@@ -210,6 +210,10 @@ int64_t headrace_member(const headrace *out) {
     return size ? out->rank.settings.rank / size : 0;
 }
 
+int64_t hr_rank_in_member(const headrace *out) {
+    return out->rank.settings.rank - headrace_member(out) * out->rank.settings.ranks_per_member;
+}
+
 int64_t headrace_incarnation(const headrace *out) { return out ? out->rank.writer.incarnation : 0; }
 
 headrace_status headrace_reserve(headrace *out, int64_t bytes) {
