@@ -53,3 +53,21 @@ the same descriptor. The same test shows it. The test of expressions now takes t
 **That refusal, tried by a second tester.** Under `-O2` it met all seven ordinary ways to put an expression that were tried, so a program that worked under `-O1` lost every put.
 CMake and pkg-config now add `-fstack-reuse=none`, with which an expression keeps its place, and all seven arrive. That costs larger stack frames in the files that use the module.
 A program that is compiled without the option is refused as before. The test of expressions again takes no refusal, except in such a program.
+
+## A result whose place is used again
+
+**Fix.** Two more signs now void a watched field, and neither needs the call to `free`.
+
+- A later field is made at the same address, and the earlier one's values are no longer there. That is what a `matmul` in a loop does. A digest tells: of the whole array on the stack, and of the first 4 KB elsewhere.
+- Where the process's `free` is not this library's, the put asks whether the array's page is still mapped, and for up to 1 MB, whether `malloc` gives that address out again. Neither can be so of a live array.
+
+**What else was considered.** `-finline-matmul-limit=0` would take away the compiler's variable, but slows every small product in the simulation.
+To refuse any array on the stack that has changed since its field was made, as for single numbers, would refuse each local array whose field is made once.
+
+**Cost.** Making a field reads up to 4 KB of its array, or 64 KB on the stack. A field that is made once is refused if its array changes and gets a second field, both before the next put.
+With another allocator or under `dlopen`, a put makes up to 16 calls each of `mincore` and `malloc`.
+
+**Test.** `test_a_fortran_result_whose_place_is_used_again_is_refused` in `tests/clients/test_programs.py`.
+
+**What is still left.** A place that something other than a field takes over: a fixed-size `matmul` whose field is returned from the procedure that made it, or is stored in a program compiled without `-fstack-reuse=none`;
+and, without `--wrap=free`, a result whose memory the allocator does not give out next. Each looks like a live array that the program has changed, and must be read at the put.

@@ -12,6 +12,8 @@
 
 **Test.** `test_fortran_components_arrive_and_their_arrays_are_unharmed` in `tests/clients/test_programs.py`.
 
-**What is left.** In `associate (a => transpose(cells%x))`, gfortran 12 gives `a` a wrong address and a span of one number. The program itself then reads wrong values from `a`, and so does a put.
+**What is left.** In `associate (a => transpose(cells%x))`, gfortran 12 gives `a` a wrong address and a span of one number. The program itself then reads wrong values from `a`, and a put sends just those.
+With `x` as 1 to 4 and `y` as ten times that, a program that does not use Headrace at all reads 1, 2, 10 and 20 from `transpose(cells%y)`. So the sample has the bytes that the program gave it.
+That is the compiler's bug and none of ours, and the descriptor is that of any plain array, so it cannot be refused either.
 
 **Tried by a second tester.** Of 41 ways to write an array, gfortran 12 passed five wrongly before the fix, and those are refused. Of the right ones, only the `transpose` of a first component is newly refused.

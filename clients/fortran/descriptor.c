@@ -55,6 +55,16 @@ static size_t temporary_bytes(const CFI_cdesc_t *array) {
     return bytes;
 }
 
+/* 0 for a single number, or an array with gaps. */
+static size_t contiguous_bytes(const CFI_cdesc_t *array) {
+    size_t bytes = array->rank ? array->elem_len : 0;
+    for (int axis = 0; axis < array->rank; axis++) {
+        if ((size_t)array->dim[axis].sm != bytes) return 0;
+        bytes *= (size_t)array->dim[axis].extent;
+    }
+    return bytes;
+}
+
 /* How gfortran's own descriptor has begun since version 8. Strides count in spans, which are whole records. */
 typedef struct {
     void *data;
@@ -93,7 +103,7 @@ static bool guard(Field *field, const CFI_cdesc_t *array) {
         field->number = ++last_number;
     } else {
         field->number = -++last_number;
-        hr_watch_array(field->data, -field->number);
+        hr_watch_array(field->data, contiguous_bytes(array), -field->number);
     }
     return true;
 }

@@ -3,22 +3,35 @@
  * gfortran passes a function's allocatable result exactly as it passes a variable, and frees it as soon as the field is
  * made. That call to `free` is the only difference between the two, so this file looks at each on its way to the
  * allocator. It never holds one back. journal/bug-416-fortran-function-result.md has what else was tried.
+ *
+ * Some results go with no call that comes here: a `matmul` of fixed size has a variable of the compiler's, and a program's
+ * `free` may pass this library by. Those show only by their place being used again.
  */
 #define _GNU_SOURCE
 #include "freed.h"
 
 #include <dlfcn.h>
+#include <errno.h>
 #include <stdatomic.h>
 #include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 /* A result is freed at the end of the call or array element that its field is made in, so few need watching. */
 enum { WATCHED = 16, BUCKETS = 16381 };
+enum { MOST_ON_STACK = 1 << 16 }; /* gfortran makes a larger variable static */
+enum { COMPARED_BYTES = 1 << 12, PROBED_BYTES = 1 << 20 };
 
 /* In any other model, the first use in a thread could itself call `free`. */
 #define OWN static _Thread_local __attribute__((tls_model("initial-exec")))
 OWN const void *arrays[WATCHED];
 OWN int64_t numbers[WATCHED];
 OWN size_t watched;
+static _Thread_local struct { /* which `free` never reads */
+    size_t bytes;
+    uint64_t digest;
+} contents[WATCHED];
 
 /* Every field up to `last` whose array was at that address is void. Allocators reuse addresses, so these are few.
  * They are only ever added, which needs no lock that a fork could leave held. */
@@ -30,13 +43,6 @@ typedef struct Freed {
 
 static Freed *_Atomic buckets[BUCKETS];
 static Freed anywhere; /* for want of memory, since that errs on the safe side */
-
-void hr_watch_array(const void *data, int64_t number) {
-    arrays[watched % WATCHED] = data;
-    numbers[watched++ % WATCHED] = number;
-}
-
-void hr_stop_watching(void) { watched = 0; }
 
 static Freed *_Atomic *bucket_of(const void *data) { return &buckets[(uintptr_t)data % BUCKETS]; }
 
@@ -71,6 +77,38 @@ static void notice(const void *data) {
     }
 }
 
+static bool is_on_stack(const void *data) {
+    return (uintptr_t)data > (uintptr_t)__builtin_frame_address(0);
+}
+
+/* Of as much as is cheap to read outside the deadline. */
+static uint64_t digest_of(const char *data, size_t bytes) {
+    size_t most = is_on_stack(data) ? MOST_ON_STACK : COMPARED_BYTES, end = bytes < most ? bytes : most;
+    uint64_t digest = 0;
+    for (size_t at = 0; at < end; at += sizeof digest) {
+        uint64_t word = 0;
+        if (end - at >= sizeof word) memcpy(&word, data + at, sizeof word);
+        else memcpy(&word, data + at, end - at);
+        digest = (digest ^ digest >> 29 ^ word) * 0x9E3779B97F4A7C15u;
+    }
+    return digest;
+}
+
+/* An earlier field of the same place is void if its values are no longer there: both would send the later ones. */
+void hr_watch_array(const void *data, size_t bytes, int64_t number) {
+    for (size_t at = 0; at < WATCHED && at < watched; at++) {
+        if (arrays[at] != data || (contents[at].bytes > bytes && !is_on_stack(data))) continue; /* it may be unmapped */
+        if (digest_of(data, contents[at].bytes) == contents[at].digest) continue;
+        arrays[at] = NULL;
+        note_freed(data, numbers[at]);
+    }
+    size_t at = watched++ % WATCHED;
+    arrays[at] = data;
+    numbers[at] = number;
+    contents[at].bytes = bytes;
+    contents[at].digest = digest_of(data, bytes);
+}
+
 typedef void Free(void *);
 
 /* `free` is looked up by name, since some linkers would bind a plain call to the one below. */
@@ -92,6 +130,23 @@ void __wrap_free(void *data) { pass_on(data, &first_free, RTLD_DEFAULT); }
 
 /* If it is linked without, they come here, unless another allocator comes before this library. */
 void free(void *data) { pass_on(data, &next_free, RTLD_NEXT); }
+
+static void own_free(void *data) __attribute__((alias("free"), nothrow));
+
+/* Where calls may have passed us by, memory was surely freed if it is unmapped, or if the allocator gives it out again.
+ * Allocators give out first what they got back last. */
+static void probe(const void *data, size_t bytes) {
+    unsigned char is_resident;
+    void *page = (void *)((uintptr_t)data & -(uintptr_t)getpagesize());
+    if (mincore(page, 1, &is_resident) && errno == ENOMEM) notice(data);
+    else if (bytes <= PROBED_BYTES) __wrap_free(malloc(bytes));
+}
+
+void hr_stop_watching(void) {
+    for (size_t at = 0; first_free != own_free && at < WATCHED && at < watched; at++)
+        if (arrays[at] && contents[at].bytes) probe(arrays[at], contents[at].bytes);
+    watched = 0;
+}
 
 /* Early, since a look-up clears the message that a caller of `dlerror` may be about to read. */
 __attribute__((constructor)) static void look_up(void) {

@@ -203,8 +203,9 @@ contains
             origin_axes = size(origin)
         end if
         if (.not. arrays_exist(fields, int(size(fields), c_int))) then
-            call fail(HEADRACE_BAD_ARGUMENT, "Give a function's result in parentheses, as `(f())`, and make the field " &
-                      //"of an array anew if it is deallocated: this one's array has been freed.", stat, errmsg)
+            call fail(HEADRACE_BAD_ARGUMENT, "Give a function's result or a `matmul` in parentheses, as `(f())`, and " &
+                      //"make a field anew if its array is deallocated: this one's was freed, or used for a later field.", &
+                      stat, errmsg)
         else if (.not. copies_are_fresh(fields, int(size(fields), c_int), wide(step))) then
             call fail(HEADRACE_BAD_ARGUMENT, "Make the field of a component, such as `particles%x`, " &
                       //"anew for each step, in the thread that puts it: it holds a copy.", stat, errmsg)

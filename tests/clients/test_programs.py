@@ -279,6 +279,16 @@ def test_a_fortran_function_result_is_refused_and_an_expression_arrives(world, c
     }
 
 
+def test_a_fortran_result_whose_place_is_used_again_is_refused(world, clients):
+    need("gfortran", "pkg-config")
+    library = world.directory / "reused.so"
+    flags = [flag for flag in clients.flags("headrace-fortran") if "--wrap" not in flag]
+    run("gfortran", "-O2", "-shared", "-fPIC", HERE / "reused.f90", "-o", library, *flags)
+    program = [sys.executable, "-c", f"import ctypes; ctypes.CDLL({str(library)!r}).reused()"]
+    assert finish(world, *program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
+    world.until(lambda: world.keeper.counts["offered"] == 6 * 8)
+
+
 def test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one(world, clients):
     need("gfortran", "pkg-config")
     program = world.directory / "sound"
