@@ -26,5 +26,16 @@ On an older kernel it sees the status only if the parent has not yet collected i
 
 **Test.** `test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished` in `tests/bridge/test_harm.py`.
 
-**What is left.** A writer on another node, one that fails more than 10 s after its close, and older kernels. From another node, all that a reader gets is SST's messages and the end of its connection, and those are the same for
-either status. To wait longer would hang a run whose writer waits for it, or computes on for hours.
+## A writer that takes long to fail
+
+One that exited more than 10 s after its close still counted as finished.
+
+**Fix.** The bridge waits until the process has exited, as a rank of the plugin lasts until then. After 10 s its log says what it waits for, and that `exit_s` bounds the wait.
+The exception is a writer that is the bridge's own ancestor: that one is likely to wait for the run, and whoever started it gets its status anyway.
+
+**Cost.** A run stays open while its writer computes on after the close. A writer that waits for the run's end without having started it needs `exit_s`.
+
+**Test.** `test_a_writer_that_fails_long_after_its_close_has_not_finished` and the next two in `tests/bridge/test_harm.py`.
+
+**What is left.** A writer on another node, and kernels before 6.15 once the parent has collected the status. From another node, all that a reader gets is SST's messages and the end of its connection, and those are the same for
+either status. To call every such ending a failure would fail every healthy run across nodes, which is one of the three things that the bridge is for.

@@ -17,6 +17,16 @@ To refuse such a bridge would also have refused every stream that has no attribu
 
 **Test.** `tests/bridge/test_attributes.py`.
 
-**What is left.** A unit that changes while no bridge is there, and never again, arrives with its old value. The successor hears the same bytes whether or not it changed, so the only cure is to trust no note, and to fail every loop that reads a unit after any restart.
-
 **Tried by a second tester.** A writer that sends old steps again would put their attributes over the note's: see [bug 426](bug-426-restarted-bridge-repeats-steps.md).
+
+## A unit that changes while no bridge is there
+
+It arrived with its old value. The successor hears the same bytes whether or not it changed, so only the user can know.
+
+**Fix.** A bridge leaves out each attribute about units or the grid that it has only from before it joined, and marks its samples as a late bridge does. `fixed_units = true` in its file vouches for them.
+That also covers a step that is sent again, and the first step of a writer with `FirstTimestepPrecious`, which may be of any age. The bridge learns that setting from SST's verbose output.
+
+**Cost.** Availability: without `fixed_units`, a loop that reads a unit of a plain ADIOS2 stream raises after a bridge's restart, and from the start with `FirstTimestepPrecious`. Samples from before and after the restart share no batch.
+openPMD sends its attributes in every step, and is not affected.
+
+**Test.** `test_a_restarted_bridge_gives_no_unit_that_may_have_changed_in_between` and the next in `tests/bridge/test_attributes.py`. The tests of inheriting now set `fixed_units`.

@@ -13,8 +13,16 @@ So does a rewind in plain sight, here and in the plugin, since the rank also mis
 
 **Test.** `test_a_rewind_among_discarded_steps_pairs_no_two_histories` in `tests/bridge/test_changes.py`, and `test_a_rewind_to_a_step_with_no_block_pairs_no_two_histories` in `tests/plugin/test_calls.py`.
 
-**What is left.** A writer that, within one gap, both goes back and then skips ahead by exactly as many outputs sends the same numbers as one that did neither. Only to pair across no gap at all would cover that.
-
 **Tried by a second tester.** Two things broke. A step of the stream with no iteration, as a second flush to a `new_step` makes, counted as a gap: with one after each output, no sample had a target. Now only a step that never came is a gap
 (`test_iterations_that_are_flushed_to_new_steps_are_paired`). And the plugin still missed a rewind to a step with no `Put` of an array, not even an empty one, and paired two histories. It now follows `step` there too
 (`test_a_rewind_to_a_step_with_no_array_at_all_pairs_no_two_histories`).
+
+## Back and then ahead, within one gap
+
+A writer that goes back, and then skips ahead by exactly as many outputs, sends the same numbers as one that did neither. Its two histories were still paired.
+
+**Fix.** No gap is bridged unless the bridge's file has `fixed_pace = true`, which says that the writer never skips ahead. The check of the pace then holds as before.
+
+**Cost.** Without it, with `step` or openPMD, each pair that spans a skipped step is dropped as `no_target`. That costs nothing where the target is the next output, and can cost most pairs where it is many outputs on and the bridge is slow.
+
+**Test.** `test_a_gap_that_fits_the_pace_is_bridged_only_on_the_users_word` in `tests/bridge/test_changes.py`.

@@ -15,3 +15,4 @@ an earlier one of its size stands in, and the C client does not compare its sche
 overlaps' use of unexcused time a test, `test_time_in_which_the_rank_was_frozen_costs_no_overlapping_block`.
 
 **What is left.** Each drop is reported, so each `Put` is still counted, at about a microsecond. Some hundreds of thousands in a step can pass 500 ms.
+A cheaper count would only raise that number. The one bound is to refuse such a program, which would lose all of its samples to spare it some time, so that was not done.

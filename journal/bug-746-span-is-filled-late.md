@@ -9,4 +9,6 @@
 **Not fixed.** The one way to give memory a value without writing it is to map a small file of that value over it, again and again, copy-on-write. For 1 GB that a step before had used, that took 166 and 196 ms,
 where filling it took 44, since the old pages must be given back. The program's own writes then took 700 ms, for their faults. So it is no more bounded, and slower.
 
+A first value of 0 could come from fresh pages, and any value from a handler of page faults. Both only move the filling into the program's own writes, where it costs a fault for each page and no deadline sees it.
+
 **Cost.** None. **Test.** Only the known issue's.

@@ -20,6 +20,8 @@ also for the blocks already copied, since to keep those would favour them. That 
 `test_heavy_steps_among_light_ones_take_turns_and_the_light_ones_lose_nothing` shows it.
 
 **What is left.** The first two heavy steps are still cut in the order of the `Put`s: a step's size is known only at its end. So are all heavy steps, if those between them need over half of the time.
+A first heavy step looks like one that will fit until the time is up, and by then its first blocks are copied and the program may have overwritten them. To thin the second on the strength of one slow step
+would drop samples in every run whose first step is slow only for its fresh pages.
 
 **Tried by a second tester.** On a loaded machine the bug's script still failed: the turns began only with the sixth heavy step. The first ones touch fresh pages, so little seemed to fit,
 the light steps seemed to need over half of the time, and each ended the turn. A step of at most half a heavy one's size is now also light if its own speed says so.

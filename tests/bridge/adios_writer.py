@@ -4,6 +4,7 @@ A line may name something to get wrong. The wheel has no MPI, so this one proces
 writers would.
 """
 
+import atexit
 import json
 import sys
 
@@ -35,7 +36,9 @@ io.set_parameters(json.loads(sys.argv[2]))
 with adios2.Stream(io, sys.argv[1], "w") as stream:
     for number, line in enumerate(sys.stdin):
         step, mistake = 100 + 5 * number, line.strip()
-        if mistake == "diverge":
+        if mistake == "diverge slowly":
+            atexit.register(sys.stdin.read)
+        if mistake.startswith("diverge"):
             raise FloatingPointError
         stream.begin_step()
         stream.write("cycle", np.array(step))

@@ -69,6 +69,10 @@ def series(rig, iterations, access="create_linear", encoding="variable_based", n
     rig.start([sys.executable, "-c", SERIES, *arguments, str(new_steps)])
 
 
+def discarding(rig, kinds):
+    return [sys.executable, "-c", DISCARDING, *rig.bridge(kinds)[len(HEADRACE) :]]
+
+
 def refusal(rig):
     rig.launch(training=False)
     command = [*rig.bridge("[kinds.k]"), "--run", rig.directory, "--node", "feeder-0"]
@@ -119,14 +123,29 @@ def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
     assert pairs(rig, "k", "rho") == [(0, 1), (3, 4)]
 
 
-def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig):
+@pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])
+def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig, vouched):
     steps = [(0, 0), (10, 1), (20, 2), (10, 101), (20, 102), (30, 103)]
     rig.start([sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))])
     kinds = """step = 'cycle'
         kinds.mesh = {take = ['u'], tile = [1, 4], target_after = 10}
         kinds.particles = {take = ['u', 'id'], match = 'id', target_after = 10}"""
-    rig.finish(rig.launch([sys.executable, "-c", DISCARDING, *rig.bridge(kinds)[len(HEADRACE) :]]))
+    rig.finish(rig.launch(discarding(rig, f"{vouched}\n{kinds}")))
     assert pairs(rig, "mesh", "u") == pairs(rig, "particles", "u") == [(0, 1), (102, 103)]
+
+
+@pytest.mark.parametrize(
+    ("vouched", "steps", "paired"),
+    [
+        ("", [(0, 0), (10, 1), (0, 100), (30, 103), (40, 104), (70, 107)], [(104, 107)]),  # back, then ahead
+        ("fixed_pace = true", [(10 * n, n) for n in range(6)], [(1, 4)]),
+    ],
+)
+def test_a_gap_that_fits_the_pace_is_bridged_only_on_the_users_word(rig, vouched, steps, paired):
+    rig.start([sys.executable, "-c", PLAIN, str(rig.root / "stream"), *map(json.dumps, (LOOPBACK, steps))])
+    kinds = f"{vouched}\nstep = 'cycle'\nkinds.mesh = {{take = ['u'], tile = [1, 4], target_after = 30}}"
+    rig.finish(rig.launch(discarding(rig, kinds)))
+    assert pairs(rig, "mesh", "u") == paired
 
 
 @pytest.mark.parametrize(
@@ -142,7 +161,7 @@ def test_a_rewind_among_discarded_steps_pairs_no_two_histories(rig):
     ],
 )
 def test_a_gap_is_bridged_only_at_the_writers_steady_pace(steps, breaks):
-    rewinds = Rewinds()
+    rewinds = Rewinds(fixed_pace=True)
     for count, step in steps.items():
         rewinds.follow(count, [] if step is None else [step])
     assert rewinds.possible == breaks

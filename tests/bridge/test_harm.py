@@ -1,6 +1,7 @@
 """What a bridge owes the simulation in front of it: not to crash it, expose it, or hide its failure."""
 
 import grp
+import json
 import os
 import pwd
 import shlex
@@ -20,6 +21,7 @@ from headrace.bridge.stream import keep_private
 from headrace.core.joining import JOINING
 from headrace.launch import process_tree
 from headrace.launch.supervisor import Child, Supervisor
+from tests.bridge.rig import LOOPBACK
 from tests.bridge.test_skips import NEVER_WAIT, freeze
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
 
@@ -31,6 +33,21 @@ from headrace.launch.supervisor import Child, Supervisor
 supervisor = Supervisor()
 supervisor.add(Child("rank-0", sys.argv[2:], os.environ | {"HEADRACE_RANKS": "1"}, Path(sys.argv[1])))
 input()
+"""
+# A bridge to which any writer that outlives its stream is slow to exit.
+HASTY = """
+import sys
+sys.modules["torch"] = None
+from headrace.bridge import stream
+from headrace.cli.main import main
+stream.EXIT_S = 0
+sys.exit(main())
+"""
+STARTS_ITS_BRIDGE = """
+import subprocess, sys
+bridge = subprocess.Popen(sys.argv[3:])
+import tests.bridge.adios_writer
+sys.exit(bridge.wait())
 """
 
 
@@ -125,6 +142,38 @@ def test_a_writer_that_closes_its_stream_as_it_fails_has_not_finished(rig, is_co
     assert bridge.wait(PATIENCE_S) == 2
     assert "closed it, and then exited with 1" in bridge.stderr.read()
     assert list(until(lambda: headrace.Ledger.open(rig.directory).endings()).values()) == ["aborted"]
+
+
+def behind_a_lingering_writer(rig, kinds):
+    """A bridge whose writer has closed as it failed, and exits once its input ends."""
+    rig.launch(training=False)
+    options = [*rig.bridge(kinds)[len(HEADRACE) :], "--run", rig.directory, "--node", "feeder-0"]
+    bridge, writer = rig.start([sys.executable, "-c", HASTY, *options], stderr=subprocess.PIPE), rig.writer()
+    writer.write()
+    until(lambda: headrace.status(rig.directory).get("samples", {}).get("offered"))
+    print("diverge slowly", file=writer.process.stdin, flush=True)
+    return bridge, writer
+
+
+def test_a_writer_that_fails_long_after_its_close_has_not_finished(rig):
+    bridge, writer = behind_a_lingering_writer(rig, KINDS)
+    assert any("set `exit_s`" in line for line in bridge.stderr)
+    writer.process.stdin.close()
+    assert bridge.wait(PATIENCE_S) == 2
+    assert "closed it, and then exited with 1" in bridge.stderr.read()
+
+
+def test_the_wait_for_a_writers_exit_can_be_bounded(rig):
+    bridge, writer = behind_a_lingering_writer(rig, f"exit_s = 0.2\n{KINDS}")
+    assert (bridge.wait(PATIENCE_S), writer.process.poll()) == (0, None)
+
+
+def test_a_writer_that_started_its_bridge_may_wait_for_it(rig):
+    rig.launch(training=False)
+    options = [*rig.bridge(KINDS)[len(HEADRACE) :], "--run", rig.directory, "--node", "feeder-0"]
+    bridge = ["sh", "-c", '"$@"; exit', "sh", sys.executable, "-c", HASTY, *options]
+    program = [sys.executable, "-c", STARTS_ITS_BRIDGE, rig.root / "stream", json.dumps(LOOPBACK), *bridge]
+    assert rig.start(program, stdin=subprocess.DEVNULL).wait(PATIENCE_S) == 0
 
 
 def test_the_contact_file_is_private_before_the_bridge_calls(rig):

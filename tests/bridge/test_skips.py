@@ -8,6 +8,7 @@ import time
 import pytest
 
 import headrace
+from headrace.bridge.progress import Progress
 from tests.bridge.truth import MESH, values
 from tests.system.rig import HEADRACE, PATIENCE_S, until
 
@@ -101,9 +102,12 @@ def test_a_late_paused_and_restarted_bridge_reports_every_step_that_it_missed(ri
     ],
 )
 def test_a_restarted_bridge_does_not_put_again_what_its_writer_sends_again(rig, format, keeps):
+    """Nor does it need anything of its forerunner's node for that."""
     writer, run = rig.writer(format, **keeps), rig.launch(rig.bridge(KINDS[format]), restart_ranks=True)
     writer.write(3)
     until(lambda: recorded_steps(rig) == set(writer.written))
+    for note in rig.directory.glob("logs/bridge-*"):
+        note.unlink()
     os.kill(run.pid("rank-0"), signal.SIGKILL)
     until(lambda: "died" in headrace.Ledger.open(rig.directory).endings().values())
     write_until_one_comes_in(rig, writer)
@@ -113,7 +117,19 @@ def test_a_restarted_bridge_does_not_put_again_what_its_writer_sends_again(rig, 
     assert steps == sorted(set(steps))
     skipped = [writer.written[n] for skip in ledger.skipped_steps() for n in range(skip.first, skip.last + 1)]
     assert sorted({*steps, *skipped}) == writer.written
-    assert not list(rig.directory.glob("logs/*.progress"))
+    assert not list(rig.root.rglob("*.progress"))
+
+
+def test_progress_is_synced_and_goes_round_a_name_that_is_taken(tmp_path, monkeypatch):
+    synced, paths = [], [tmp_path / "beside", tmp_path / "logs" / "note"]
+    monkeypatch.setattr(os, "fdatasync", lambda file: synced.append(Progress(paths, 7).due))
+    Progress(paths, 7).begin(3)
+    paths[0].rename(other := tmp_path / "other")
+    paths[0].symlink_to(other)
+    assert Progress(paths, 7).due == 0
+    Progress(paths, 7).begin(5)
+    assert synced == [4, 6]
+    assert Progress([other], 7).due == 4
 
 
 @pytest.mark.parametrize("format", KINDS)

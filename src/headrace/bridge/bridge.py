@@ -89,7 +89,7 @@ class Bridge:
     ) -> None:
         self._out, self._settings, self._remembered, self._progress = out, settings, remembered, progress
         self._intakes = [Intake(name, kind, share) for name, kind in settings.kinds.items()]
-        self._reservation, self._rewinds = Reservation(), Rewinds()
+        self._reservation, self._rewinds = Reservation(), Rewinds(settings.fixed_pace)
         self._last_step: int | None = None
 
     def relay(self, stream: SstStream) -> None:

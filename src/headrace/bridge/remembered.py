@@ -3,6 +3,9 @@
 SST sends attributes only with a step in which one is defined or changed, and a reader that joins later cannot
 ask for them. So a bridge that has followed the stream from its first step notes them in the run directory.
 One that joins later and finds no note cannot tell which it has missed, and its samples say so.
+
+Nor can any bridge tell whether a unit changed while none was there. So a unit from before it joined is left
+out in the same way, unless the user has vouched for it with `fixed_units`.
 """
 
 import json
@@ -19,8 +22,13 @@ log = logging.getLogger(__name__)
 
 
 class RememberedAttributes:
-    def __init__(self, path: Path, stream_id: int) -> None:
+    def __init__(
+        self, path: Path, stream_id: int, *, fixed_units: bool, keeps_first_step: bool = False
+    ) -> None:
+        """A writer that `keeps_first_step` sends it to each reader, however old it is by then."""
         self._path, self._stream_id = path, stream_id
+        self._fixed_units, self._keeps_first_step = fixed_units, keeps_first_step
+        self._has_all: bool | None = None  # in this bridge's first step, whose attributes its samples keep
         self._inherited = self._read()
         self._noted: dict[tuple[str, str], object] | None = None
         self._outdated: dict[str, Attributes] = {}
@@ -32,16 +40,28 @@ class RememberedAttributes:
     def complete(self, step: Step) -> bool:
         """Gives the step what earlier bridges heard. Returns whether it then has all that the writer sent."""
         if self._inherited is None and step.number == 0:
-            self._inherited = {}
+            if self._keeps_first_step:
+                self.pass_over(step)
+            self._inherited = dict(self._outdated)
+        noted = self._inherited or {}
+        for owner, old in self._outdated.items():
+            heard = step.attributes(owner)
+            self._outdated[owner] = {
+                name: value
+                for name, value in old.items()
+                if heard.get(name) == value and (name in noted.get(owner, {}) or self._is_in_doubt(name))
+            }
+        step.outdated = self._outdated
+        step.inherited = {
+            owner: {name: value for name, value in own.items() if not self._is_in_doubt(name)}
+            for owner, own in noted.items()
+        }
         if self._inherited is None:
             return False
-        for owner, old in self._outdated.items():
-            heard, noted = step.attributes(owner), self._inherited.get(owner, {})
-            self._outdated[owner] = {
-                name: old[name] for name in noted.keys() & old if heard.get(name) == old[name]
-            }
-        step.inherited, step.outdated = self._inherited, self._outdated
-        owners = {owner: step.attributes(owner) for owner in step.owners.keys() | self._inherited.keys()}
+        given = {owner: step.attributes(owner) for owner in step.owners.keys() | noted.keys()}
+        owners = {owner: noted.get(owner, {}) | own for owner, own in given.items()}
+        if self._has_all is None:
+            self._has_all = given == owners
         # Others, such as a time, may change in every step, and are not worth a write each.
         gist = {
             (owner, name): value if GIVES_MEANING.search(name) else None
@@ -51,11 +71,14 @@ class RememberedAttributes:
         if gist != self._noted:
             self._noted = gist
             self._write(owners)
-        return True
+        return self._has_all
 
     def forget(self) -> None:
         with suppress(OSError):
             self._path.unlink()
+
+    def _is_in_doubt(self, name: str) -> bool:
+        return not self._fixed_units and bool(GIVES_MEANING.search(name))
 
     def _read(self) -> dict[str, Attributes] | None:
         with suppress(OSError, ValueError):

@@ -3,6 +3,9 @@
 A simulation that goes back to a checkpoint begins another history, and a rank sees that by its step going
 down. But SST may discard just those steps, so that the next to arrive is later than the last after all. What
 gives it away is the stream's own count: it has gone on further than the simulation has.
+
+That holds only for a writer whose outputs are always equally far apart. Any other can go back and then skip
+ahead within one gap. So no gap is bridged unless the user has vouched for the writer with `fixed_pace`.
 """
 
 from collections.abc import Sequence
@@ -10,7 +13,8 @@ from fractions import Fraction
 
 
 class Rewinds:
-    def __init__(self) -> None:
+    def __init__(self, fixed_pace: bool) -> None:
+        self._fixed_pace = fixed_pace
         self.possible = 0  # those that were seen, and the gaps that may hide one
         self._latest: tuple[int, int] | None = None  # the stream's count, and the simulation's step
         self._paces: set[Fraction] = set()  # simulation steps for each of the stream's; two, if they vary
@@ -30,6 +34,6 @@ class Rewinds:
         if steps < 0:  # the rank misses it if nothing of that step is put
             self.possible += 1
         elif self._has_gap:
-            self.possible += self._paces != {pace}
+            self.possible += not self._fixed_pace or self._paces != {pace}
         elif steps > 0 and len(self._paces) < 2:
             self._paces.add(pace)

@@ -44,8 +44,14 @@ def run_bridge(
         number = out._rank.rank
         notes = opened_run.directory / "logs" / f"bridge-{number}"
         with SstStream(stream.replace(RANK_MARK, str(number)), settings, verbose_log) as opened:
-            remembered = RememberedAttributes(notes.with_suffix(".attributes"), opened.id)
-            progress = Progress(notes.with_suffix(".progress"), opened.id)
+            remembered = RememberedAttributes(
+                notes.with_suffix(".attributes"),
+                opened.id,
+                fixed_units=settings.fixed_units,
+                keeps_first_step=verbose_log.keeps_first_step,
+            )
+            beside = Path(f"{opened.contact}.{opened_run.config.run.id}-{number}.progress")
+            progress = Progress([beside, notes.with_suffix(".progress")], opened.id)
             Bridge(out, settings, share, remembered, progress).relay(opened)
 
 

@@ -63,6 +63,10 @@ class BridgeSettings(Struct, forbid_unknown_fields=True, frozen=True):
     step: str | None = None  # the variable that holds the simulation's step
     wait_s: Annotated[float, Meta(gt=0)] = 600
     silence_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # 0 waits for ever
+    exit_s: Annotated[float, Meta(ge=0, le=1e8)] = 0  # for a writer that has closed its stream; likewise
+    # What the user vouches for, since a bridge cannot see it in the steps that it misses.
+    fixed_units: bool = False
+    fixed_pace: bool = False
     sst: dict[str, str | int | bool] = {}  # the reader's own parameters
 
     @staticmethod

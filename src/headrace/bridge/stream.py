@@ -3,6 +3,7 @@
 import fcntl
 import grp
 import logging
+import math
 import os
 import pwd
 import re
@@ -37,7 +38,7 @@ POLL_S = 0.1
 REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
-EXIT_S = 10.0  # for a writer that has closed its stream. One that fails is gone sooner; another may go on.
+EXIT_S = 10.0  # by when most writers that have closed their stream are gone
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -130,6 +131,7 @@ class SstStream:
 
     def __init__(self, name: str, settings: BridgeSettings, verbose_log: VerboseLog) -> None:
         self._name, self._settings, self._verbose_log = name.removesuffix(".sst"), settings, verbose_log
+        self.contact = Path(f"{self._name}.sst")
         self.length: int | None = None  # how many steps the writer made, once it has closed
 
     def __enter__(self) -> Self:
@@ -151,7 +153,7 @@ class SstStream:
         """Raises if the writer closed the stream, and then failed."""
         with closing(self._writer):
             self._exits.close()
-            if error_type is None and (code := self._writer.exit_code(EXIT_S)):
+            if error_type is None and (code := self._await_exit()):
                 how = f"exited with {code}" if code > 0 else f"was killed by signal {-code}"
                 raise HeadraceError(f"The writer of {self._name} closed it, and then {how}: see its output.")
 
@@ -171,6 +173,20 @@ class SstStream:
     def broken(self) -> HeadraceError:
         return HeadraceError(f"The writer of {self._name} went away without closing it: start both again.")
 
+    def _await_exit(self) -> int | None:
+        """The simulation has not ended well until its process has, however long after the close that is."""
+        limit_s = self._settings.exit_s or math.inf
+        if not self._writer.is_gone(min(EXIT_S, limit_s)) and limit_s > EXIT_S:
+            if self._writer.is_ancestor():
+                return None  # it is likely to be waiting for this run, and its status is the last word anyway
+            log.warning(
+                "The writer has closed %s, and still runs. This waits for its exit status: "
+                "set `exit_s` in the bridge's file to do without.",
+                self._name,
+            )
+            self._writer.is_gone(limit_s - EXIT_S)
+        return self._writer.exit_code()
+
     def _begin_step(self) -> Any:
         # SST's own timeout can wait for ever, and no Python runs meanwhile. So the alarm ends the process.
         signal.setitimer(signal.ITIMER_REAL, self._settings.silence_s)
@@ -183,7 +199,7 @@ class SstStream:
 
     def _open(self, exits: ExitStack) -> tuple[int, Any]:
         """A dead writer's contact file may still be there, so a refusal is no reason to stop waiting."""
-        contact, wait_s = Path(f"{self._name}.sst"), self._settings.wait_s
+        contact, wait_s = self.contact, self._settings.wait_s
         give_up_at = time.monotonic() + wait_s
         while time.monotonic() < give_up_at:
             if stream_id(contact) is None:

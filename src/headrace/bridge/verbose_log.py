@@ -14,6 +14,7 @@ from collections import deque
 from typing import Self
 
 FINAL_STEP = re.compile(rb"[Tt]imestep (-?\d+) was the final timestep")
+KEEPS_FIRST_STEP = b"FirstTimestepPrecious=True"
 LEVEL = 3  # a few lines a step
 ROTATE_BYTES = 1 << 16
 
@@ -60,6 +61,11 @@ class VerboseLog:
         for file in self._files:
             self._scan(file)
         return self._steps
+
+    @property
+    def keeps_first_step(self) -> bool:
+        """Of the writer's parameters, which are printed as a stream opens. Ask before the first `trim`."""
+        return KEEPS_FIRST_STEP in self._scan(self.descriptor)
 
     def _begin_file(self) -> None:
         self._files.append(os.memfd_create("headrace-sst"))

@@ -6,6 +6,7 @@ a pidfd since 6.15. Before, it shows only until the writer's parent has collecte
 """
 
 import fcntl
+import math
 import os
 import select
 import struct
@@ -41,19 +42,37 @@ class WriterProcess:
         if self._pidfd >= 0:
             os.close(self._pidfd)
 
-    def exit_code(self, patience_s: float) -> int | None:
-        """Negative for a signal. None if it is out of sight, or still runs after that long."""
-        if self._pidfd < 0 or not select.select([self._pidfd], [], [], patience_s)[0]:
+    def is_gone(self, patience_s: float) -> bool:
+        """Waits that long for it to exit. One that is out of sight is not waited for."""
+        timeout_s = None if math.isinf(patience_s) else patience_s
+        return self._pidfd < 0 or bool(select.select([self._pidfd], [], [], timeout_s)[0])
+
+    def is_ancestor(self) -> bool:
+        """Whether it started this process, through however many others."""
+        pid = os.getppid()
+        with suppress(OSError, IndexError):
+            while pid and pid != self._pid:
+                pid = int(_stat(pid)[1])
+        return pid == self._pid
+
+    def exit_code(self) -> int | None:
+        """Negative for a signal. None if it is out of sight, or still runs."""
+        if self._pidfd < 0 or not self.is_gone(0):
             return None
         status = None
         with suppress(OSError, IndexError):
-            fields = Path(f"/proc/{self._pid}/stat").read_bytes().rpartition(b")")[2].split()
+            fields = _stat(self._pid)
             status = int(fields[49]) if fields[0] == b"Z" else None
         with suppress(OSError):
             info = fcntl.ioctl(self._pidfd, PIDFD_GET_INFO, PIDFD_INFO.pack(PIDFD_INFO_EXIT, 0))
             given, collected = PIDFD_INFO.unpack(info)
             status = collected if given & PIDFD_INFO_EXIT else status
         return None if status is None else os.waitstatus_to_exitcode(status)
+
+
+def _stat(pid: int) -> list[bytes]:
+    """The fields after the name, from the state and the parent on."""
+    return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
 
 
 def _other_ends(sockets: set[str]) -> Iterator[str]:

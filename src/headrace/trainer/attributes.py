@@ -15,7 +15,9 @@ class PartialAttributes(dict[str, Any]):
     def __missing__(self, name: object) -> NoReturn:
         raise HeadraceError(
             f"These samples' bridge joined its stream late, and may have missed the attribute {name!r}: "
-            "set the writer's RendezvousReaderCount to the number of bridges, and start both again."
+            "set the writer's RendezvousReaderCount to the number of bridges, and start both again. "
+            "If the bridge was restarted, or the writer has FirstTimestepPrecious, set `fixed_units = true` "
+            "in the bridge's file, provided that no unit ever changes."
         )
 
     def __contains__(self, name: object) -> bool:
