@@ -79,8 +79,8 @@ void check_seams(const Kind &kind, const Numbers &axes, const std::string &name,
 void refuse_joined(const Kind &kind, const Arrays &arrays) {
     for (const auto &[name, blocks] : arrays)
         if (blocks[0].joined_axis >= 0)
-            throw Mistake("Set kinds." + kind.name + ".local to true, if `position` may count from each rank's " +
-                          "own first block: only rank 0 can know where its blocks lie in the joined array " +
+            throw Mistake("Set kinds." + kind.name + ".local to true, if `position` may count from each " +
+                          "rank's first block: only rank 0 knows where its blocks lie in the joined array " +
                           quoted(name) + ". Otherwise write a global array, or use the bridge.");
 }
 
