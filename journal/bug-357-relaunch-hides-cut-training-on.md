@@ -4,8 +4,8 @@
 
 **Who found it.** An independent tester.
 
-**Cause.** The launch saw the old close through, which noted the cut, and then opened the run again, which forgot it.
+**Cause.** The launch saw the old close through, and then opened the run again, which forgot any cut. And if training on had been given up for want of trainers, a restore after that was not noted as one.
 
-**Fix.** A run whose training on was cut stays set back through a resume, until a new sample is used. So it fails again if training on is still asked for.
+**Fix.** Giving up is judged again after a restore. And a run whose training on was cut stays set back through a resume, until a new sample is used. So it fails again if training on is still asked for.
 
-**Test.** `test_training_on_that_was_cut_is_still_cut_after_a_resume_with_no_new_samples` in `tests/protocol/test_training_on.py`.
+**Test.** `test_training_on_that_was_cut_is_still_cut_after_a_resume_with_no_new_samples`, and the test after it, in `tests/protocol/test_training_on.py`.

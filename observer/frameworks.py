@@ -53,6 +53,7 @@ class Driver:
         _, optimizer, loader, scheduler = self.owner.prepare(*parts)
         for item in loader:
             self.compute(item)
+            self.owner.backward(torch.zeros((), requires_grad=True))  # a step must have been given a loss
             optimizer.step()
             scheduler.step()
             optimizer.zero_grad()

@@ -32,6 +32,7 @@ class Offer:
     process: Process
     offered: Offered
     tampered: bool
+    is_outdated: bool  # the trainer had seen a later version committed, so it could not have counted
     outcome: Stepped | None = None  # None if the process died in the call
 
     @property
@@ -100,7 +101,7 @@ class History:
             self.unfinished_puts.append(pending)
 
     def _add_steps(self, process: Process) -> None:
-        tampered, offer = False, None
+        tampered, offer, committed = False, None, -1
         for event in process.events:
             if isinstance(event, records.Tampered):
                 tampered = True
@@ -110,8 +111,11 @@ class History:
                     self.updates[event.version].setdefault(event.gradient, event)
                 if not tampered:
                     self.states[event.version].setdefault(event.state, process)
+            elif isinstance(event, records.SawCommit):
+                committed = event.version
             elif isinstance(event, Offered):
-                offer = self.offers[process.started.token, event.number] = Offer(process, event, tampered)
+                offer = Offer(process, event, tampered, is_outdated=committed > event.base)
+                self.offers[process.started.token, event.number] = offer
                 if not tampered:
                     self.states[event.base].setdefault(event.state, process)
             elif isinstance(event, Stepped) and offer:

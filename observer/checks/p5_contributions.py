@@ -62,7 +62,8 @@ def _fate(offer: Offer, versions: list[int], truth: Truth) -> Iterator[str]:
         return
     if outcome.number != offer.offered.number:
         yield f"{offer} was numbered {outcome.number}"
-    if offer.offered.poisoned and outcome.status != "refused":
+    # A gradient that cannot count is not looked at. Either answer is true of it.
+    if offer.offered.poisoned and outcome.status not in ("refused", *["missed"] * offer.is_outdated):
         yield f"{offer} was not finite, but was told {outcome.status}"
     if outcome.status == "refused" and not (offer.offered.poisoned or offer.tampered):
         yield f"{offer} was refused, though nothing was wrong with it"

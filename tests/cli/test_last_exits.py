@@ -389,3 +389,13 @@ def test_a_rank_that_opens_its_producer_after_a_stop_does_not_fail_a_resumed_run
         until(lambda: "rank-0" in run.exit_codes())
         run.wait(PATIENCE_S)
     assert run.exit_codes()["rank-0"] == 0 and not run.exits.gave_up and outcome(run)[0] is True
+
+
+def test_a_launcher_whose_output_cannot_be_written_sees_its_run_to_the_end(tmp_path):
+    programs = "--simulation", shlex.join(simulation()), "--training", shlex.join(training())
+    with open("/dev/full", "w") as full:
+        command = [*HEADRACE, "run", tmp_path, *programs]
+        done = subprocess.run(
+            command, stdout=full, stderr=subprocess.PIPE, env=os.environ | ENV, timeout=PATIENCE_S
+        )
+    assert done.returncode == 0 and headrace.overview(tmp_path)["succeeded"], done.stderr

@@ -110,3 +110,13 @@ def test_training_on_that_was_cut_is_still_cut_after_a_resume_with_no_new_sample
                 run.site.resuming = False
                 run.wait(1)
                 run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+
+
+def test_training_on_that_is_given_up_for_want_of_trainers_and_then_undone_is_cut():
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0, waits={"wait_for_node_s": 20}) as run:
+        run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
+        run.stop(patience_s=None, deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+        run.train(20)
+        run.kill("stager-0", "trainer-0")
+        run.until("it has closed", lambda: run.pointer.attendance, 120)
+        assert run.restores and FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut

@@ -142,7 +142,7 @@ def run(
     Exits with 0 only if the simulation ended normally or was stopped on request, and a gradient was applied.
     """
     from headrace.cli.follow import follow_to_mistake
-    from headrace.cli.output import ProgramOutput
+    from headrace.cli.output import ProgramOutput, Unfailing
     from headrace.watch.overview import Watcher
     from headrace.watch.terminal import render
 
@@ -164,6 +164,7 @@ def run(
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
     _exit_on_sigterm()
+    Unfailing.replace_stdout()
     console = _console()
     with contextlib.nullcontext() if quiet else ProgramOutput(run_dir, console), local:
         mistake = follow_to_mistake(local, console)

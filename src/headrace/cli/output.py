@@ -4,10 +4,12 @@ It follows their log files and holds no pipe to them, so a slow or frozen termin
 """
 
 import contextlib
+import io
 import os
+import sys
 import threading
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from rich.console import Console
 from rich.text import Text
@@ -15,6 +17,23 @@ from rich.text import Text
 EVERY_S = 0.2
 MOST_BYTES = 16 << 10  # of one log at each look; a terminal could not keep up with more
 COLOURS = {"rank": "cyan", "trainer": "magenta"}
+
+
+class Unfailing(io.FileIO):
+    """A launcher's output. A line that a full disk or a closed pipe refuses is no reason to end the run."""
+
+    def write(self, data: Any, /) -> int:
+        try:
+            return super().write(data)
+        except OSError:
+            return len(data)
+
+    @classmethod
+    def replace_stdout(cls) -> None:
+        with contextlib.suppress(OSError, ValueError):  # it is no file
+            sys.stdout.flush()
+            raw = cls(sys.stdout.fileno(), "w", closefd=False)
+            sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), sys.stdout.encoding, line_buffering=True)
 
 
 class ProgramOutput:

@@ -265,7 +265,7 @@ class Shutdown:
 
     def _give_up_training_on(self) -> list[ShutdownEffect]:
         """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
-        self.phase = ShutdownPhase.SAVING
+        self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
         if not (self._log_state.is_set_back and self._has_nothing_left()):
             return []
         return [Notice(logging.ERROR, "A restore has left nothing to train on from"), CutTrainingOn()]

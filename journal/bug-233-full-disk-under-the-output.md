@@ -1,0 +1,13 @@
+# Bug 233: a full disk under the launcher's output killed the run
+
+**How it showed.** `headrace run > run.out`, and that file's disk was full for 8 s. The launcher died, killed the simulation, and committed nothing.
+
+**Who found it.** An independent tester.
+
+**Cause.** A line of progress raised `OSError` inside the block that holds the run.
+
+**Fix.** The launcher's standard output drops what cannot be written. So a closed pipe no longer ends the run either.
+
+**Cost.** Those lines are lost. The programs' own output is still in `logs/`.
+
+**Test.** `test_a_launcher_whose_output_cannot_be_written_sees_its_run_to_the_end` in `tests/cli/test_last_exits.py`.
