@@ -43,3 +43,16 @@ The cost is that an older run with single held-out steps is refused for a resume
 
 The observer and the check from outside had judged each rank by itself, and now judge across a simulation's ranks. In seeds 2500051 and 2500075 a recovery takes 16.5 and 13.1 s, where it took under 1 s:
 every put until then is held out, and a version follows within 2 s of the first that is not. For the same reason a light run with stretches of 14 s comes close to the 16 s that the check from outside allows for R2.
+
+## Other nodes' pairs
+
+**Fix.** Feeders report the long pairs that they know of, by member, and the leader passes them on to all. A feeder that hears of a new one also judges its unsent samples again.
+They report what they have heard as well, so the knowledge outlasts a leader or a feeder.
+
+**Cost.** The protocol is now 6. Reports and assignments grow by two numbers for each such member and `target_after`. A node with no pairs now loses those steps too.
+
+**Test.** `tests/windows/test_neighbours.py`, and `test_what_waits_in_a_feeder_gives_way_to_the_pairs_that_it_hears_of`. The script that showed it now finds none of 290 scored cells in a gradient.
+
+**What is left.** What a node has sent before it hears is not called back: `tests/known/samples/halo_is_sent_before_its_feeder_hears_of_the_pairs.py`.
+Ranks that exchange halos keep step, so that is the time from a member's first pair to the next assignment, or to the return of a leader.
+The other side would have to give way: a held-out pair would wait in its ring until every feeder had said how far it had sent. One paused feeder would then fill every ring, and a dead one could never say. That was not built.

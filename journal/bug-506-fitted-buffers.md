@@ -34,3 +34,16 @@ Tests: `tests/trainer/test_passes.py`, and `test_a_buffer_that_is_set_for_a_batc
 **Tried by a second tester, again.** The hooks went into whatever was made of the model during a batch. `torch.jit.script` raised, for the model and for a copy that was kept as the best so far,
 and a pickled model could be loaded only where Headrace is installed. Copies, pickles and TorchScript now pass over them. PyTorch's global hooks were tried first, and broke a strict `torch.export`.
 Test: `test_what_is_made_from_a_watched_model_has_no_trace_of_the_watch` in `tests/trainer/test_passes.py`.
+
+## Two additions running
+
+**Fix.** Only the batch after a lost one was looked at. Now the steps before it are too. A buffer that went unwritten in one of the last eight steps is no statistic of each batch,
+so a change by hand stays at once, whatever becomes of its batch, as in plain PyTorch. That also saves the missed gradient.
+
+**Cost.** A statistic that a script keeps by hand, outside any layer, and only for some batches, counts a batch twice if it misses and comes again. So it would in a plain loop that tried a batch twice.
+
+**What cannot be told apart.** A script that has written to a buffer for every batch since it began, or for eight running, and does so again, has done exactly what one with a running statistic does.
+The reference says that a lost batch is left out of that.
+
+**Test.** `test_additions_for_batches_running_all_count_unless_every_batch_has_one` in `tests/system/test_script_takes_effect.py`.
+Two tests had required the missed gradient, and now require it only where no step has yet gone without a write: the one for a batch that does not count, and the differential test.

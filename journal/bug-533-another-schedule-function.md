@@ -17,3 +17,15 @@ One that drew random numbers later on, or read Lightning's `global_step` after a
 They are now called with a fixed seed and with Lightning's counters at that step. One that can be seen to do more than compute (`trainer/side_effects.py`) is called only at the first four steps, so a later difference in it goes unnoticed.
 An effect that is hidden deeper, as in a property, is still set off. An older run's schedule is no longer replayed, which had put `ProgressLR`'s progress back.
 The tests are at the end of `tests/trainer/test_like_pytorch.py` and of `tests/system/test_frameworks_as_alone.py`.
+
+## Functions with side effects
+
+**Fix.** Such a function is now compared by its values too, from a copy that can reach nothing (`trainer/dry_run.py`). The copy has the same code, with copies or stand-ins for all that it names.
+Comparing the code itself was rejected: a function that closes over a trainer's name, to print it, would have had that trainer refused.
+
+**Cost.** About 90 more calls, of the copy, as a `Trainer` is made. An older run keeps its schedule at its first resume, as its values were not noted.
+If a copy raises on some trainers only, in a branch that only they take, they are refused as having other settings.
+
+**What is left.** A value that passes through a library other than `math`, `bisect` and NumPy's elementary functions is unknown to the copy, since that call might be the side effect. Two such functions still pass for the same.
+
+**Test.** `test_a_function_with_side_effects_that_differs_only_later_is_another_schedule` and the one after it, in `tests/trainer/test_like_pytorch.py`.

@@ -15,3 +15,12 @@ Filling them all was tried first, and overwrote a script's constants.
 
 **Tried by a second tester.** A user's scheduler with a dictionary named `_schedulers` crashed the constructor. And on a resume with other settings, one that held a group of the optimizer was replayed on a copy of it, so the rate was wrong.
 Both are mended: `test_a_schedule_of_the_users_making_is_replayed_on_a_resume_with_another_factor`. A replay still does not move a buffer of the model.
+
+## Annealing that begins late
+
+**Fix.** A trainer that joins cannot tell, but those that took the steps can. A version's state now lists the places at which a user's scheduler has never exchanged its dictionary or tensor for another.
+A load fills the script's own objects there (`Links.give_back`). A replay works the list out anew. That ends what is called left above.
+
+**Cost.** The state of such a scheduler has one more entry, and each update walks its attributes twice. An older run has no list, and goes on as before until its schedule is changed.
+
+**Test.** `test_a_trainer_that_has_not_seen_the_annealing_gets_its_values_and_keeps_its_constants` in `tests/trainer/test_like_pytorch.py`.

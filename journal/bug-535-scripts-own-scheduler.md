@@ -14,3 +14,16 @@ Changes to weights are counted over the Trainer's life, and the fifth raises.
 Up to four changes to weights or moments are still undone with only a warning, since a digest cannot tell them from flipped bits.
 
 **Test.** `tests/system/test_own_scheduler.py`.
+
+## Changes to weights and moments
+
+**Fix.** A digest cannot tell them from flipped bits, but PyTorch counts the writes to each tensor, and no fault moves that count. `trainer/writes.py` notes the counts and addresses with each version.
+It also keeps up to 256 elements of up to 16 weights, for writes through `.data`, which are not counted: a flipped bit changes one at the most. If either shows the script's hand, its first change raises.
+
+**Cost.** Each version reads those counts, and makes up to 16 small copies on the model's device. A fault that spoils several of the kept elements now ends its trainer, where it was reloaded.
+
+**What is left.** A write through `.data` or NumPy that changes fewer than two kept elements is still undone with a warning, up to four times: `tests/known/training/small_change_through_data_is_undone.py`.
+With one element, it leaves the process exactly as a fault would, and that is how the fault tests make theirs. More could be told by a second copy of the weights and moments, which was judged too dear.
+
+**Test.** `test_a_scripts_first_change_to_the_weights_or_the_moments_is_refused`, and `test_a_flipped_bit_is_not_taken_for_the_scripts_change` in `tests/trainer/test_like_pytorch.py`.
+The test of the fifth change now changes one element, where it changed two.

@@ -20,3 +20,6 @@ The TLA+ models do not cover this.
 
 **Tried by a second tester.** `headrace export` knew untrained weights by the number 0, so it wrote a corrected model's first weights as if they were trained. It now asks the ledger
 (`test_its_first_weights_are_not_exported_as_if_they_were_trained`). Where that segment is damaged or archived, and an update has been decided since, it cannot tell, and writes them.
+
+**Lightning's `max_steps`.** After a correction, a fit makes one update fewer than `max_steps`. That is as the guide says: `global_step` and `max_steps` are the version, and the correction takes a number, as a restore does.
+Counting updates instead would send `global_step` back at each restore, and give two models one step in a logger. The guide now names the case.

@@ -6,7 +6,11 @@
 
 **Cause.** Since [405](bug-405-held-out-pairs.md), all ranks share one draw for a step. Steps are dealt among four lattices, and all those of a lattice that resonates with the interval share one fate.
 
-**Fix.** None yet. With one lattice it was all steps or none. Independent draws would end it, but 100 outputs would then miss the declared 10% by over 5 points in one stretch of fifteen, which `tests/core/test_holdout.py` forbids.
-Any other draw also changes which steps an existing run has held out, so that it could not be resumed.
+**Fix.** Any lattice resonates with some interval, and independent draws are too uneven at the usual ones. A step from 1,000 on now turns by a sum over its decimal digits, each through a table of its own.
+A round interval runs through all ten values of some digit, which lie one in each tenth of a turn. Any other interval meets the tables in no order, and fares about as with independent draws.
+[The journal](held-out.md) has the numbers. The same script now finds at most 14%.
 
-**Test.** `tests/known/admitted/resonant_interval_holds_out_too_much.py`, which is expected to fail.
+**Cost.** The keepers' format is now 5, and the protocol 6. An older run that holds out single steps is read and audited by its own draw, and refused for a resume, which would train on what it held out.
+
+**Test.** `test_no_interval_holds_out_much_more_than_independent_draws_would` in `tests/core/test_holdout.py`, where the bound for the intervals that resonated is now 25%, and was 45%.
+For older runs, the test after it, and `test_a_run_that_drew_from_four_lattices_goes_on_only_if_it_holds_out_stretches`.

@@ -37,6 +37,10 @@ over all seeds and every interval up to 10,000:
 | The most that a run holds out | 100% | 27% | 56% |
 | Standard deviation at the usual intervals, in points: median and worst | 0.8, 2.0 | 3.0, 4.6 | 1.4, 3.4 |
 
+That still held out far too much at a few intervals ([bug 832](bug-832-resonant-interval.md)), so those steps now turn by a sum over their digits.
+Random tables were searched for those that keep 100 outputs within 5 points at the intervals 1, 2, 10, 64, 500 and 1,000, and then for the fewest runs that hold nothing out.
+That is 0.001% of them. No run of 200 outputs holds out over 22.5%, and the standard deviation at 28 round or binary intervals is 1.5 points in the median, and 2.8 at worst.
+
 Stretches keep their one lattice, which resonates only if puts are some dozens of stretches apart.
 
 ## When it is scored

@@ -33,7 +33,25 @@ def test_no_interval_between_puts_holds_out_nothing_or_most(first):
 def test_an_interval_that_resonates_with_one_lattice_has_its_share_with_any_seed(every):
     for seed in range(100):
         grid = drawn(holdout(0.1, seed, ranks_per_member=0), 1, range(0, 200 * every, every))
-        assert 0.02 < grid.mean() < 0.45, seed  # a quarter of the steps still share one fate
+        assert 0.02 < grid.mean() < 0.25, seed
+
+
+@pytest.mark.parametrize("share", [0.02, 0.1, 0.3])
+def test_no_interval_holds_out_much_more_than_independent_draws_would(share):
+    held, most = holdout(share, ranks_per_member=0), share + 5 * (share * (1 - share) / 200) ** 0.5
+    for every in range(1, 2001):
+        assert drawn(held, 1, range(0, 200 * every, every)).mean() < most, every
+
+
+def test_an_older_run_is_read_by_its_own_draw():
+    held = Holdout(Config(training=TrainingSettings(held_out_share=0.1)), "member")
+    assert [step for step in range(1000, 1060) if PutId(0, 1, step, "a", 9) in held] == [
+        1011,
+        1019,
+        1024,
+        1045,
+        1050,
+    ]
 
 
 def test_every_step_has_the_same_chance():

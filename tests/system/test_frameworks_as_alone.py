@@ -93,6 +93,27 @@ def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
     assert second.moves[:5] == expected[7:]
 
 
+def test_the_epoch_never_goes_back_though_batches_are_passed_over(run):
+    epochs = []
+
+    class Choosy(Module):
+        def training_step(self, batch, index):
+            self.note()
+            assert self.current_epoch == self.global_step // 2
+            return super().training_step(batch) if index else None
+
+        def note(self, *_):
+            epochs.append(self.current_epoch)
+
+        on_train_epoch_start = on_train_batch_end = on_train_epoch_end = on_train_end = note
+
+    for own in 5, 1:  # the second has fewer epochs of its own than the run
+        epochs.clear()
+        run.fitter(limit_train_batches=2, max_epochs=own).fit(Choosy(), headrace.Loader(4))
+        assert epochs == sorted(epochs)
+    assert epochs[-1] == 3
+
+
 class Validated(Module):
     """Its error is least at step 4."""
 

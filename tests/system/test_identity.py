@@ -14,7 +14,7 @@ from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import Ask
 from headrace.core.records import ArchiveRef, Phase
-from headrace.core.run import Run, check_settled, drew_by_rank, settle
+from headrace.core.run import Run, check_settled, draw_of, settle
 from headrace.launch.local import no_keeper
 from headrace.launch.move import move_keepers
 from headrace.launch.rundir import create_run, free_keepers
@@ -182,11 +182,27 @@ def test_an_older_run_whose_ranks_held_out_different_steps_is_read_and_not_resum
     run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
     Book().store(note.parent)
     settle(run, 0)
-    assert not drew_by_rank(run)
+    assert draw_of(run) == "digits"
     note.write_bytes(seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_steps":1,"ensemble":""}'))
     check_settled(run, only_to_read=True)
-    assert drew_by_rank(run)
+    assert draw_of(run) == "rank"
     with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
+        settle(run, 0)
+
+
+@pytest.mark.parametrize(("stretch", "draw"), [(1, "member"), (5, "digits")])
+def test_a_run_that_drew_from_four_lattices_goes_on_only_if_it_holds_out_stretches(tmp_path, stretch, draw):
+    create_run(tmp_path, {"training": {"held_out_share": 0.1, "held_out_steps": stretch}})
+    run, note = Run.open(tmp_path), tmp_path / "keeper-0/settled.json"
+    Book().store(note.parent)
+    text = f'{{"seed":0,"held_out_share":0.1,"held_out_steps":{stretch},"held_out_by":"member"}}'
+    note.write_bytes(seal_json(text.encode()))
+    check_settled(run, only_to_read=True)
+    assert draw_of(run) == draw
+    if draw == "member":
+        with pytest.raises(headrace.HeadraceError, match="began with an older Headrace"):
+            settle(run, 0)
+    else:
         settle(run, 0)
 
 

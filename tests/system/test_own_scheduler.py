@@ -47,6 +47,31 @@ def test_so_is_one_that_accelerate_has_not_prepared(site):  # noqa: F811
             accelerator.trainer.close()
 
 
+CHANGES = {
+    "clamp": lambda model, _: model.bias.detach().clamp_(5, 6),
+    "load": lambda model, _: model.load_state_dict(nn.Linear(2, 1).state_dict()),
+    "through data": lambda model, _: model.weight.data.mul_(0.5),
+    "other memory": lambda model, _: setattr(model.bias, "data", model.bias.data + 1),
+    "moment": lambda model, optimizer: optimizer.state[model.bias]["exp_avg"].zero_(),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_scripts_first_change_to_the_weights_or_the_moments_is_refused(site, change):  # noqa: F811
+    model = nn.Linear(2, 1)
+    trainer = headrace.Trainer(model, optimizer := optim.Adam(model.parameters()), **site.options)
+    try:
+        with pytest.raises(HeadraceError, match="make that change in an optimizer's step hook"):
+            for batch in trainer.batches(4):
+                (loss := model(batch["x"]).square().mean()).backward()
+                if trainer.step(loss).version == 3:
+                    CHANGES[change](model, optimizer)
+        assert trainer.version == 3
+    finally:
+        with suppress(HeadraceError):
+            trainer.close()
+
+
 def test_weights_that_keep_changing_raise_although_training_gets_on_between(tmp_path):
     settings = {"simulation": {"ranks": 1}, "training": {"checkpoint_every_s": 0.05, "replay_share": 0.0}}
     with (
@@ -64,7 +89,7 @@ def test_weights_that_keep_changing_raise_although_training_gets_on_between(tmp_
                         if changes == 5:
                             break
                         changes, changed_at = changes + 1, trainer.version
-                        model.weight.data += 1
+                        model.weight.data[0, 0] += 1  # which could be a flipped bit
         finally:
             with suppress(HeadraceError):
                 trainer.close()

@@ -164,11 +164,30 @@ def test_a_buffer_that_is_set_for_a_batch_that_does_not_count_takes_effect(site,
         else:
             scaler.scale(loss * (1e38 if fate == "missed" else np.nan)).backward()
             assert trainer.step(1.0 if fate == "missed" else np.nan).status == fate
-        for status in ("missed", "applied"):  # the first is computed without the change
+        # Until a batch has gone without, the change may be a statistic of each, so one lacks it.
+        for status in ("applied",) if applied else ("missed", "applied"):
             scaler.scale(model(next(batches)).mean()).backward()
             assert trainer.step(1.0).status == status
         version = trainer._replica._state()["model"]
         assert (version["temperature"], version["seen"]) == (2 + applied, 4 + 4 * applied), fate
+
+
+@pytest.mark.parametrize("fate", ["missed", "skipped"])
+@pytest.mark.parametrize(("raised_for", "counted"), [((2, 3), 2), ((1, 2, 3), 3), (range(5), 4)])
+def test_additions_for_batches_running_all_count_unless_every_batch_has_one(site, fate, raised_for, counted):
+    model, scaler = Annealed(), torch.amp.GradScaler("cpu")
+    trainer = site.trainer(model, scaler=scaler)
+    for number, batch in zip(range(5), trainer.batches(4), strict=False):
+        if number in raised_for:
+            model.temperature += 1
+        loss = model(batch["x"]).mean()
+        if number == 2 and fate == "skipped":
+            trainer.skip()
+        else:
+            scaler.scale(loss * (1e38 if number == 2 else 1)).backward()
+            assert trainer.step(1.0).status == (fate if number == 2 else "applied")
+    version = trainer._replica._state()["model"]
+    assert (version["temperature"], version["seen"]) == (1 + counted, 16)
 
 
 def test_extra_state_that_a_forward_pass_changes_is_refused(site):

@@ -70,7 +70,7 @@ class Mix:
         self.scheduler = draw.choice(SCHEDULERS)(self.optimizer)
         self.scaler = torch.amp.GradScaler("cpu", growth_interval=3, enabled=draw.random() < 0.5)
         self.clip_norm, ahead = draw.choice([(None, False), (None, True), (0.1, False)])
-        self.replica = None
+        self.replica, self._has_always_set = None, True
         if joins:
             self.replica = TorchReplica(
                 self.model, self.optimizer, self.scheduler, self.clip_norm, step_ahead=ahead
@@ -87,9 +87,10 @@ class Mix:
             if self.replica and is_lost_first:
                 self._compute(x, is_rare)
                 self.replica.discard()
-                if sets:  # the next try shows that the change was meant to last
+                if sets and self._has_always_set:  # only the next try shows that the change was meant to last
                     self._compute(x, is_rare, is_redone=True)
                     self.replica.discard()
+            self._has_always_set &= sets and not is_lost_first
             loss = self._compute(x, is_rare)
             self._apply(loss) if self.replica else self._step(loss)
 

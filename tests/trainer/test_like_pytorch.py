@@ -1,8 +1,10 @@
 """What a script does to its optimizer, scheduler and model takes effect as in plain PyTorch, or raises."""
 
+import contextlib
 import copy
 import functools
 import itertools
+import math
 
 import numpy as np
 import pytest
@@ -13,6 +15,7 @@ from torch.optim import lr_scheduler as schedules
 from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
+from headrace.trainer.dry_run import dry_run
 from headrace.trainer.replica import TorchReplica
 from headrace.trainer.scaling import Scaling
 
@@ -519,3 +522,118 @@ def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatc
     for script, each in ((first, replica), (resumed, later)):
         script.train([2], each)
     assert settings_of(resumed) == settings_of(first) and resumed.scheduler.progress == 0.5
+
+
+@pytest.mark.parametrize("step_ahead", [False, True])
+@pytest.mark.parametrize("spares_graphs", [False, True])
+def test_a_flipped_bit_is_not_taken_for_the_scripts_change(step_ahead, spares_graphs):
+    script = Script("fused", memory_format="channels_last")
+    replica = TorchReplica(script.model, script.optimizer, step_ahead=step_ahead)
+    script.train(range(2), replica)
+    saved = replica.save()
+    with replica.sparing_graphs() if spares_graphs else contextlib.nullcontext():
+        replica.load(saved)
+    script.train([] if spares_graphs else [2], replica)
+    script.model.weight.data.view(torch.int32)[0, 0, 0, 0] ^= 1
+    replica.refuse_scripts_change()
+    script.model.weight.data[1] = 0
+    with pytest.raises(HeadraceError, match="step hook"):
+        replica.refuse_scripts_change()
+    replica.close()
+
+
+class Loud(Phases):
+    @property
+    def late_gamma(self):
+        return self.gamma
+
+    def factor(self, step):
+        if step >= 5:
+            self.has_physics = True
+        return math.sqrt(self.late_gamma) if step >= 5 else 1.0
+
+
+def printing(gamma):
+    def factor(step):
+        if step == 5:
+            print(f"decaying by {gamma:.2f}")
+        return gamma if step >= 5 else 1.0
+
+    return factor
+
+
+@pytest.mark.parametrize("function", [printing, lambda gamma: Loud(gamma).factor], ids=["prints", "sets"])
+def test_a_function_with_side_effects_that_differs_only_later_is_another_schedule(function):
+    def script(gamma):
+        return scheduled(lambda o: schedules.MultiplicativeLR(o, function(gamma)))
+
+    first, resumed, plain = map(script, (0.5, 0.9, 0.9))
+    first.train(range(10), replica := first.replica())
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([10], later)
+    plain.train(range(11))
+    assert settings_of(resumed) == settings_of(plain)
+    assert script(0.9).replica().spec == later.spec
+
+
+@pytest.mark.parametrize("is_logging", [False, True])
+def test_a_dry_run_has_the_functions_value_and_none_of_its_effects(is_logging, tmp_path, capsys):
+    calls, losses, tensor, settings = 0, [], torch.zeros(()), {"rates": [0.5, 0.25], "phase": 0}
+
+    def factor(step):
+        nonlocal calls
+        import os
+
+        calls += 1
+        settings["phase"] = 1
+        if is_logging:
+            print(f"{sum(losses) / len(losses):.3f}, {losses[-1]}, {tensor.item() * 2}")
+            os.mkdir(tmp_path / "folder")
+            with open(tmp_path / "file", "w") as file:
+                file.write("a line")
+        losses.append(tensor.add_(1))
+        return settings["rates"][settings["phase"]] * np.cos(0) / step
+
+    def waiting(step):
+        while not tmp_path.exists():
+            pass
+
+    assert dry_run(factor, 5) == 0.05 and dry_run(factor, 0.5) == 0.5 and dry_run(waiting, 5) is None
+    assert (calls, losses, tensor, settings["phase"]) == (0, [], 0, 0)
+    assert not [*tmp_path.iterdir()] and not capsys.readouterr().out
+
+
+class LateRamp(schedules.LRScheduler):
+    """It anneals from step 5 to 7, and exchanges one constant for another at step 6."""
+
+    def __init__(self, optimizer, weights, phases):
+        self.weights, self.phase = weights, lambda: phases[self.last_epoch >= 6]
+        super().__init__(optimizer)
+
+    def get_lr(self):
+        if 5 <= self.last_epoch < 8:
+            self.weights["physics"] += 1
+            self.weights["tensors"][0].mul_(2)
+        self.weights["phase"] = self.phase()
+        return self.base_lrs
+
+
+@pytest.mark.parametrize("rate", [0.01, 0.02], ids=["joins", "resumes with another rate"])
+def test_a_trainer_that_has_not_seen_the_annealing_gets_its_values_and_keeps_its_constants(rate):
+    first, joiner = scripts = Script(), Script()
+    joiner.optimizer.param_groups[0]["lr"] = rate
+    for script in scripts:
+        script.tensor, script.phases = torch.ones(()), [{"name": "early"}, {"name": "late"}]
+        script.weights = {"physics": 0, "tensors": (script.tensor,)}
+        script.scheduler = LateRamp(script.optimizer, script.weights, script.phases)
+    first.train(range(6), replica := first.replica())
+    (later := joiner.replica()).load(replica.save())
+    for steps, expected in ([], (2, 4)), (range(6, 9), (3, 8)):
+        for script, each in (first, replica), (joiner, later):
+            script.train(steps, each)
+            assert (script.weights["physics"], script.tensor, script.weights["phase"]["name"]) == (
+                *expected,
+                "late",
+            )
+            assert script.phases == [{"name": "early"}, {"name": "late"}]
+        assert (later.digest() == replica.digest()) == (rate == 0.01 or not steps)

@@ -20,6 +20,7 @@ from headrace.core.checksums import seal_json, unseal_json
 from headrace.core.config import Config, parse_config
 from headrace.core.errors import HeadraceError
 from headrace.core.privacy import make_private
+from headrace.core.samples import DRAW
 
 MIN_SECRET_BYTES = 16
 
@@ -158,7 +159,7 @@ class FixedSettings(msgspec.Struct, forbid_unknown_fields=True):
     held_out_share: float
     held_out_steps: int = 1
     ensemble: str = ""  # see _ensemble
-    held_out_by: str = "rank"  # what has a draw of its own. It is now always "member".
+    held_out_by: str = "rank"  # the draw: at first a lattice for each "rank", then four for each "member"
 
 
 def check_settled(run: Run, only_to_read: bool = False) -> None:
@@ -169,27 +170,30 @@ def check_settled(run: Run, only_to_read: bool = False) -> None:
                 f"This run began with {first.ensemble or 'no ranks_per_member'}: "
                 f"put that back in {run.directory / 'run.toml'}, or start a new run."
             )
-        if first and msgspec.structs.replace(first, held_out_by="member") != _of(run):
+        if first and msgspec.structs.replace(first, held_out_by=DRAW) != _of(run):
             raise HeadraceError(
                 f"This run began with seed = {first.seed} and held_out_share = {first.held_out_share}, "
                 f"with held_out_steps = {first.held_out_steps}: "
                 f"put those back in {run.directory / 'run.toml'}, or start a new run."
             )
-    if not only_to_read and drew_by_rank(run):
+    if not only_to_read and draw_of(run) != DRAW:
         raise HeadraceError(
             "This run began with an older Headrace, which held out other steps: "
             "go on with that version, or export its weights and start a new run."
         )
 
 
-def drew_by_rank(run: Run) -> bool:
-    """Whether it is an older run, whose held-out steps are not those that would be drawn now."""
+def draw_of(run: Run) -> str:
+    """`DRAW`, unless it is an older run, whose held-out steps are not those that would be drawn now."""
     simulation, training = run.config.simulation, run.config.training
-    is_same = 1 in (simulation.ranks, simulation.ranks_per_member) and training.held_out_steps > 1
-    if not training.held_out_share or is_same:
-        return False
+    if not training.held_out_share:
+        return DRAW
     notes = (_read(run, index) for index in range(len(run.config.run.keepers)))
-    return any(note and note.held_out_by == "rank" for note in notes)
+    draws = {note.held_out_by for note in notes if note}
+    has_stretches = training.held_out_steps > 1
+    if "rank" in draws and not (has_stretches and 1 in (simulation.ranks, simulation.ranks_per_member)):
+        return "rank"
+    return "member" if "member" in draws and not has_stretches else DRAW
 
 
 def settle(run: Run, index: int) -> None:
@@ -206,7 +210,7 @@ def settle(run: Run, index: int) -> None:
 def _of(run: Run) -> FixedSettings:
     training = run.config.training
     return FixedSettings(
-        run.config.run.seed, training.held_out_share, training.held_out_steps, _ensemble(run.config), "member"
+        run.config.run.seed, training.held_out_share, training.held_out_steps, _ensemble(run.config), DRAW
     )
 
 

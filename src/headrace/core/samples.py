@@ -15,6 +15,7 @@ indices, which is to say over the rank's piece of space.
 import math
 import struct
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -34,8 +35,22 @@ TURN = 1 << 64
 BY_MEMBER, BY_STEP = 0x6A09E667F3BCC909, 0xED77D26410750A77
 BY_STRETCH = 0x9E3779B97F4A7C15  # every stretch has puts, and for that the golden ratio is the most even
 # Some intervals between puts, such as 594, come to almost whole turns, so that all steps or none would be
-# held out. Later steps are therefore dealt among four lattices, which hardly ever resonate together.
-DEALT_FROM, DEAL = 1000, 0x8C49C0E027BB73E3
+# held out. A later step therefore turns by a sum over its decimal digits, in thousandths. A row has one turn
+# in each tenth, so round intervals stay even, and in no order, so no interval resonates. These were searched
+# for: journal/held-out.md.
+DRAW, DIGITS_FROM = "digits", 1000
+BY_DIGIT = (
+    (735, 463, 935, 588, 692, 92, 238, 883, 398, 124),
+    (855, 87, 374, 137, 256, 940, 658, 407, 527, 759),
+    (613, 421, 869, 365, 97, 261, 559, 969, 721, 199),
+    (612, 535, 462, 189, 811, 292, 90, 785, 395, 903),
+    (404, 803, 685, 253, 32, 104, 313, 563, 730, 991),
+    (784, 429, 924, 190, 0, 850, 670, 517, 316, 240),
+    (150, 778, 422, 333, 967, 589, 298, 29, 879, 620),
+    (607, 734, 156, 316, 592, 893, 87, 210, 449, 971),
+)
+# Older runs dealt those steps among four lattices.
+DEAL = 0x8C49C0E027BB73E3
 BY_DEALT_STEP = (BY_STEP, 0xA503F6EC6F6746A9, 0x9BC2D8F1D82672EF, 0x246859DA53EFFAD3)
 
 
@@ -116,16 +131,17 @@ class Holdout:
 
     The members of an ensemble that `held_out_members` lists are held out whole, whatever the draw.
 
-    The draw is a lattice over members and steps, shifted by the seed. Each step of each member has exactly
+    The draw adds up turns for the seed, the member and the step. Each step of each member has exactly
     the share as its chance, and the chosen ones lie evenly over both. journal/held-out.md has the numbers.
     """
 
-    def __init__(self, config: Config, by_rank: bool = False) -> None:
-        """`by_rank` is for reading an older run, in which each rank had one lattice of its own."""
+    def __init__(self, config: Config, draw: str = DRAW) -> None:
+        """Another `draw` is for reading an older run: see `FixedSettings`."""
         self._start = xxhash.xxh3_64_intdigest(b"held out", config.run.seed)
         self._below = int(config.training.held_out_share * TURN)
-        self._stretch, self._by_rank = config.training.held_out_steps, by_rank
+        self._stretch, self._draw = config.training.held_out_steps, draw
         self._members, self._member_of = set(config.training.held_out_members), config.simulation.member_of
+        self._has_neighbours = config.simulation.ranks_per_member != 1
         self._by_stretch = BY_STEP if self._stretch == 1 else BY_STRETCH
         self._long_pairs: defaultdict[int, set[int]] = defaultdict(set)  # each member's `target_after`s
 
@@ -136,6 +152,19 @@ class Holdout:
         """Call it for each kind that has targets, before `leaks` is asked about a later step."""
         if self._below and self._is_long_pair(target_after, targets):
             self._long_pairs[self._member_of(rank)].add(target_after)
+
+    def long_pairs(self, ranks: Iterable[int]) -> tuple[tuple[int, int], ...]:
+        """What the feeders of these ranks' neighbours must hear, since their halos show the same cells."""
+        members = sorted(set(map(self._member_of, ranks))) if self._has_neighbours else ()
+        return tuple((each, after) for each in members for after in sorted(self._long_pairs.get(each, ())))
+
+    def hear_of_long_pairs(self, rank: int, pairs: Iterable[tuple[int, int]]) -> bool:
+        """Returns whether any is news for this rank."""
+        own = self._member_of(rank)
+        news = {after for member, after in pairs if member == own} - self._long_pairs.get(own, set())
+        if news:
+            self._long_pairs[own] |= news
+        return bool(news)
 
     def splits(self, put: PutId, target_after: int, targets: int) -> bool:
         """Whether the window that begins with this put has some steps that are held out, and some not."""
@@ -166,8 +195,14 @@ class Holdout:
         member = self._member_of(put.rank)
         if member in self._members:
             return True
-        row = put.rank if self._by_rank else member
-        by = self._by_stretch
-        if self._stretch == 1 and step >= DEALT_FROM and not self._by_rank:
-            by = BY_DEALT_STEP[step * DEAL % TURN * len(BY_DEALT_STEP) // TURN]
-        return (self._start + row * BY_MEMBER + step // self._stretch * by) % TURN < self._below
+        row = put.rank if self._draw == "rank" else member
+        return (self._start + row * BY_MEMBER + self._turns(step)) % TURN < self._below
+
+    def _turns(self, step: int) -> int:
+        if self._stretch > 1 or step < DIGITS_FROM or self._draw == "rank":
+            return step // self._stretch * self._by_stretch
+        if self._draw == "member":
+            return step * BY_DEALT_STEP[step * DEAL % TURN * len(BY_DEALT_STEP) // TURN]
+        digits = enumerate(map(int, reversed(f"{step:08}")))
+        thousandths = sum(BY_DIGIT[place % len(BY_DIGIT)][digit] for place, digit in digits)
+        return thousandths * TURN // 1000 + step * BY_STEP % TURN // 1000  # the second is for small shares

@@ -147,6 +147,8 @@ class Feeder:
     def _steer(self, source: RingSource) -> None:
         if self._news is not None and self._resumes is not None:
             source.steer(self._news.keep_rate, self._news.phase != Phase.RUNNING, self._resumes)
+            if self._holdout.hear_of_long_pairs(source.reader.rank, self._news.long_pairs):
+                self._backlog.drop_leaks(self._holdout)
 
     def _hear(self, news: FeederAssignment) -> None:
         if self._resumes is None:
@@ -250,6 +252,7 @@ class Feeder:
             resumes=self._resumes,
             sent_at=now,
             sent_after=self._clock.at_least(now),
+            long_pairs=self._holdout.long_pairs(source.reader.rank for source in self._sources),
         )
 
 

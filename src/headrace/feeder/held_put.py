@@ -67,7 +67,7 @@ class HeldPut:
         on_gone: Callable[[bool], None],
     ) -> None:
         """`on_gone(all_taken)` is called once the last priority's row has been written."""
-        self._event_buffer, self.reader, self._put, self._on_gone = event_buffer, reader, put, on_gone
+        self._event_buffer, self.reader, self.put, self._on_gone = event_buffer, reader, put, on_gone
         self.schema, self.put_at = schema, entry.put_at
         # If the deadline or the ring cut the copy short, that decided each sample's chance.
         chance = entry.keep_share if entry.kept == entry.wanted else entry.kept / max(1, put.count)
@@ -76,6 +76,7 @@ class HeldPut:
         self._chunks = deque(chunks)
         self.kept = self.unsent = self._held = sum(chunk.entry.hi - chunk.sent for chunk in chunks)
         self.kept_bytes = self.unsent_bytes = sum(chunk.unsent_bytes for chunk in chunks)
+        self.later_steps = 0, 0  # its kind's `target_after` and `targets`
         self._all_taken = True
         self._cutting: Generator[None, None, OutgoingBlock | None] | None = None
         event_buffer.counts["holding"] += self.kept
@@ -149,7 +150,7 @@ class HeldPut:
 
     def _advance(self, count: int) -> Span:
         chunk = self._chunks[0]
-        span, bytes_before = Span(self._put, chunk.sent, chunk.sent + count), chunk.unsent_bytes
+        span, bytes_before = Span(self.put, chunk.sent, chunk.sent + count), chunk.unsent_bytes
         self.reader.mark_sent(chunk.slot, span.hi, self._event_buffer.writer)
         chunk.sent = span.hi
         self.unsent -= count

@@ -157,6 +157,7 @@ class Windows:
                 return held.drop_unsent(copy.arrays)
             states.append(copy.arrays)
         held.cut_with(Cutter(cut, Permutation(self._seed, first.put), states[0], states[1:]))
+        held.later_steps = cut.target_after, cut.targets
         self._backlog.add(held)
 
 

@@ -31,7 +31,7 @@ from headrace.core.records import (
     previous_in_start,
     previous_segment,
 )
-from headrace.core.run import Run, check_settled, drew_by_rank, is_held
+from headrace.core.run import Run, check_settled, draw_of, is_held
 from headrace.ledger.keepers import Replies, ask
 from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
@@ -116,8 +116,8 @@ class Source:
         self._connections: dict[int, Connection] = {}
 
     @property
-    def drew_by_rank(self) -> bool:
-        return drew_by_rank(self._run)
+    def draw(self) -> str:
+        return draw_of(self._run)
 
     @staticmethod
     def with_records(run: Run, at_hand: bool = False) -> "Source":

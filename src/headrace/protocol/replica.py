@@ -651,7 +651,8 @@ class ReplicaMachine:
                 return effects
             if isinstance(checked.event, ev.GradientWritten):  # its batch is not to blame, so goes back first
                 return [*effects, *self._after_check(checked.event), ev.RefuseScriptsChange()]
-            effects.append(ev.RefuseScriptsChange())
+            if not isinstance(checked.event, ev.EvaluationRan):  # which has an error of its own
+                effects.append(ev.RefuseScriptsChange())
         return effects + self._after_check(checked.event)
 
     def _after_check(self, event: ev.NeedsCheck) -> Effects:

@@ -30,6 +30,7 @@ log = logging.getLogger(__name__)
 SENTINEL_FROM = 1e12
 SHRUNK_TO = 1 / 16
 MOST_SUMMED = 1 << 14  # this many trainers' vectors must add up without overflowing
+HABIT_FROM = 8  # batches running: a script that writes to a buffer for so many keeps a statistic there
 LANE_BITS, LANES, MOST_IN_LANES = 160, 13, 4096
 SAME_SIZE = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
 
@@ -53,6 +54,9 @@ class Buffer:
         self._seen: tuple[Tensor, Tensor | None] | None = None
         self._reserved: tuple[bytes, Tensor] | None = None  # as `_kept`, but for a batch, and not shown
         self._stamp, self._is_written = self._present_stamp(), False  # by the script, for this batch
+        # For how many stepped batches running the script has written to it. At first, for all of them.
+        self._written_for = HABIT_FROM
+        self._is_surely_by_hand = False  # what is reserved: the forward passes were seen, and are not in it
         self._is_unsendable = False
         if 0 in tensor.stride():  # an expanded tensor cannot be written to
             tensor.data = self.settled.to(tensor.device, copy=True)
@@ -166,6 +170,7 @@ class Buffer:
         left = self._kept[1] if self._kept else self.settled
         if self._wide(value).tobytes() != self._wide(left).tobytes():
             self._reserved, self._is_written = self._as_change(value), True
+            self._is_surely_by_hand = self.has_seen_pass
 
     def note_writes(self) -> None:
         """Outside a pass. PyTorch also counts one that changes nothing, as when 0 is added."""
@@ -174,10 +179,14 @@ class Buffer:
     def end_batch(self, is_stepped: bool) -> bool:
         """Returns whether a change for an earlier batch, which did not count, is now kept after all.
 
-        A script that writes to the buffer again makes that change for each batch, and would count one twice.
-        If it steps a batch and has not, the change was meant to last.
+        A script that writes to the buffer for every batch keeps a statistic, and would count one twice.
+        If it steps a batch and has not, just before the change or just after, that was meant to last.
         """
         is_written, self._is_written = self._is_written, False
+        if is_written and self._written_for < HABIT_FROM and self._reserved and self._is_surely_by_hand:
+            self._kept, self._reserved = self._reserved, None
+        if is_stepped:
+            self._written_for = self._written_for + 1 if is_written else 0
         if is_written or not is_stepped or not (reserved := self._reserved):
             return False
         self._reserved = None

@@ -9,6 +9,8 @@ admits only trainers that have the same (see `ModelSpec`).
 import copy
 import json
 import warnings
+from collections.abc import Iterator
+from contextlib import contextmanager
 from numbers import Real
 from typing import Any
 
@@ -40,23 +42,40 @@ class Hyperparameters:
         ]
         schedule = None if scheduler is None else scheduler.state_dict()
         self._schedule = snapshot.dumps(schedule)
-        functions = schedulers.function_values(scheduler)
+        functions, dry = schedulers.function_values(scheduler), schedulers.dry_values(scheduler)
         self.own: dict[str, Any] = {
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
-            "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions]),
+            "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions, *dry]),
         }
         # As an older Headrace noted it. A replay would cost its run the cuts that a plateau has made.
-        self._without_functions = snapshot.digest([type(scheduler).__name__, schedule])
+        self._older = [
+            snapshot.digest([type(scheduler).__name__, schedule, *each]) for each in ([], functions)
+        ]
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
         self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
         self.scheduler_steps = 0  # one for each update, so that a scheduler that is added later can catch up
+        # Where the scheduler still holds what its script gave it. A trainer that joins has not seen that.
+        self._unexchanged = sorted(schedulers.holdings(scheduler, optimizer.param_groups))
         self.steps_at_start = 0  # those of them that an earlier Trainer gave this very scheduler
         self.note(optimizer, scheduler)
 
     def note(self, optimizer: Optimizer, scheduler: Any) -> None:
         """Remember the settings as a version left them, so that a script's later change to them shows."""
         self._noted = _copy_of_settings(optimizer, scheduler)
+
+    @contextmanager
+    def noting_exchanges(self, optimizer: Optimizer, scheduler: Any) -> Iterator[None]:
+        """Around a step."""
+        before = schedulers.holdings(scheduler, optimizer.param_groups) if self._unexchanged else {}
+        yield
+        still = _still_held(before, optimizer, scheduler)
+        self._unexchanged = [path for path in self._unexchanged if path in still]
+
+    @property
+    def unexchanged(self) -> list[str]:
+        """For `Links.give_back`. Another script's values must not be written to this one's constants."""
+        return self._unexchanged if self._is_own_schedule else []
 
     def have_changed(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Since they were last noted."""
@@ -73,19 +92,21 @@ class Hyperparameters:
 
     @property
     def _is_own_schedule(self) -> bool:
-        return self._in_force["scheduler"] in (self.own["scheduler"], self._without_functions)
+        return self._in_force["scheduler"] in (self.own["scheduler"], *self._older)
 
     def state(self, scheduler: Any) -> dict[str, Any]:
         own = self._is_own_schedule and scheduler is not None
+        held = {"unexchanged": self._unexchanged} if self._unexchanged else {}  # an older state has none
         return {
             "scheduler": scheduler.state_dict() if own else self._foreign_schedule,
-            "hyperparameters": {"in_force": self._in_force, "scheduler_steps": self.scheduler_steps},
+            "hyperparameters": {"in_force": self._in_force, "scheduler_steps": self.scheduler_steps, **held},
         }
 
     def load(self, state: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> None:
         """Loads the optimizer and the scheduler."""
         saved = state["hyperparameters"]
         self._in_force, self.scheduler_steps = saved["in_force"], saved["scheduler_steps"]
+        self._unexchanged = saved.get("unexchanged", [])
         self._foreign_schedule = None if self._is_own_schedule else state["scheduler"]
         if not self._is_own_schedule and scheduler is not None:
             self._show_foreign_schedule(optimizer, scheduler)
@@ -125,23 +146,28 @@ class Hyperparameters:
             for key, value in values.items():
                 if was.get(key) != now[key] or key in moved:
                     group[key] = copy.deepcopy(value)
-        if not self._is_own_schedule and scheduler is not None:
-            self._replay(optimizer, scheduler)
+        if not self._is_own_schedule:
+            self._unexchanged = [] if scheduler is None else self._replay(optimizer, scheduler)
         self._in_force, self._foreign_schedule = self.own, None
         return optimizing.add_missing_moments(optimizer)
 
-    def _replay(self, optimizer: Optimizer, scheduler: Any) -> None:
-        """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh."""
+    def _replay(self, optimizer: Optimizer, scheduler: Any) -> list[str]:
+        """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh.
+
+        Returns the paths at which it has exchanged nothing.
+        """
         with schedulers.holding_groups(scheduler, optimizer.param_groups):
             optimizing.load_scheduler(scheduler, snapshot.loads(self._schedule, like=scheduler.state_dict()))
+        before = schedulers.holdings(scheduler, optimizer.param_groups)
         if isinstance(scheduler, ReduceLROnPlateau):
             scheduler.last_epoch = self.scheduler_steps
-            return
+            return sorted(before)
         decision = decision_being_applied()
         with applying(decision and replace(decision, metrics=(), samples=0)), warnings.catch_warnings():
             warnings.simplefilter("ignore")  # that the optimizer has not stepped yet
             for _ in range(self._steps_to_replay(scheduler)):
                 scheduler.step()
+        return _still_held(before, optimizer, scheduler)
 
     def _steps_to_replay(self, scheduler: Any) -> int:
         """One for each version, but for those that the script has restored from a checkpoint of its own."""
@@ -155,6 +181,11 @@ class Hyperparameters:
             counts = {k: n for k, n in theirs.items() if type(n) is int and type(ours.get(k)) is int}
             behind = [n - ours[k] for k, n in counts.items() if abs(n - self.scheduler_steps) <= 1]
         return min(steps, max(0, *behind)) if behind else steps
+
+
+def _still_held(before: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> list[str]:
+    now = schedulers.holdings(scheduler, optimizer.param_groups) if before else {}
+    return sorted(path for path, value in before.items() if now.get(path) is value)
 
 
 def _copy_of_settings(optimizer: Optimizer, scheduler: Any) -> tuple[Any, list[Tensor]]:

@@ -14,7 +14,7 @@ import threading
 import warnings
 import weakref
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -47,6 +47,7 @@ from headrace.trainer.progress import applying
 from headrace.trainer.saving import ShareCopy
 from headrace.trainer.shadow import unfit
 from headrace.trainer.streaming import GradientStream
+from headrace.trainer.writes import Writes
 
 log = logging.getLogger(__name__)
 
@@ -59,6 +60,11 @@ SETTINGS_CHANGED = (
     "The learning rate, another of the optimizer's settings or the scheduler changed outside trainer.step, "
     "which cannot take effect: give the scheduler to the Trainer and do not step it yourself (with "
     "Accelerate, pass it to prepare and step the one that is returned), or set the rate in a step hook."
+)
+WEIGHTS_CHANGED = (
+    "The weights or the optimizer's state were changed outside trainer.step, which cannot take effect: make "
+    "that change in an optimizer's step hook, or before the loop. To use other weights for a while, as for "
+    "a validation, load them into a copy of the model."
 )
 
 
@@ -143,7 +149,9 @@ class TorchReplica:
         double = self._gradients.dtype == np.float64
         outside = self._outside
         self._links = schedulers.Links(
-            scheduler, lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups]
+            scheduler,
+            optimizer.param_groups,
+            lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups],
         )
         self._hyperparameters = Hyperparameters(
             optimizer, scheduler, clip_norm=clip_norm, ema_decay=ema_decay
@@ -189,6 +197,8 @@ class TorchReplica:
         """A reload mends a flipped bit. It would only undo a script's change, and training with it."""
         if self._hyperparameters.have_changed(self._optimizer, self._scheduler):
             raise HeadraceError(SETTINGS_CHANGED)
+        if self._writes.are_the_scripts():
+            raise HeadraceError(WEIGHTS_CHANGED)
         self._changes += 1
         if self._changes >= MAX_CHANGES_IN_A_ROW:  # however much training got done between them
             raise HeadraceError(KEEPS_CHANGING)
@@ -322,6 +332,9 @@ class TorchReplica:
                 if not tensor.is_inference():
                     stack.enter_context(torch.autograd.grad_mode._unsafe_preserve_version_counter(tensor))
             yield
+            is_written = self._writes.are_counted()
+        if not is_written:  # putting the counts back is no write of the script's
+            self._writes.recount()
 
     @contextmanager
     def taken_from(self, thread: threading.Thread) -> Iterator[None]:
@@ -397,11 +410,8 @@ class TorchReplica:
 
     def _apply(self, vector: NDArray[Any], loss: float, token: int, decision: Decision | None) -> None:
         self._check_strides()
-        with (
-            applying(decision),
-            nullcontext() if self._hyperparameters.are_in_force else self._links.kept(),
-        ):
-            has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
+        with applying(decision):
+            has_grown = self._adopt()
         if self._ahead:
             if has_grown:
                 self._ahead.void()
@@ -413,7 +423,7 @@ class TorchReplica:
         self._go_back_to_version()
         # The trial sees neither hooks nor later steps, so what they draw must be alike on every replica.
         seed = checksum(vector[:: len(vector) // SEED_ELEMENTS + 1].tobytes(), float(loss).hex().encode())
-        with optimizing.random_numbers_from(seed), applying(decision):
+        with optimizing.random_numbers_from(seed), applying(decision), self._noting_exchanges():
             if self._ahead:
                 self._ahead.flip(user_code_follows=self._scheduler is not None or bool(self._extras))
             else:
@@ -428,6 +438,18 @@ class TorchReplica:
             self._average.update()
         self._settle()  # a step hook may have written to a buffer, to keep an average of the weights
         self._show_set_buffers()
+
+    def _adopt(self) -> bool:
+        """See `Hyperparameters.adopt`."""
+        if self._hyperparameters.are_in_force:
+            return False
+        with self._links.kept():
+            has_grown = self._hyperparameters.adopt(self._optimizer, self._scheduler)
+        self._links.give_back(self._hyperparameters.unexchanged)
+        return has_grown
+
+    def _noting_exchanges(self) -> AbstractContextManager[None]:
+        return self._hyperparameters.noting_exchanges(self._optimizer, self._scheduler)
 
     def start(self) -> None:
         """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
@@ -455,8 +477,8 @@ class TorchReplica:
     def _try_adopting(self, data: Bytes | bytes) -> None:
         """The constructor's trial began afresh. This state is another script's, and may not suit this one."""
         try:
-            with self._leaving_no_trace(), self._links.kept():
-                self._hyperparameters.adopt(self._optimizer, self._scheduler)
+            with self._leaving_no_trace():
+                self._adopt()
                 self._step_optimizer(self._known_values())
         except Exception as error:
             raise HeadraceError(
@@ -487,6 +509,7 @@ class TorchReplica:
             parameter.detach().copy_(value)
         with self._links.kept():
             self._hyperparameters.load(state, self._optimizer, self._scheduler)
+        self._links.give_back(self._hyperparameters.unexchanged)
         if self._average:
             self._average.load(state["average"])
         self._settle()
@@ -589,6 +612,7 @@ class TorchReplica:
         for buffer, _ in self._buffers:
             buffer.settle()
         self._extras = {module: copy.deepcopy(module.get_extra_state()) for module in self._extras}
+        self._writes = Writes(self._parameters, self._optimizer)
 
     def _clear_gradients(self) -> None:
         for parameter in self._parameters:
@@ -695,7 +719,8 @@ class TorchReplica:
                 ahead.flip(user_code_follows=True)
             else:
                 self._step_optimizer(known[step:])
-            with suppress(ValueError, LookupError, ArithmeticError):  # a schedule shorter than the trial
+            # A schedule may be shorter than the trial.
+            with self._noting_exchanges(), suppress(ValueError, LookupError, ArithmeticError):
                 optimizing.step_scheduler(self._scheduler, 1.0)
             self._check_code()
             self._settle()  # the scheduler may have written to a buffer

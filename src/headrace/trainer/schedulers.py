@@ -9,6 +9,7 @@ from torch import Tensor
 
 from headrace.storage import snapshot
 from headrace.trainer import optimizing
+from headrace.trainer.dry_run import dry_run
 from headrace.trainer.progress import ProgressLR
 from headrace.trainer.side_effects import has_side_effects, is_code
 
@@ -44,14 +45,25 @@ def function_values(scheduler: Any) -> list[list[str]]:
                 break
         return found
 
-    each = []
+    return [values(*each) for each in _functions(scheduler)]
+
+
+def dry_values(scheduler: Any) -> list[list[str]]:
+    """The rest of `function_values`, for those functions that may not be called ahead of time."""
+    return [
+        ["" if (value := dry_run(function, place)) is None else f"{value:.6g}" for place in places[harmless:]]
+        for function, places, harmless in _functions(scheduler)
+        if has_side_effects(function)
+    ]
+
+
+def _functions(scheduler: Any) -> Iterator[tuple[Callable[[Any], Any], Sequence[float], int]]:
+    """Each with where it is compared, and at how many of those the constructor's trial calls it anyway."""
     for part in parts_of(scheduler):
-        # The harmless places are those at which the constructor's trial calls it anyway.
         if isinstance(part, ProgressLR):
-            each.append(values(part.factor, PROGRESS, harmless=1))
+            yield part.factor, PROGRESS, 1
         # A callable object may count its calls, and its attributes are saved anyway.
-        each += [values(f, STEPS, harmless=4) for f in getattr(part, "lr_lambdas", ()) if is_code(f)]
-    return each
+        yield from ((each, STEPS, 4) for each in getattr(part, "lr_lambdas", ()) if is_code(each))
 
 
 @contextmanager
@@ -69,16 +81,37 @@ def holding_groups(scheduler: Any, groups: list[dict[str, Any]]) -> Iterator[Non
         each.update(own)
 
 
+def holdings(scheduler: Any, groups: list[dict[str, Any]]) -> dict[str, Any]:
+    """The tensors and dictionaries that a user's scheduler holds and saves, by their paths within it."""
+    parts = _users_parts(scheduler)
+    if not parts:
+        return {}
+    optimizers = {_place(each) for group in groups for each in (group, *group.values(), *group["params"])}
+    saved = _in_state(parts, optimizers)
+    found, left = {}, [(str(number), getattr(part, "__dict__", {})) for number, part in enumerate(parts)]
+    while left:
+        path, outer = left.pop()
+        for _, inner, value in _inside(path, outer):
+            if id(value) in saved:
+                found[inner] = value
+            if id(value) in saved or type(value) in (list, tuple):
+                left.append((inner, value))
+    return found
+
+
 class Links:
     """Loading replaces a scheduler's attributes by copies, so what it anneals would no longer be read.
 
     This gives it its own objects back. The model's tensors and the optimizer's groups are loaded apart, and
-    have their values already. Any other tensor or dictionary is written to only once the scheduler has been
-    seen to change it in place, since it may be one of the script's constants.
+    have their values already. Any other tensor or dictionary may be one of the script's constants. So it is
+    written to only if the run's scheduler has never exchanged it for another (`give_back`), or once this
+    one has been seen to change it in place.
     """
 
-    def __init__(self, scheduler: Any, loaded_apart: Callable[[], Iterable[object]]) -> None:
-        self._parts = [part for part in parts_of(scheduler) if not type(part).__module__.startswith("torch.")]
+    def __init__(
+        self, scheduler: Any, groups: list[dict[str, Any]], loaded_apart: Callable[[], Iterable[object]]
+    ) -> None:
+        self._parts, self._at_first = _users_parts(scheduler), holdings(scheduler, groups)
         self._loaded_apart = loaded_apart
         self._annealed: dict[int, object] = {}
         self._noted = self._digests(self._apart())
@@ -113,21 +146,66 @@ class Links:
         self._noted = self._digests(apart)
         self._annealed = {key: value for key, value in self._annealed.items() if key in self._noted}
 
+    def give_back(self, paths: Iterable[str]) -> None:
+        """After a load: what is at these paths goes into the objects that the script put there."""
+        apart = self._apart()
+        own = {path: self._at_first[path] for path in paths if path in self._at_first}
+        own = {path: value for path, value in own.items() if _place(value) not in apart}
+
+        def given_back(path: str, value: Any) -> Any:
+            inner = {
+                key: new
+                for key, below, old in _inside(path, value)
+                if any(f"{each}/".startswith(f"{below}/") for each in own)
+                if (new := given_back(below, old)) is not old
+            }
+            if isinstance(value, dict):
+                value.update(inner)
+            elif inner:
+                value = type(value)(inner.get(key, each) for key, each in enumerate(value))
+            return value if own.get(path, value) is value else _fill(own[path], value)
+
+        if own:
+            for number, part in enumerate(self._parts):
+                given_back(str(number), getattr(part, "__dict__", {}))
+            self._noted = self._digests(apart)
+
     def _apart(self) -> set[int]:
         return set(map(_place, self._loaded_apart())) if self._parts else set()
 
     def _digests(self, apart: set[int]) -> dict[int, tuple[object, int]]:
         """Of the tensors and dictionaries in the state. Each is held too, so that its id stays its own."""
-        found: dict[int, tuple[object, int]] = {}
-        left = [value for part in self._parts for value in part.state_dict().values()]
-        while left:
-            if _place(value := left.pop()) in apart:
-                continue
-            if isinstance(value, Tensor | dict):
-                found[id(value)] = value, snapshot.digest(value)
-            if isinstance(value, dict | list | tuple):
-                left += value.values() if isinstance(value, dict) else value
-        return found
+        return {key: (value, snapshot.digest(value)) for key, value in _in_state(self._parts, apart).items()}
+
+
+def _users_parts(scheduler: Any) -> list[Any]:
+    return [part for part in parts_of(scheduler) if not type(part).__module__.startswith("torch.")]
+
+
+def _in_state(parts: list[Any], apart: set[int]) -> dict[int, object]:
+    """The tensors and dictionaries that these schedulers save, by their ids."""
+    found: dict[int, object] = {}
+    left = [value for part in parts for value in part.state_dict().values()]
+    while left:
+        if _place(value := left.pop()) in apart:
+            continue
+        if isinstance(value, Tensor | dict):
+            found[id(value)] = value
+        if isinstance(value, dict | list | tuple):
+            left += value.values() if isinstance(value, dict) else value
+    return found
+
+
+def _inside(path: str, outer: Any) -> list[tuple[Any, str, Any]]:
+    """The key, the path and the value of each container or tensor in a container."""
+    items = (
+        outer.items() if isinstance(outer, dict) else enumerate(outer) if type(outer) in (list, tuple) else ()
+    )
+    return [
+        (key, f"{path}/{key!r}", value)
+        for key, value in items
+        if isinstance(value, Tensor | dict | list | tuple) and isinstance(key, str | int)
+    ]
 
 
 def _place(value: object) -> int:

@@ -38,7 +38,7 @@ try:
     from lightning.pytorch.utilities.model_helpers import is_overridden
 
     from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
-    from headrace.trainer.frameworks.lightning_schedules import Schedules, count_steps
+    from headrace.trainer.frameworks.lightning_schedules import Schedules, count_epochs, count_steps
 except ImportError:
     raise HeadraceError("This needs Lightning: run `pip install 'headrace[lightning]'`.") from None
 
@@ -329,7 +329,12 @@ class LightningStrategy(SingleDeviceStrategy):
 
     def _follow(self, version: int, how: str) -> None:
         assert self.trainer is not None
-        count_steps(self._module.trainer, version)
+        lightning = self._module.trainer
+        count_steps(lightning, version)
+        if how == "update":  # what is left of this step still belongs to its epoch
+            count_epochs(lightning, version - 1, at_least=lightning.current_epoch)
+        else:
+            count_epochs(lightning, version)
         self._main_id = self.trainer._decision.main or self._main_id
         if self.trainer.is_main != self.is_global_zero:
             self._set_main(self.trainer.is_main)
@@ -339,6 +344,7 @@ class LightningStrategy(SingleDeviceStrategy):
     def _count_versions(self) -> None:
         if self.trainer and self.trainer.version >= 0:
             count_steps(self._module.trainer, self.trainer.version)
+            count_epochs(self._module.trainer, self.trainer.version)
 
     def _set_main(self, main: bool) -> None:
         self.global_rank = rank_zero_only.rank = 0 if main else 1  # type: ignore[attr-defined]
@@ -372,6 +378,20 @@ class _Hooks(pl.Callback):
 
     def on_train_start(self, *_: Any) -> None:
         self._strategy._count_versions()
+
+    def on_train_epoch_start(self, lightning: pl.Trainer, *_: Any) -> None:
+        """Lightning has counted an epoch of this trainer's batches, which may have made fewer versions."""
+        loop, counted = lightning.fit_loop, lightning.current_epoch
+        self._strategy._count_versions()
+        # Lightning begins its loaders again in every epoch but 0, which would now have no batches.
+        if counted and not lightning.current_epoch and not loop.epoch_loop.restarting:
+            assert loop._data_fetcher is not None
+            iter(loop._data_fetcher)
+
+    def on_train_end(self, lightning: pl.Trainer, *_: Any) -> None:
+        """At `max_epochs`, Lightning has gone back to this trainer's own count."""
+        if trainer := self._strategy.trainer:
+            count_epochs(lightning, trainer.version, at_least=lightning.current_epoch)
 
     def on_train_batch_end(self, *_: Any) -> None:
         if self._strategy._batch is not None:

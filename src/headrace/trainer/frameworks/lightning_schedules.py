@@ -24,12 +24,16 @@ log = logging.getLogger(__name__)
 
 
 def count_steps(lightning: pl.Trainer, steps: int) -> None:
-    """Sets `global_step`, the step that loggers are given and, if an epoch has a length, `current_epoch`."""
+    """Sets `global_step`, and the step that loggers are given."""
     loop = lightning.fit_loop.epoch_loop
     loop.automatic_optimization.optim_progress.optimizer.step.total.completed = steps
     loop._batches_that_stepped = steps
+
+
+def count_epochs(lightning: pl.Trainer, steps: int, at_least: int = 0) -> None:
+    """Sets `current_epoch` to that of the step after so many, if an epoch has a length."""
     if length := _epoch_length(lightning):
-        lightning.fit_loop.epoch_progress.current.completed = max(steps, 0) // length
+        lightning.fit_loop.epoch_progress.current.completed = max(steps // length, at_least)
 
 
 class Schedules:
