@@ -84,3 +84,19 @@ def test_mistakes_are_named(model):
     with pytest.raises(ZeroDivisionError):
         sit(model, lambda x: 1 / 0)
     assert model.training
+
+
+def test_buffers_that_are_not_persistent_are_put_back_too(model):
+    for layer in model:
+        layer.register_buffer("scale", torch.ones(2), persistent=False)
+    model.register_buffer("constant", torch.ones(1).expand(3), persistent=False)
+    model[2].length = 2
+
+    def evaluate(x):
+        model[0].scale += 1
+        model[1].scale.data.mul_(2)
+        model[2].scale, model[2].length = torch.zeros(5), 5  # a cache
+        return 0.0
+
+    assert len(sit(model, evaluate)) == 1
+    assert [layer.scale.tolist() for layer in model] == [[1, 1]] * 3 and model[2].length == 2

@@ -2,6 +2,7 @@
 
 import json
 import warnings
+from enum import Enum
 from functools import partial
 
 import numpy as np
@@ -206,3 +207,59 @@ def test_fsdp_is_refused_with_the_reason(generation):
             TorchReplica(model, optim.SGD(model.parameters(), 0.1))
     finally:
         dist.destroy_process_group()
+
+
+@pytest.mark.parametrize("step_ahead", [False, True])
+def test_a_rate_that_is_set_before_the_loop_takes_effect_on_a_resume(step_ahead):
+    (_, old), (_, early), (optimizer, late) = build(), build(lr=0.01), build(step_ahead=step_ahead)
+    update(old, 1)
+    optimizer.param_groups[0]["lr"] = optimizer.defaults["lr"] = 0.01
+    late.start()
+    assert late.spec == early.spec
+    for replica in (early, late):
+        replica.load(old.save())
+        update(replica, 2)
+    late.close()
+    assert optimizer.param_groups[0]["lr"] == 0.01 and late.digest() == early.digest()
+
+
+@pytest.mark.parametrize("then_sets", [{}, {"lr": 0.01}, {"weight_decay": 0.5}])
+def test_a_schedule_that_is_restored_before_the_loop_is_no_other_setting(then_sets):
+    optimizer, replica = build(schedule=CYCLE)
+    spec = replica.spec
+    with warnings.catch_warnings(action="ignore"):
+        replica._scheduler.step()
+    optimizer.param_groups[0].update(then_sets)
+    replica.start()
+    assert replica.spec.could_succeed(spec) if then_sets else replica.spec == spec
+
+
+class Decay(Enum):
+    COUPLED, APART = 1, 2
+
+
+@pytest.mark.parametrize("values", [[*Decay], [{"decay": (0.1, 0.2)}, {"decay": (0.1, 0.3)}]])
+def test_a_resume_takes_a_setting_that_is_an_enum_or_a_dictionary(values):
+    models = [nn.Linear(2, 1) for _ in values]
+    optimizers = [
+        optim.SGD([{"params": m.parameters(), "how": v}]) for m, v in zip(models, values, strict=True)
+    ]
+    old, new = map(TorchReplica, models, optimizers)
+    update(old, 1)
+    new.load(old.save())
+    update(new, 2)
+    assert optimizers[1].param_groups[0]["how"] == values[1]
+    assert new.spec.hyperparameters != old.spec.hyperparameters
+
+
+def test_a_constant_channel_is_not_scaled_by_the_rounding_of_its_mean():
+    model = nn.ModuleList([norm := RunningNorm(1), nn.Linear(1, 1)])
+    replica = TorchReplica(model, optim.SGD(model.parameters(), 0.1))
+    x, vector = torch.full((8, 1), 0.1, dtype=torch.float64), np.empty(replica.spec.elements, np.float32)
+    for version in range(1, 4):
+        model[1]((scaled := norm(x)).float()).sum().backward()
+        assert not scaled.any() and replica.write_gradient(vector, 1)
+        replica.apply(vector, 0.0, 0, Decision(version, maxima=replica.new_records()))
+    assert norm.eval()(x + 0.01)[0].item() == pytest.approx(0.01)
+    norm.variance.fill_(4)  # as a script may, which knows better
+    assert norm(x + 0.01)[0].item() == pytest.approx(0.005)

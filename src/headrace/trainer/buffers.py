@@ -172,6 +172,14 @@ class Buffer:
             self._reserved, self._is_written = self._as_change(value), True
             self._is_surely_by_hand = self.has_seen_pass
 
+    def change_by_hand(self) -> tuple[bytes, Tensor] | None:
+        return self._as_change(self.by_hand())
+
+    def show_again(self, change: tuple[bytes, Tensor] | None) -> None:
+        """If it has been put back, and no version has changed the buffer since."""
+        if change and self._is_as_left() and change[0] == self._wide(self.settled).tobytes():
+            self.current.data.copy_(change[1])
+
     def note_writes(self) -> None:
         """Outside a pass. PyTorch also counts one that changes nothing, as when 0 is added."""
         self._is_written |= self._stamp != self._present_stamp()
@@ -297,7 +305,8 @@ class Moment(Buffer):
 class Extreme(Buffer):
     """A running maximum, or with a `sign` of -1 a minimum. It has no part in the vector, which is summed.
 
-    Its new records go with the gradient's measures (core/measures.py), from this `place` on.
+    Its new records go with the gradient's measures (core/measures.py), from this `place` on. So does a value
+    that the script has set back, which the version takes unless a trainer has sent a more extreme one.
     """
 
     def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int) -> None:
@@ -316,7 +325,11 @@ class Extreme(Buffer):
 
     def records(self) -> list[tuple[int, float]]:
         now, before = self._sign * self._wide(self.current), self._sign * self._wide(self.settled)
-        return [(self._places[at], float(now[at])) for at in np.flatnonzero(now > before)]
+        return [(self._places[at], float(now[at])) for at in np.flatnonzero((now > before) | (now < before))]
+
+    def _as_change(self, value: Tensor) -> tuple[bytes, Tensor] | None:
+        """It is infinite again after a reset."""
+        return None if value.isnan().any() else (self._wide(self.settled).tobytes(), value)
 
     def take_records(self, maxima: Maxima) -> None:
         for place, value in maxima:
@@ -327,7 +340,7 @@ class Extreme(Buffer):
 def set_by_hand(buffers: list[Buffer]) -> list[Buffer]:
     """Those that have changed, unless it is plain that a layer's own forward pass did that."""
     changed = [buffer for buffer in buffers if not buffer._is_as_left()]
-    have_run = {buffer.module for buffer in changed if _shows_a_forward_pass(buffer.module, buffer._key)}
+    have_run = {buffer.module for buffer in changed if _shows_a_forward_pass(buffer)}
     return [buffer for buffer in changed if buffer.module not in have_run]
 
 
@@ -340,9 +353,11 @@ def reserve_changes(buffers: list[Buffer]) -> None:
         buffer.note_writes()
 
 
-def _shows_a_forward_pass(module: nn.Module, key: str) -> bool:
-    if isinstance(module, _BatchNorm | RunningNorm):
-        return key in ("num_batches_tracked", "count")
+def _shows_a_forward_pass(buffer: Buffer) -> bool:
+    module, key = buffer.module, buffer._key
+    if isinstance(module, _BatchNorm | RunningNorm):  # a count that has fallen shows a reset
+        left = buffer._kept[1] if buffer._kept else buffer.settled
+        return key in ("num_batches_tracked", "count") and float(buffer.current) > float(left)
     # These count nothing: instance norm, quantization's observers, and spectral norm in its two forms.
     is_stock = type(module).__module__.startswith(("torch.ao.", "torch.nn.utils."))
     return is_stock or isinstance(module, _InstanceNorm) or key in ("weight_u", "weight_v")

@@ -14,6 +14,7 @@ import numpy as np
 import torch
 
 from headrace.core.config import TrainingSettings
+from headrace.trainer import unsaved_buffers
 from headrace.trainer.batch import Batch
 from headrace.trainer.driver import Evaluator
 
@@ -39,7 +40,7 @@ def score(model: torch.nn.Module, evaluate: Evaluate, batch: Batch) -> float:
     modes = [(module, module.training) for module in model.modules()]
     try:
         model.eval()
-        with torch.no_grad(), _random_state_put_back(model):
+        with torch.no_grad(), _random_state_put_back(model), unsaved_buffers.put_back(model):
             loss = evaluate(batch)
     finally:
         for module, training in modes:  # parents first, so a layer that was left in eval mode stays so

@@ -11,6 +11,7 @@ import json
 import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
+from enum import Enum
 from numbers import Real
 from typing import Any
 
@@ -26,7 +27,8 @@ from headrace.trainer import optimizing, schedulers
 from headrace.trainer.progress import applying, decision_being_applied
 
 LONGEST_LIST = 8  # in a description
-SCHEDULED = ("lr", "betas", "momentum", "weight_decay")  # what schedulers commonly move
+CYCLED = ("lr", "betas", "momentum")  # what PyTorch's schedulers move
+SCHEDULED = (*CYCLED, "weight_decay")  # what schedulers commonly move
 
 
 class Hyperparameters:
@@ -42,6 +44,7 @@ class Hyperparameters:
         ]
         schedule = None if scheduler is None else scheduler.state_dict()
         self._schedule = snapshot.dumps(schedule)
+        self._position = _position(schedule) if isinstance(scheduler, LRScheduler) else 0
         functions, dry = schedulers.function_values(scheduler), schedulers.dry_values(scheduler)
         self.own: dict[str, Any] = {
             "groups": [{key: snapshot.digest(v) for key, v in group.items()} for group in self._groups],
@@ -80,6 +83,25 @@ class Hyperparameters:
     def have_changed(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Since they were last noted."""
         return snapshot.digest(_copy_of_settings(optimizer, scheduler)) != self.last_seen
+
+    def are_outdated(self, optimizer: Optimizer, scheduler: Any) -> bool:
+        """Before the loop: whether the script has given other settings since these were taken.
+
+        A schedule that has only gone on, as by loading a checkpoint, is still the same. A trainer that
+        restarts in that way must be admitted beside its peers.
+        """
+        if not self.have_changed(optimizer, scheduler):
+            return False
+        if not isinstance(scheduler, LRScheduler) or _position(scheduler.state_dict()) <= self._position:
+            return True
+        groups = optimizer.param_groups
+        now = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in groups]
+        fixed = [
+            [{k: v for k, v in group.items() if k not in CYCLED} for group in each]
+            for each in (now, self._groups)
+        ]
+        is_scheduled = [group["lr"] for group in groups] == getattr(scheduler, "_last_lr", None)
+        return not is_scheduled or snapshot.digest(fixed[0]) != snapshot.digest(fixed[1])
 
     @property
     def last_seen(self) -> int:
@@ -215,9 +237,18 @@ def _outline(value: Any) -> Any:
 
 
 def _is_setting(key: str, value: Any) -> bool:
+    if key in ("params", "param_names"):
+        return False
     parts = value if isinstance(value, tuple | list) else [value]
-    plain = all(isinstance(part, Real | str | Tensor | None) for part in parts)
-    return plain and key not in ("params", "param_names")
+    return all(isinstance(part, Tensor) or _is_option(part) for part in parts)
+
+
+def _is_option(value: Any) -> bool:
+    if isinstance(value, dict):  # one that is empty, or holds tensors, is likelier the optimizer's own state
+        return bool(value) and all(isinstance(key, str) and _is_option(each) for key, each in value.items())
+    if isinstance(value, tuple | list):
+        return bool(value) and all(map(_is_option, value))
+    return isinstance(value, Real | str | Enum | None)
 
 
 def _describe(groups: list[dict[str, Any]], scheduler: Any, schedule: Any, others: dict[str, Any]) -> str:
@@ -239,4 +270,6 @@ def _plain(value: Any) -> Any:
         return [_plain(each) for each in value[:LONGEST_LIST]]
     if isinstance(value, np.generic) or (isinstance(value, Tensor) and value.numel() == 1):
         value = value.item()
-    return value if isinstance(value, int | float | str) else None
+    if isinstance(value, int | float | str):
+        return value
+    return value.name if isinstance(value, Enum) else None

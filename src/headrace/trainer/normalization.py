@@ -88,7 +88,12 @@ class RunningNorm(nn.Module):
     def _centre_and_scale(self, like: Tensor) -> tuple[Tensor, Tensor]:
         """A channel that has been constant, or has seen nothing, is not scaled."""
         if self.by == "moments":
-            centre, scale = self.mean, self.variance.sqrt()
+            # A version rounds the mean, by up to bfloat16's precision, and the next batch takes that for a
+            # spread. The extremes are exact. A wider spread than that is one that the script has set.
+            spread = self.variance.sqrt()
+            is_constant = (self.minimum == self.maximum) & (spread <= self.maximum.abs() / 64)
+            centre = torch.where(is_constant, self.maximum, self.mean)
+            scale = torch.where(is_constant, 0, spread)
         else:
             centre, scale = (
                 ((self.maximum + self.minimum) / 2).nan_to_num(),

@@ -20,6 +20,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from torch import Tensor, nn
 from torch.optim import Optimizer
@@ -147,17 +148,7 @@ class TorchReplica:
         self.state_bytes = self._changes = 0
         self._ahead = AheadStepper(optimizer, self._gradients) if step_ahead else None
         double = self._gradients.dtype == np.float64
-        outside = self._outside
-        self._links = schedulers.Links(
-            scheduler,
-            optimizer.param_groups,
-            lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups],
-        )
-        self._hyperparameters = Hyperparameters(
-            optimizer, scheduler, clip_norm=clip_norm, ema_decay=ema_decay
-        )
-        fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
-        fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
+        fingerprint = self._take_settings()
         if self._ahead and not optimizing.steps_each_alone(optimizer):
             log.warning(
                 "%s is not PyTorch's own, so it is stepped whole, not ahead", type(optimizer).__name__
@@ -176,6 +167,21 @@ class TorchReplica:
         self._strides = self._present_strides()
         self._gradients.release_copy()
         _return_freed_memory()
+
+    def _take_settings(self) -> int:
+        """The optimizer's and the scheduler's present ones become the script's. Returns the fingerprint."""
+        model, optimizer, scheduler, outside = self._model, self._optimizer, self._scheduler, self._outside
+        self._links = schedulers.Links(
+            scheduler,
+            optimizer.param_groups,
+            lambda: [*model.parameters(), *model.buffers(), *outside, *optimizer.param_groups],
+        )
+        self._hyperparameters = Hyperparameters(
+            optimizer, scheduler, clip_norm=self._clip_norm, ema_decay=self._ema_decay
+        )
+        fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
+        fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
+        return fingerprint
 
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
@@ -209,7 +215,7 @@ class TorchReplica:
         return [self._structure, model, self._optimizing_state(), self._average and self._average.state()]
 
     def new_records(self) -> Maxima:
-        """Of the model's running extremes, those that forward passes have pushed beyond the version's."""
+        """Of the model's running extremes, those that are no longer the version's."""
         return tuple(record for extreme in self._extremes for record in extreme.records())
 
     def averaged(self) -> dict[str, Any]:
@@ -259,6 +265,15 @@ class TorchReplica:
     def reserve_set_buffers(self) -> None:
         """While the loop holds a batch, before anything that may put the buffers back to the version's."""
         reserve_changes([buffer for buffer, _ in self._buffers])
+
+    @contextmanager
+    def sparing_set_buffers(self) -> Iterator[None]:
+        """A batch that has not been begun counts despite any update in here, so it must find its changes."""
+        buffers = set_by_hand([buffer for buffer, _ in self._buffers])
+        changes = [buffer.change_by_hand() for buffer in buffers]
+        yield
+        for buffer, change in zip(buffers, changes, strict=True):
+            buffer.show_again(change)
 
     def end_batch(self, is_stepped: bool) -> bool:
         """Returns whether the gradient lacked a change that the script meant to last, so must not count."""
@@ -452,13 +467,23 @@ class TorchReplica:
         return self._hyperparameters.noting_exchanges(self._optimizer, self._scheduler)
 
     def start(self) -> None:
-        """Before any version: keep what was loaded or fitted into buffers, but not a warm-up's gradient."""
+        """Before any version: keep what was set, loaded or fitted, but not a warm-up's gradient."""
         self._check_entries()
         self._check_strides()
         if self._ahead:
             self._ahead.void()
         self._settle()
         self.discard()
+        if self._hyperparameters.are_outdated(self._optimizer, self._scheduler):
+            before = self._hyperparameters
+            try:
+                fingerprint = self._take_settings()
+            except BaseException:
+                self._hyperparameters = before  # or another loop would begin with the old `spec`
+                raise
+            description = self._hyperparameters.description
+            self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
+            self._gradients.release_copy()
 
     def save(self) -> bytes:
         self._check_entries()

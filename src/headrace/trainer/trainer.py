@@ -489,7 +489,21 @@ class Trainer:
         with self._starting_over_if_interrupted():
             self._return_outstanding()  # an earlier loop was left before their steps
             if self.version < 0:
-                self._replica.start()
+                self._start()
+
+    @outside_modes
+    def _start(self) -> None:
+        spec = self._replica.spec
+        self._replica.start()
+        if self._connection and self._replica.spec != spec:  # the stager has been told the old one
+            self._disconnect()
+
+    @outside_modes
+    def _keep_set_buffers(self) -> None:
+        """For a framework that is between two batches, although it holds the next."""
+        with self._starting_over_if_interrupted():
+            if self.version >= 0 and not self._closed:
+                self._replica.keep_set_buffers()
 
     def _take(self, size: int, max_bytes: int, until: Callable[[], bool] | None = None) -> Batch | None:
         """The next batch. None at the end of the stream, or if `until` comes true first."""
@@ -527,6 +541,9 @@ class Trainer:
             if self._handed_out():
                 self._replica.reserve_set_buffers()
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
+        if self._handed_out() and not driver.machine.is_suspended:
+            with self._replica.sparing_set_buffers():
+                return self._await_batch(size, max_bytes, until)
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
 

@@ -7,8 +7,9 @@ scheduler that `prepare` returns never step the real ones: the trainer does that
 import math
 import os
 from collections import OrderedDict
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, nullcontext
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -19,7 +20,8 @@ from headrace.core.errors import HeadraceError
 from headrace.trainer.frameworks import origin
 from headrace.trainer.frameworks.turns import taking_turns
 from headrace.trainer.loader import Loader
-from headrace.trainer.optimizing import NEEDS_CLOSURE, parameters_of
+from headrace.trainer.optimizing import NEEDS_CLOSURE, load_optimizer, parameters_of
+from headrace.trainer.schedulers import parts_of
 from headrace.trainer.trainer import Trainer
 
 try:
@@ -45,12 +47,17 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         self.trainer: Trainer | None = None
         self._trainer_options = dict(trainer_options or {})
         self._loss: Any = 0.0  # of the present batch
+        self._has_left_gradient = False  # of the last `backward`
         self._is_plateau_owed = False  # a step was applied, and the script has not stepped its plateau since
+        self._after_loading: ExitStack | None = None  # see `load_state`
         self._trackers_wanted: tuple[tuple[Any, ...], dict[str, Any]] | None = None
         if torch.cuda.is_available():
             torch.cuda.set_device(int(os.environ.get("LOCAL_RANK", 0)) % torch.cuda.device_count())
         with _hidden(GROUP_VARIABLES):
             super().__init__(*arguments, **options)
+        self._check_not_accumulating()
+
+    def _check_not_accumulating(self) -> None:
         if self.gradient_accumulation_steps != 1:
             raise HeadraceError(
                 "gradient_accumulation_steps cannot work, since a gradient is credited to one batch: ask "
@@ -78,8 +85,15 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         return prepared
 
     def backward(self, loss: Any, **options: Any) -> None:
+        self._check_not_accumulating()  # it can be switched on at any time
+        if self._has_left_gradient and not self._has_gradient():  # the script has thrown that one away
+            self._loss = 0.0
         super().backward(loss, **options)
+        self._has_left_gradient = self._has_gradient()
         self._loss = self._loss + loss.detach()
+
+    def _has_gradient(self) -> bool:
+        return any(p.grad is not None for each in self._optimizers for p in parameters_of(each.optimizer))
 
     def init_trackers(self, *arguments: Any, **options: Any) -> None:
         """Put off until this trainer has something to log, or every trainer would open a run of its own."""
@@ -113,8 +127,17 @@ class Accelerator(accelerate.Accelerator):  # type: ignore[misc]
         return super().save_state(output_dir, *arguments, **options)
 
     def load_state(self, input_dir: Any = None, *arguments: Any, **options: Any) -> Any:
-        with taking_turns(os.path.expanduser(input_dir), writes=False) if input_dir else nullcontext():
-            return super().load_state(input_dir, *arguments, **options)
+        """Registered objects are loaded last. What they do to the real optimizer or scheduler is undone if
+        the state is this run's own (see origin.py).
+        """
+        with ExitStack() as stack:
+            if input_dir:
+                stack.enter_context(taking_turns(os.path.expanduser(input_dir), writes=False))
+            self._after_loading = stack if self._custom_objects else None
+            try:
+                return super().load_state(input_dir, *arguments, **options)
+            finally:
+                self._after_loading = None
 
     def _check_not_begun(self, what: str) -> None:
         if self.trainer is not None:
@@ -166,18 +189,28 @@ class _KnowingOrigin:
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         run_id, began_with = getattr(state_dict, "headrace_origin", (None, None))
         state: Any = dict(state_dict)
-        if self._accelerator.trainer is None:
-            if origin.is_own(run_id, self._accelerator._trainer_options.get("run")):
+        accelerator, is_own = self._accelerator, False
+        if accelerator.trainer is None:
+            if is_own := origin.is_own(run_id, accelerator._trainer_options.get("run")):
                 state = began_with
             self._began_with = origin.kept(state)
         if state is not None:
             super().load_state_dict(state)  # type: ignore[misc]
+        if is_own and accelerator._after_loading:
+            accelerator._after_loading.callback(self._way_back())
+
+    def _way_back(self) -> Callable[[], None]:
+        """What puts the real one back to its present state."""
+        raise NotImplementedError
 
 
 class _PreparedOptimizer(_KnowingOrigin, AcceleratedOptimizer):  # type: ignore[misc]
     def __init__(self, accelerator: Accelerator, optimizer: Any) -> None:
         super().__init__(optimizer, accelerator.device_placement)
         self._accelerator = accelerator
+
+    def _way_back(self) -> Callable[[], None]:
+        return partial(load_optimizer, self.optimizer, origin.kept(self.optimizer.state_dict()))
 
     def step(self, closure: Any = None, *, metrics: Mapping[str, Any] | None = None) -> None:
         accelerator = self._accelerator
@@ -205,6 +238,18 @@ class _PreparedScheduler(_KnowingOrigin, AcceleratedScheduler):  # type: ignore[
     def __init__(self, accelerator: Accelerator, scheduler: Any) -> None:
         super().__init__(scheduler, accelerator._optimizers)
         self._accelerator = accelerator
+
+    def _way_back(self) -> Callable[[], None]:
+        state = origin.kept(self.scheduler.state_dict())
+        attributes = [(vars(part), dict(vars(part))) for part in parts_of(self.scheduler)]
+
+        def go_back() -> None:
+            self.scheduler.load_state_dict(state)  # for what is loaded in place
+            for now, before in attributes:  # its own objects, which the script may hold too
+                now.clear()
+                now.update(before)
+
+        return go_back
 
     def step(self, *arguments: Any, **options: Any) -> None:
         """The trainer has stepped the real one, and gives it nothing but, for a plateau, the loss."""

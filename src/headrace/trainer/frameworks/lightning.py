@@ -262,6 +262,8 @@ class LightningStrategy(SingleDeviceStrategy):
                     "Another loop took a batch from the Loader during an epoch: look at the batch that a "
                     "hook such as on_train_batch_end is given."
                 )
+            if self._batch is None:  # what a hook has set since the last step is not for the next batch alone
+                self.trainer._keep_set_buffers()
             self._count_versions()  # updates may come during the next fetch
         self._is_over = True
         lightning.should_stop = True  # any further epoch would be empty
