@@ -143,9 +143,15 @@ def _require_progress(site: Site) -> float:
     def no_version() -> str:
         return "" if max(truth.updates, default=0) > version else "no new version"
 
-    if _may_run_dry(site.scenario):  # no version is due before there is something to train on
-        _await(world, LONGEST_S, lambda: no_version() and _nothing_to_train_on(site, healed_at))
-    _await(world, max(NEXT_VERSION_S - (world.now - healed_at), AFTER_STRETCH_S), no_version)
+    def await_version(since: float) -> None:
+        """In a dry spell, a bad batch that was ordered before the healing may take all that there is."""
+        if is_dry := _may_run_dry(site.scenario):  # no version is due before there is something to train on
+            _await(world, LONGEST_S, lambda: no_version() and _nothing_to_train_on(site, since))
+        bound_s = max(NEXT_VERSION_S - (world.now - since), AFTER_STRETCH_S)
+        _await(world, bound_s, lambda: "" if is_dry and truth.spoilt_at > since else no_version())
+
+    while no_version():
+        await_version(max(healed_at, truth.spoilt_at))
     recovery_s = world.now - healed_at
 
     def missing() -> str:

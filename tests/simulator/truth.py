@@ -57,6 +57,7 @@ class Truth:
         self.ended_in: dict[int, Phase] = {}  # by incarnation: the run's, when the rank went or rewound
         self.notes: defaultdict[str, list[Started]] = defaultdict(list)  # that ranks left, by machine
         self.longest_block_s = 0.0
+        self.spoilt_at = 0.0  # when a batch was last skipped or not finite, as a fault had ordered
         self.excuses: defaultdict[tuple[str, PutId], set[int]] = defaultdict(set)  # priorities, by reason
         self.gradients: dict[tuple[int, int], Gradient] = {}  # by trainer and number
         self.applied: list[tuple[float, str, list[Part]]] = []  # batches: when a trainer was told, and which
@@ -102,6 +103,7 @@ class Truth:
                     raise Broken("P2", f"the bytes of {span} are not those that were put")
 
     def excuse(self, reason: str, parts: list[Part]) -> None:
+        self.spoilt_at = self._world.now
         for part in parts:
             self.excuses[reason, part.span.put].update(range(part.span.lo, part.span.hi))
 

@@ -15,6 +15,7 @@ are none, the job fails: it is for the user to say whether a finished simulation
 policy.py says what the job does when processes fail.
 """
 
+import errno
 import logging
 import signal
 import sys
@@ -187,10 +188,10 @@ def run_job(directory: Path, options: Options) -> None:
                         "" if allocation.requeues < options.requeues else "the job has no requeue left"
                     )
                     return _requeue(allocation, options.requeues)
-            except HeadraceError as error:
+            except (HeadraceError, OSError) as error:
                 job.commit_and_close()
                 job.finish(str(error))
-                raise
+                raise HeadraceError(str(error)) from None
             job.finish()
             if job.is_over:
                 return _check_succeeded(launch.run, launch.record.exits)
@@ -260,7 +261,7 @@ class SlurmJob:
         self._ask_slurm_at = 0.0
         self._pause_mark = run.directory / PAUSE_FILE
         self._exits: dict[int | None, str] = {}  # by member: how its latest start failed, or nothing
-        self._dead_end = ""
+        self._dead_end, self._lacks_room = "", False
         self._opened = self._finished = False  # the run has been seen running; the simulation has finished
 
     @property
@@ -479,7 +480,9 @@ class SlurmJob:
                     break
                 member = queue.take()
                 variables = queue.environment(member) | {RANKS_VARIABLE: str(per_node)}
-                self._start(nodes, min(size, per_node), member, variables)
+                if not self._start(nodes, min(size, per_node), member, variables):
+                    queue.put_back(member)
+                    break
             self._watch()
 
     def _start(
@@ -488,16 +491,26 @@ class SlurmJob:
         on_each: int,
         member: int | None = None,
         variables: dict[str, str] | None = None,
-    ) -> None:
-        options, self._exits[member] = self._options, ""
+    ) -> bool:
+        """False if the run's disk has no room for its notes, so that it must be tried again."""
+        options = self._options
         # Slurm would bind the members that share a node to the same cores.
         srun = ["--cpu-bind=none"] * (on_each < options.ranks_per_node) + options.srun
-        self._simulations.append(
-            Simulation(
+        try:
+            simulation = Simulation(
                 self._supervisor, self._allocation, self._run, nodes, on_each, srun, options.simulation,
                 member, variables,
-            )
-        )  # fmt: skip
+            )  # fmt: skip
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            if not self._lacks_room:
+                log.error("The simulation's next start is waiting: make room under %s.", self._run.directory)
+            self._lacks_room = True
+            return False
+        self._simulations.append(simulation)
+        self._exits[member], self._lacks_room = "", False
+        return True
 
     def _take_ended(self) -> list[Simulation]:
         if ended := [simulation for simulation in self._simulations if simulation.code is not None]:

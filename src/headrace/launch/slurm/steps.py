@@ -30,10 +30,12 @@ from headrace.ledger.close_detector import latest_pointer
 log = logging.getLogger(__name__)
 
 ENDS_DIRECTORY = "task-ends"
-# A file for each node, since appending from several is not safe on a network file system.
+# A file for each node, since appending from several is not safe on a network file system. On a full disk, a
+# task leaves an empty file, whose name is its note.
 EPILOG = """\
 #!/bin/sh
-echo "$SLURM_STEP_NUM_TASKS" >> {directory}/"$SLURMD_NODENAME".ends
+echo "$SLURM_STEP_NUM_TASKS" >> {directory}/"$SLURMD_NODENAME".ends ||
+    touch {directory}/"$SLURM_PROCID.$SLURM_STEP_NUM_TASKS".ended
 exec {users_epilog}
 """
 
@@ -79,6 +81,7 @@ class TaskEnds:
         Each note holds the number of tasks, which the user may have changed.
         """
         notes = [note for path in self._directory.glob("*.ends") for note in path.read_text().split()]
+        notes += [path.stem.rpartition(".")[2] for path in self._directory.glob("*.ended")]
         return set(notes) == {str(len(notes))}
 
 
@@ -220,8 +223,6 @@ class Simulation(JobStep):
                 restarts = 0  # it is run again for the sake of its samples, so it must put them all
             elif member is None or line.endswith(f" {name}"):
                 starts, restarts = starts + 1, restarts + 1
-        self._note(name)
-        log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         own = ("HEADRACE_NODE", "HEADRACE_RANK", MEMBER_VARIABLE)
         env = {name: value for name, value in allocation.env.items() if name not in own} | {
             "HEADRACE_RUN": str(run.directory),
@@ -233,6 +234,8 @@ class Simulation(JobStep):
         srun = allocation.srun(name, nodes, ranks_per_node, "--kill-on-bad-exit=1")
         self.nodes, self._ends = nodes, TaskEnds(run.directory / ENDS_DIRECTORY / name, starts)
         argv = [*srun, *self._ends.add_epilog(srun_options, env), *command]
+        self._note(name)  # last, since a start that a full disk prevents must not count
+        log.info("Starting %s on %d node(s), with HEADRACE_RESTARTS=%d", what, len(nodes), restarts)
         super().__init__(supervisor, run, name, argv, env)
 
     def has_finished(self) -> bool:
@@ -241,7 +244,8 @@ class Simulation(JobStep):
 
     def note_end(self) -> None:
         if self.member is not None:
-            self._note(f"{self.child.name} {END_WORD}")
+            with suppress(OSError):  # at worst a later start of it counts as a restart
+                self._note(f"{self.child.name} {END_WORD}")
 
     def did_its_part(self) -> bool:
         """Whether its ranks had closed their Producers by the run's close."""
