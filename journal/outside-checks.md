@@ -1320,3 +1320,55 @@ Seeds 8000 to 8009 ran once each, one at a time. They made 4,494 versions, and p
 In seed 8009, 773 of 2,461 steps were held out, or 0.31, where H5 allows 0.3. The check is at fault: it counts only steps that were trained on or held out,
 and the run was overloaded. Of all 4,883 steps that were put, 0.158 were held out, for a setting of 0.15.
 It now counts all the steps that were put, within the same bounds.
+
+## A fourth round, at commit 0fea7dd1
+
+A new tester ran 26 seeds, once each and two at a time, on four cores of a crowded machine. They made 9,320 versions, and put 97 of the list's 196 promises to the test.
+
+| Seed | Options | Faults | Violations |
+|---|---|---|---|
+| 4001 | default | unwritable, cloned_disk, pause x2, damaged_note, own_doing x2, in_compaction, checkpoint_put_back, in_transfer, in closing: last version (disks: cloned; head.json: digit) | none |
+| 4002 | `--faults disks` | disk_and_late_keeper, damaged_etcd_disk, in closing: last version (disks: old; empty; etcd: database) | none |
+| 4003 | `--faults clients` | closed_in_backward x2, wrong_step, paused_and_newcomers, busy_and_newcomers x4, busy_beside_others, all_leave x2, busy at the end, in closing: closing | none |
+| 4004 | default | kill_two, all_of_a_kind, damaged_note, disk_gone_for_good, through a close and a resume, in closing: closing (disks: head.json: cut; gone for good) | none |
+| 4005 | `--faults disks` | late_keeper x2, read_while_paused, busy at the end, in closing: draining | R5, R6, R7 |
+| 4006 | `--faults clients` | closed_in_backward x2, busy_and_newcomers x3, twin_rank x2, all_leave x2, wrong_step, slow_saves, busy_beside_others, paused_and_newcomers | none |
+| 4007 | default | pause, partition, late_keeper, cut_some_paths, disk_and_late_keeper, no_trainers, all_leave, all_of_a_kind, everything, busy_and_newcomers, busy at the end, in closing: draining (disks: old) | V11 |
+| 4008 | default | no_trainers x2, cut_some_paths, feeder_away, kill_etcd, wrong_step x2, terminate, cannot_be_called, all_of_a_kind, in_restore, disk, cut_stagers, lossy (disks: old) | none |
+| 4009 | `--faults clients` | busy_and_newcomers x2, wrong_step, all_leave, paused_and_newcomers x2, twin_rank, busy_beside_others x3, rewinds_in_outage, in closing: closing | none |
+| 4010 | default | none | none |
+| 4011 | `--faults disks` | disk_gone_for_good x2, read_while_paused (disks: gone for good; gone for good) | none |
+| 4012 | default | busy_beside_others, everything, cut_stagers, busy_and_newcomers, in_compaction, cut_some_paths x2, damaged_etcd_disk, in closing: last version (disks: etcd: gone) | none |
+| 4013 | default | leave_and_join, busy_and_newcomers, unwritable, pause_many, damaged_etcd_disk, kill, all_leave, read_live, in closing: draining (disks: etcd: database) | none |
+| 4014 | `--mix '{"commit_s": 20, "stagers": 2, "trainers": [[0, "plain", 16], [1, "ahead", 16]]}' --faults clients,in_restore,kill,pause_for_long` | all_leave x5, kill x2, in_restore x2, wrong_step, busy_and_newcomers x3, slow_saves, in closing: draining | none |
+| 4015 | `--mix '{"keepers": 1, "interrupts": true}'` | storm x3, lossy, leave_and_join x2, pause x6, kill x3, cut_node, pause_many x2, partition x4, terminate x4, closed_in_backward, kill_for_long, all_of_a_kind x3, kill_two x4, in_commit, in_transfer x2, cut_stagers | none |
+| 4016 | `--mix '{"keepers": 5, "retune": true, "resume": true}' --faults in_restore,in_commit,in_transfer,close_and_resume,partition` | close_and_resume, in closing: draining, through a close and a resume, partition, in closing: closing (disks: old) | none |
+| 4017 | `--faults wrong_step,kill,in_commit,pause_many,cut_stagers,all_leave` | cut_stagers x3, kill x2, all_leave x2, pause_many x2, wrong_step x4, in_commit, in closing: closing | none |
+| 4018 | `--faults disks` | damaged_etcd_disk x2, disk_and_late_keeper, busy at the end x2, in closing: draining (disks: etcd: database; old; etcd: database) | none |
+| 4019 | default | own_doing, storm, lossy x2, cut_some_paths, cut_stagers, leave_and_join, pause_many, kill_for_long, late_keeper | none |
+| 4020 | default | none | none |
+| 4021 | `--faults clients` | wrong_step x2, all_leave x2, busy_and_newcomers x5, slow_saves x2, in closing: last version | none |
+| 4022 | default | in_transfer, disk, damaged_etcd_disk, own_doing, cannot_be_called, through a close and a resume, storm, pause_many, lossy x2, kill, kill_etcd, terminate, pause, cut_stagers (disks: old; etcd: gone) | none |
+| 4023 | `--faults in_restore,closed_in_backward,all_leave,own_doing,leave_and_join` | all_leave, in_restore, closed_in_backward x3, leave_and_join x2, busy at the end x2, in closing: closing (disks: old) | none |
+| 4024 | default | feeder_away, unwritable, all_leave, no_trainers, damaged_etcd_disk, in closing: draining (disks: etcd: database) | none |
+| 4025 | `--faults disks` | damaged_note x2, damaged_etcd_disk, disk_and_late_keeper, in closing: last version (disks: head.json: empty; etcd: database; head.json: digit; empty) | none |
+| 4026 | `--faults clients` | all_leave x3, paused_and_newcomers x2, wrong_step, slow_saves x2, closed_in_backward, busy_and_newcomers x2, busy_beside_others, in closing: closing | none |
+
+In both failures the check asked for more than is promised. It has not been changed, and neither seed was run again.
+
+- **4005.** The seed drew `stock = "memory"` and no replays, and its keepers were paused for 26 s. So tens of thousands of samples were waiting when the simulation ended, with no stop.
+  The drain used 19,096 in 140 s, and never stood still for over 1.1 s once the keepers were back. The check allows a drain 100 s whatever its size (R5); the documents set no bound.
+  It then killed the draining run and started only the keepers, which closed it, as they should. That gave R6 and R7.
+- **4007.** All three trainers validated for 25 s, and the run was stopped with `--patience-s 20`. Three versions were undone after that deadline, as `stop` says they will be.
+  The trainers woke 0.2 s later, before the close, and loaded the restore, which the check's V11 does not excuse. It does not record a stop's patience: 20, and not 1, follows from the leader's log.
+
+That tester also read the core, and found six bugs that were not known. Each repeated on real processes, and passed with its trigger left out.
+
+| Promise | What goes wrong |
+|---|---|
+| C12 | `close` returns though the run has undone the trainer's version, if `step` has already read of the run's end |
+| G4 | After a `close` in the first step that follows a restore, `step` says `missed` of a gradient that is applied |
+| V1, V7 | A trainer that is outvoted at its last step leaves with the wrong weights, and `close` returns |
+| V7, H4 | An outvoted replica's held-out loss is pooled into that of the sound version |
+| O4 | In a run that has never trained, corrected first weights of the same shape are replaced by the mistaken ones |
+| [Training's rules](../docs/reference/training.md#batches-and-steps) | A loop's end overwrites undone training and does not raise, if any commit has followed the restore |
