@@ -266,14 +266,16 @@ class TorchReplica:
         """While the loop holds a batch, before anything that may put the buffers back to the version's."""
         reserve_changes([buffer for buffer, _ in self._buffers])
 
-    @contextmanager
-    def sparing_set_buffers(self) -> Iterator[None]:
-        """A batch that has not been begun counts despite any update in here, so it must find its changes."""
+    def note_set_buffers(self) -> Callable[[], None]:
+        """Returns what sets them again, once updates have put them back."""
         buffers = set_by_hand([buffer for buffer, _ in self._buffers])
         changes = [buffer.change_by_hand() for buffer in buffers]
-        yield
-        for buffer, change in zip(buffers, changes, strict=True):
-            buffer.show_again(change)
+
+        def show_again() -> None:
+            for buffer, change in zip(buffers, changes, strict=True):
+                buffer.show_again(change)
+
+        return show_again
 
     def end_batch(self, is_stepped: bool) -> bool:
         """Returns whether the gradient lacked a change that the script meant to last, so must not count."""

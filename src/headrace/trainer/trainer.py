@@ -542,8 +542,11 @@ class Trainer:
                 self._replica.reserve_set_buffers()
             driver.suspend(bool(self._handed_out()) and self._replica.is_mid_gradient())
         if self._handed_out() and not driver.machine.is_suspended:
-            with self._replica.sparing_set_buffers():
-                return self._await_batch(size, max_bytes, until)
+            # A batch that has not been begun counts despite any update meanwhile, so it needs its changes.
+            show_again = self._replica.note_set_buffers()
+            batch = self._await_batch(size, max_bytes, until)
+            show_again()
+            return batch
         with self._sparing_graphs(driver.machine.is_suspended):
             return self._await_batch(size, max_bytes, until)
 
