@@ -212,6 +212,18 @@ def test_a_burst_is_thinned_and_the_chances_correct_for_it():
     assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
 
 
+def test_the_chances_correct_for_a_burst_before_anything_is_shed_too():
+    """The run ends while its load is in doubt, so its drain trains on the backlog, which has waited long."""
+    with running(3, step_s=2) as run:
+        run.world.run(10)
+        run.burst(5, seconds=6)
+        run.world.run(14)
+        run.finish()
+    assert distance(run.used, run.offered) > 0.2
+    assert distance(run.corrected, run.offered) < 0.05
+    assert run.corrected.sum() == pytest.approx(run.offered.sum(), rel=0.05)
+
+
 def test_a_light_load_loses_nothing_though_its_trainers_are_late_and_it_has_a_burst():
     with running(0.5, step_s=1, trainers_after_s=15) as run:
         run.world.run(10)

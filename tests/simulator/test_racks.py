@@ -34,7 +34,7 @@ def two_racks(seed: int) -> Scenario:
     return replace(two_rows_of_two(seed), racks=2, **sizes)
 
 
-@pytest.mark.parametrize("seed", [40, 60, 80, 100, 600, 620, 740, 760])
+@pytest.mark.parametrize("seed", [40, 60, 80, 100, 220, 600, 620, 660, 740, 760])
 def test_every_trainer_has_an_even_mix_from_its_first_seconds(seed: int):
     scenario, world = two_racks(seed), World(seed, False)
     site = Site(world, scenario, check_invariants=False)

@@ -171,6 +171,20 @@ def test_a_backlog_goes_last_and_what_is_left_of_it_stands_for_each_of_its_steps
     assert len(set(priorities(drawn + [draw for draw, _ in shop.dropped]))) == 10_000
 
 
+@pytest.mark.parametrize(("steps", "together"), [(10, 1), (40, 4)])
+def test_stagers_that_each_keep_less_than_a_sample_a_step_together_stand_for_every_step(steps, together):
+    stands_for = Counter()
+    for place in range(4):
+        shop = Shop(seed=place)
+        for step in range(steps):
+            shop.add(0, step, 100, 10, width=8)
+        shop.buffer.postpone(now=steps, after_s=0.5)
+        shop.buffer.thin_backlog_to(3 * 8, place, stagers=4)
+        for draw in shop.buffer.draw(100):
+            stands_for[draw.span.put.step // together] += len(draw.span) / draw.chance
+    assert stands_for == pytest.approx(dict.fromkeys(range(10), 400 * together))
+
+
 @pytest.mark.parametrize("apart", [1, 1000])
 def test_a_few_batches_mix_the_ranks_better_than_a_shuffle_though_samples_travel_in_blocks(apart):
     shop, offered = Shop(), np.array([1024] * 3 + [128] * 29)

@@ -10,8 +10,10 @@ may have one sample or thousands, and it is the samples that must have equal cha
 import heapq
 from array import array
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
+from math import log2
 from random import Random
 from statistics import median_low
 
@@ -213,7 +215,8 @@ class ReplayBuffer:
         self._unseen = BlockPool(usual.unseen_bytes, lambda block: block.priority)
         self._order: DrawOrder[StoredBlock] = DrawOrder(random)  # those of them that are not open
         self._backlog_after_s = 0.0
-        self._thresholds = Thresholds()
+        self._thresholds, self._sievings = Thresholds(), 0
+        self._first_steps: dict[int, int] = {}  # by rank: the first that came here
         self._reservoir = Reservoir(usual.reservoir_bytes)
         # The blocks that are being drawn from, with their sizes. They are few, so that few are half used.
         self._open: dict[StoredBlock, int] = {}
@@ -283,6 +286,7 @@ class ReplayBuffer:
         block.chance, block.weight, block.thinnings = chance, weight, self._thresholds.count
         block.counted_in, block.deaths = counted_in, died
         self.schemas[put.kind] = columns.schema
+        self._first_steps.setdefault(put.rank, put.step)
         self._count_ready(block, len(span))
         self._add_unseen(block)
 
@@ -313,13 +317,39 @@ class ReplayBuffer:
             del self._open[block]
             self._order.add(block, block.span.put, self._waits_from(block))
 
-    def thin_backlog_to(self, nbytes: float) -> None:
-        """Leave an even sample of it, whose chances stand for the rest."""
+    def thin_backlog_to(self, nbytes: float, place: int = 0, stagers: int = 1) -> None:
+        """Leave a few samples of each step, to stand for the rest. This is one of so many stagers.
+
+        That may be less than one a step here. If each stager rounded by its own luck, some steps would be
+        stood for twice and others not at all. So all round by one draw, each shifted by its place, and
+        together leave a whole number of each step. It is a power of two, so that they seldom disagree on it.
+        """
         blocks = sorted(filter(self._is_overdue, self._unseen.blocks), key=lambda block: block.born)
-        total = sum(block.bytes_of(hi - lo) for block in blocks for lo, hi in block.unseen)
+        total = sum(block.bytes_of(_unseen_in(block)) for block in blocks)
         if total <= nbytes:
             return
-        random, sieve = self._random.random, Sieve(nbytes / total, self._random)
+        share = nbytes / total
+        self._sievings += 1  # a sample that passes twice must have had two draws
+        for number, own in self._stretches(blocks, stagers * share * sum(map(_unseen_in, blocks))).items():
+            samples = sum(map(_unseen_in, own))
+            left_by_all = 1 << int(log2(max(1.0, stagers * share * samples)))
+            draw = Random(f"{self._config.run.seed} {self._sievings} {number}").random()
+            phase = (draw + place / stagers) % 1
+            self._sift(own, Sieve(left_by_all / stagers / samples, self._random, phase))
+
+    def _stretches(self, blocks: list[StoredBlock], most: float) -> dict[int, list[StoredBlock]]:
+        """By step, or by several if they are too many. Ranks may have begun at different steps."""
+        steps = [abs(block.span.put.step - self._first_steps[block.span.put.rank]) for block in blocks]
+        distinct, shift = set(steps), 0
+        while len({step >> shift for step in distinct}) > max(1.0, most):
+            shift += 1
+        stretches = defaultdict(list)
+        for block, step in zip(blocks, steps, strict=True):
+            stretches[step >> shift].append(block)
+        return stretches
+
+    def _sift(self, blocks: list[StoredBlock], sieve: Sieve) -> None:
+        random = self._random.random
         for block in blocks:
             chance, kept = sieve.share * self._chance(block), []
             for draw in self._empty(block):
@@ -339,7 +369,7 @@ class ReplayBuffer:
         if self.ready_bytes <= nbytes:
             return
         blocks = list(self._unseen.blocks)
-        sizes = np.array([block.bytes_of(sum(hi - lo for lo, hi in block.unseen)) for block in blocks])
+        sizes = np.array([block.bytes_of(_unseen_in(block)) for block in blocks])
         bounds = np.array([self._chance(block) / block.weight for block in blocks])
         threshold = threshold_for(nbytes, sizes, bounds)
         self._thresholds.add(threshold)
@@ -543,6 +573,10 @@ def _run_from(ranges: list[tuple[int, int]], before_end: int) -> tuple[int, int]
             break
         before_end -= hi - lo
     return hi - before_end, hi
+
+
+def _unseen_in(block: StoredBlock) -> int:
+    return sum(hi - lo for lo, hi in block.unseen)
 
 
 def _count(draws: list[Draw]) -> int:

@@ -180,9 +180,10 @@ class Sieve:
     steps, and far too much of a few. Each sample's chance is still exactly that share.
     """
 
-    def __init__(self, share: float, random: Random) -> None:
+    def __init__(self, share: float, random: Random, phase: float | None = None) -> None:
+        """The `phase` must be uniform from 0 to 1. It decides which way the count is rounded."""
         self.share, self._random = share, random
-        self._owed = random.random()
+        self._owed = random.random() if phase is None else phase
 
     def split(self, lo: int, hi: int) -> tuple[list[tuple[int, int]], list[tuple[int, int]]]:
         """The ranges that pass, and the others. The first are one run, which may wrap round."""

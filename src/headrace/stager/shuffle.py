@@ -11,7 +11,8 @@ overflows a buffer.
 
 import logging
 import math
-from collections import deque
+from bisect import bisect_left
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -36,6 +37,7 @@ log = logging.getLogger(__name__)
 WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
 TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
+RANK_BALANCES = 64  # further ranks share them. So many mix well by chance.
 REDIAL_S = 0.2
 LONGEST_WAY = 4  # of Block.counted_in
 ENOUGH_DEMAND = 0.7  # with this much of the row's mean demand weight, a stager keeps every direct block
@@ -196,6 +198,7 @@ class Shuffler:
         self._outlets: dict[int, Outlet] = {}
         self._dials = 0
         self._balances: dict[int, float] = {}  # bytes that each member is owed
+        self._rank_balances: defaultdict[int, dict[int, float]] = defaultdict(dict)  # the same, of some ranks
         self._retry_due = False
         self._stocked_at = 0.0  # when a block was last added to the buffer
 
@@ -255,7 +258,8 @@ class Shuffler:
             needed = peer in demand_weights or peer in consumers or outlet.unanswered
             if rested or peer not in view.members or not needed:
                 self._outlets.pop(peer).close()
-                self._balances.pop(peer, None)
+                for balances in self._balances, *self._rank_balances.values():
+                    balances.pop(peer, None)
         self._keep_unrecorded()
         self.buffer.expire(view.host.now())
         self._shuffle()
@@ -289,7 +293,8 @@ class Shuffler:
         view = self._view
         while self._queue and not view.event_buffer.full and not self.gate.shut:
             arrival = self._queue[0]
-            peer = view.me if arrival.stays else self._choose(len(arrival.columns.data) + 1)
+            rank = arrival.block.span.put.rank
+            peer = view.me if arrival.stays else self._choose(len(arrival.columns.data) + 1, rank)
             if peer is None:
                 if not self._retry_due:
                     self._retry_due = True
@@ -328,9 +333,12 @@ class Shuffler:
         self._retry_due = False
         self._shuffle()
 
-    def _choose(self, nbytes: int) -> int | None:
-        """The member that is owed most bytes and has not stalled. None if its link is full just now."""
-        view, balances = self._view, self._balances
+    def _choose(self, nbytes: int, rank: int) -> int | None:
+        """The member that is owed most bytes and has not stalled. None if its link is full just now.
+
+        What it is owed of this rank counts too. Otherwise chance could give it most of one rank's blocks.
+        """
+        view, of_all, of_rank = self._view, self._balances, self._rank_balances[rank % RANK_BALANCES]
         if view.assignment is None or not view.assignment.demand_weights:
             return view.me
         demand_weights, random = view.assignment.demand_weights, view.host.random.random
@@ -342,14 +350,15 @@ class Shuffler:
                 if outlet.down or (not outlet.has_room and outlet.waiting_since < stalled_before):
                     continue
             # The jitter keeps a regular pattern of blocks from always falling to the same members.
-            if (owed := balances.get(peer, 0.0) + nbytes * random()) > most:
+            if (owed := of_all.get(peer, 0.0) + of_rank.get(peer, 0.0) + nbytes * random()) > most:
                 chosen, most = peer, owed
         if chosen != view.me and not self._outlets[chosen].has_room:
             return None
         share, limit = nbytes / sum(demand_weights.values()), MOST_OWED_BLOCKS * max(nbytes, MB)
-        for peer, demand_weight in demand_weights.items():
-            balances[peer] = min(limit, balances.get(peer, 0.0) + share * demand_weight)
-        balances[chosen] = max(-limit, balances.get(chosen, 0.0) - nbytes)
+        for balances in of_all, of_rank:
+            for peer, demand_weight in demand_weights.items():
+                balances[peer] = min(limit, balances.get(peer, 0.0) + share * demand_weight)
+            balances[chosen] = max(-limit, balances.get(chosen, 0.0) - nbytes)
         return chosen
 
     def _outlet(self, peer: int) -> Outlet:
@@ -374,7 +383,9 @@ class Shuffler:
         stocking = self._stocking
         if self.buffer.ready_bytes > self._bytes_for(stocking.limit_s) > 0:
             if stocking.backlog_after_s:  # the backlog's steps have had their share
-                self.buffer.thin_backlog_to(self._bytes_for(BACKLOG_LEFT * stocking.reserve_s))
+                stagers = sorted(self._view.members)
+                left_bytes = self._bytes_for(BACKLOG_LEFT * stocking.reserve_s)
+                self.buffer.thin_backlog_to(left_bytes, bisect_left(stagers, self._view.me), len(stagers))
             next_step_in_s = max(0.0, self._stocked_at + stocking.step_s - self._view.clock())
             self.buffer.thin_to(self._bytes_for(next_step_in_s + stocking.reserve_s))
 
