@@ -146,3 +146,31 @@ def test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last(how):
             kept += [bool(rank.put(step, "mesh", put).kept and step) for put in puts]
     thirds = kept.reshape(3, -1).mean(1) / 15
     assert min(thirds) > 0.1 and max(thirds) < min(0.9, 1.25 * min(thirds))
+
+
+def rank_with_slots(slots, seed=0):
+    geometry = ring.Geometry(slots)
+    buffer = bytearray(geometry.data_at + MB)
+    return Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: 0.0), Random(seed)), Drain(buffer)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_when_slots_are_short_every_box_has_its_share_within_a_few_steps(seed):
+    (rank, drain), kept = rank_with_slots(64, seed), np.zeros(60)
+    for step in range(18):
+        kept += [bool(rank.put(step, "a", {"x": BOX}).kept and step) for _ in kept]
+        drain()
+    assert 7 <= min(kept) <= max(kept) <= 9
+
+
+def test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared():
+    """As in C. It has already taken its chain by then."""
+    rank, _ = rank_with_slots(64)
+    rank.declare("box", declare(tile=(1,), target_after=1))
+    for step in range(13):  # these and a step of boxes leave slots for eight puts
+        rank.put(step, "old", {"x": np.zeros(1)})
+    for step in (13, 14):
+        for n in range(10):  # the last five are empty, and so have no targets
+            rank.put(step, "box", {"x": np.zeros(int(n < 5)), "origin": n})
+    turns = rank._earlier["box"].turns
+    assert turns.spares_targets and turns.granted == 8 - 5

@@ -43,6 +43,7 @@ typedef struct Kind {
     int64_t axes[HEADRACE_MAX_AXES]; /* what `declared.axes` points to */
     int64_t put_in, puts, samples;   /* the last budget's number in which it was put, and how much */
     Turns turns;
+    uint32_t turn_point; /* where its turns last began, in 2^32nds of its puts; 0 before the first */
     int64_t series_count;
     Series **series;
     int64_t *boxes; /* of those puts */

@@ -9,6 +9,7 @@
 #include "whole.h"
 
 enum { STEPS_OF_ROOM = 3, MIN_CAPACITY_BYTES = 64 * MB };
+#define TURN_STRIDE 1013904243u /* as in rank.py, in 2^32nds */
 
 typedef struct {
     Kind *kind;
@@ -125,8 +126,10 @@ static bool has_turn(const Rank *rank, const Put *put, bool is_target) {
         if (turns->puts < 2 || 2 * all_puts <= slots) turns->puts = 0;
         if (!turns->puts) return true;
         uint64_t seed = (uint64_t)(writer->incarnation ^ put->entry.step);
-        uint64_t draw = XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
-        turns->first = (int64_t)(draw % (uint64_t)turns->puts);
+        uint32_t *point = &put->kind->turn_point;
+        if (!*point) *point = (uint32_t)XXH3_64bits_withSeed(&put->series->hash, sizeof put->series->hash, seed);
+        *point += TURN_STRIDE;
+        turns->first = *point * turns->puts >> 32;
         turns->granted = (slots - 2) / 2;
         int64_t targets = rank->chains.due + is_target; /* this put has taken its chain */
         if ((turns->spares_targets = targets <= turns->granted)) turns->granted -= targets;

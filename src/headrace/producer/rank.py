@@ -44,6 +44,7 @@ RECLAIMING_PUTS, LOOKS_A_PUT = 8, 16
 UNDECLARED = Declaration()
 DEFAULT_KIND = "default"
 MAX_PUTS = 4096  # of one kind in a step. The ring has records for fewer.
+TURN_STRIDE = 0.2360679774997898  # of a kind's puts. It never repeats, and most pairs keep both their turns.
 PLAIN = (np.ndarray, np.generic, int, float, complex)
 MOST_INSPECTED = 1 << 16  # values of a list
 
@@ -71,8 +72,9 @@ class Earlier(Struct, gc=False):
 class Turns(NamedTuple):
     """Which of a kind's puts in a step get a slot, when not all can. Otherwise the last boxes would never.
 
-    They are consecutive, from a place drawn at random and round the end. So each has the same chance, and the
-    others are counted in at most two tallies.
+    They are consecutive, and go round the end, so the others are counted in at most two tallies. The place
+    where they begin is random at first, and then moves on by TURN_STRIDE. If it were drawn afresh, a whole
+    region would be lucky or not together, and it would take hundreds of steps to even that out.
     """
 
     puts: int
@@ -169,6 +171,7 @@ class Rank:
         self._earlier: dict[str, Earlier] = {}  # by kind
         self._boxes: set[str] = set()  # those of paired kinds that the present step has had
         self._last_puts: dict[str, int] = {}  # by kind: how many its latest step had
+        self._turn_points: dict[str, float] = {}  # by kind: where its turns last began, from 0 to 1
         self._outlines = Outlines()
 
     def declare(self, kind: str, declaration: Declaration) -> None:
@@ -264,7 +267,7 @@ class Rank:
             self._room.begin_step(self._chains.due_series | own)
             self._passing_bytes = 0
         if not earlier_puts:
-            earlier.turns = self._draw_turns(kind)
+            earlier.turns = self._draw_turns(kind, is_target)
         self._last_puts[kind] = earlier_puts + 1
 
         permutation = self.draw(put)
@@ -460,7 +463,7 @@ class Rank:
             self._looks_left -= 0 if budget.puts < RECLAIMING_PUTS else looks
             self._room.note_came_back(in_use - writer.extents.in_use)
 
-    def _draw_turns(self, kind: str) -> Turns | None:
+    def _draw_turns(self, kind: str, has_taken_chain: bool = False) -> Turns | None:
         """A put takes two slots, for itself and its first chunk, and each of the two tallies takes one.
 
         The kind gets its part of them, by how many puts of any kind are still due.
@@ -471,10 +474,12 @@ class Rank:
             self._reclaim()
         if 2 * all_puts <= (slots := self.writer.slots_for_puts):
             return None
-        granted, targets = (slots - 2) // 2, self._chains.due
+        granted, targets = (slots - 2) // 2, self._chains.due + has_taken_chain
         spares_targets = targets <= granted
         granted = -(-(granted - targets * spares_targets) * puts // all_puts)
-        return Turns(puts, self._random.randrange(puts), granted, spares_targets)
+        point = self._turn_points.get(kind) or self._random.random()
+        self._turn_points[kind] = point = (point + TURN_STRIDE) % 1
+        return Turns(puts, int(point * puts), granted, spares_targets)
 
     def _allowance(self, series: Series, need: Need) -> int:
         if self._room.is_tight(need.nbytes):
