@@ -65,6 +65,7 @@ therefore ended a put at 224 ms. That is kept, since a second such stall would o
 
 - The sides of a cut are found one stalled attempt at a time, and each attempt shows only the links that it uses.
 - Where a gap has two equal ends, the sound one may be shunned first. With 10% loss at one stager that made a gap of 4.9 s.
-- An owner whose slices keep trickling in is not shunned, so it sets the pace.
+- An owner whose slices keep trickling in is not shunned, so it sets the pace. `tests/known/admitted/one_bad_link_slows_all_trainers.py` shows it:
+  one such node of six leaves 0.13 of the versions, and one that loses 5% of its packets leaves 0.09.
 - With 5% loss on every link, slices stall as if cut, and one trainer ended up training alone, before these changes and after.
   The rest were back within 3 s of the loss ending, and no check failed. [slow-networks](slow-networks.md) takes this up.

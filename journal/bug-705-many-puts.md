@@ -1,4 +1,4 @@
-# Bugs 705 and 742: many puts, or a slow argument, blocked a step (742 partly fixed)
+# Bugs 705 and 742: many puts, or a slow argument, blocked a step (705 partly fixed)
 
 **How it showed.** A step of 12,288 small puts took 840 ms, and one with a `deque` of 30 million floats 3 s (705). Beside two busy Python threads,
 1,000 ragged puts took seconds (742).
@@ -24,7 +24,7 @@ That was not enough: the step of 12,288 puts still took 470 to 700 ms, and the o
 - **Nothing was held back in a first step.** Time is now held for as many puts again as have come unexpectedly, at the measured cost of a late put, and for the overrun of a small put that has begun.
 - **The short way was too rare and too long.** Pairs, windows and puts that have no turn take it too. It costs 0.007 to 0.016 ms, and a ragged put has only its offsets read.
 
-The step of 12,288 puts now takes 390 to 480 ms, and that of 8,000 kinds 400 to 450 ms. With busy threads, 19 steps of 21 took under 470 ms, but two first steps took 510 and 589 ms, so 742 is only partly fixed.
+The step of 12,288 puts now takes 390 to 480 ms, and that of 8,000 kinds 400 to 450 ms. With busy threads, 19 steps of 21 took under 470 ms, but two first steps took 510 and 589 ms, which [742's entry](bug-742-busy-threads.md) takes up.
 
 **What is left.** A late put must still raise if it is wrong, and be recorded, so some count of puts will always pass the bound: now about 15,000 in a first step, and more in later ones.
 A full collection can still fall late in a step, and beside busy threads the interpreter gives no bound on the wait for it. An object whose own `__array__` is slow cannot be interrupted.
@@ -33,3 +33,11 @@ A full collection can still fall late in a step, and beside busy threads the int
 
 **Tests.** `tests/producer/test_late.py`, which also compares the two ways on puts drawn at random, and counts objects and calls; `test_reading_one_heeds_the_deadline` and
 `test_what_could_not_be_read_in_time_is_refused_at_once` in `tests/producer/test_lists.py`.
+
+## Why some count of puts will always pass the bound
+
+**Tried.** A late put was stripped to the least that the other promises need: a check of its arrays, a count in the tally, and a receipt. It had no plan for the next step, no turns and no timing.
+That took 5 µs, where the short way took 12 on the same busy machine. The step of 49,152 puts still took 490 to 560 ms, and without a plan the first boxes would always be the ones kept. So it was not kept.
+
+**Why no fix is possible.** For its first 3,000 puts, that step is the same as one that ends there, which is a light load and must lose nothing. So about 300 ms are gone before anything can be known,
+and each further call costs something in Python, however little it does. To refuse puts beyond some count would raise into a simulation for its load.

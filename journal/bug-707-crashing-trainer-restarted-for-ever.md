@@ -56,3 +56,8 @@ Its fate stays `held_out`, which was final when it came.
 - A trial was lent after the real evaluation, so it came too late whenever that outlasted the round, and the suspects were never cleared. A trial that came too late now goes first at the next evaluation.
   The cost is that such a trainer gives no score for up to one evaluation for each suspect.
 - A death in the forward pass counted against samples that had been lent and not yet read, and the log blamed them. A trainer that dies while it computes a gradient no longer counts.
+
+## Still open: a death in the copy
+
+`tests/known/admitted/sample_that_kills_in_the_copy_is_never_dropped.py` shows the first of the two limits above: one sample kills 62 trainers in 20 s.
+To count such deaths was tried before, and dropped harmless samples of suspended trainers. Telling the two apart needs a message before each copy, which has not been tried.

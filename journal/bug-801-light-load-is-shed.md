@@ -59,5 +59,5 @@ The bias, the waits and the drain of a steady overload are still judged from its
 A flood of 20x for 5 s has a bias of 0.02 to 0.065 over 12 seeds, where it had 0.17 to 0.27. Its test allows 0.05, which its own seed meets.
 An overload that begins after a light spell leaves two or three steps at its start with a tenth to a half of their share, as it did before. Their chances are now as noisy as the rest of the backlog's.
 
-Not mended: a burst at an overload's tenth second has a bias of 0.14 once weighted by the chances, where it had 0.04. `test_a_burst_is_thinned_and_the_chances_correct_for_it` no longer covers that,
+Mended later, as [bug 836](bug-836-noisy-early-weights.md): a burst at an overload's tenth second had a bias of 0.14 once weighted by the chances, where it had 0.04. `test_a_burst_is_thinned_and_the_chances_correct_for_it` no longer covers that,
 since it begins at the 36th second. Keeping more of the backlog would lessen it, but the 0.4% of the used samples that stand for it now already take much of the 1% that may wait long.

@@ -25,4 +25,17 @@ Thousands of kinds that are each put once do not take turns for slots.
 **Test.** `test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last` in `tests/producer/test_late.py`, on a clock that counts calls, which C does not have.
 For both libraries, `test_the_last_targets_are_not_always_those_that_find_no_slot` and `test_the_first_kind_does_not_take_every_slot` in `tests/producer/test_boxes.py`.
 
-**Still open in part.** Its script passed for the fix's author and for a second tester, but showed 0.39 against 0.25 in a later run on a busy machine. That has not been traced.
+## When slots are short too
+
+**How it showed.** On a busy machine the script still gave 0.39 against 0.25.
+
+**Cause.** A record of each step showed that time was shared evenly. But when the feeder lags, slots are short, and they go to one run of consecutive boxes, from a place that was drawn afresh in each step.
+That has no bias, but a whole region is lucky or not together, so after 48 steps one ninth could be half again ahead of another.
+
+**Fix.** In both libraries, the place moves on by 0.236 of the kind's puts each time. Within eight such steps, every box has had its share to within one turn, if their shortage is alike.
+A longer stride would part more pairs. Python now also counts a step's first put among the targets, as C did.
+
+**Cost.** None.
+
+**Tests.** `test_when_slots_are_short_every_box_has_its_share_within_a_few_steps` and `test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared` in `tests/producer/test_late.py`,
+and `test_turns_for_slots_come_round_evenly_in_c` in `tests/producer/test_ring.py`.

@@ -1,4 +1,4 @@
-# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank (partly fixed)
+# Bug 808: in a run's first seconds a trainer's samples came mostly from one rank
 
 **How it showed.** With two equal ranks, a trainer's mix over the first ten seconds was outside 0.35 to 0.65 for one simulator seed in eight. The test's own two seeds passed by luck, and one failed
 once another fix had changed the order of events.
@@ -39,3 +39,13 @@ themselves about two thirds of one rank for seconds on end, so its stager's stoc
 **Cost.** A trainer on a stager that joins late gets its first batch up to 1.5 s after that stager's first samples, where it was up to 0.7 s. Each batch sorts the reservoir's blocks, 8,192 at most; that was not timed.
 
 **Tests.** `test_every_trainer_has_an_even_mix_from_its_first_seconds` in `tests/simulator/test_racks.py`, and `test_even_a_batch_of_four_has_two_equal_ranks_equally` in `tests/stager/test_replay_buffer.py`.
+
+## The third attempt
+
+**Fix.** A stager now also counts what each member of its row is owed of each rank (`Shuffler._choose`), and deals a block to the one that is owed most by both counts together.
+Ranks that are 64 apart share a count. None of those 40 seeds breaks the bound now, nor any of 80 others. The worst of the 80 has 0.136, and their mean is 0.058.
+A mix is still a matter of chance, so some seed will pass any bound.
+
+**Cost.** Twice the arithmetic for each block that is dealt, and up to 64 more numbers for each member of the row.
+
+**Test.** Seeds 220 and 660 of `test_every_trainer_has_an_even_mix_from_its_first_seconds`.

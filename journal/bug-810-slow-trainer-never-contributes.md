@@ -31,3 +31,6 @@ and `test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_sk
 **Tried by a second tester.** Nothing broke. In 36 simulated runs with trainers 1.5 to 20 times as slow, the fast trainers or their nodes were killed, or a trainer or the leader was paused, and no version was undone.
 On real processes, a trainer that had skipped ahead ended with the others' weights, also after they had both been killed.
 If only a trainer that is far behind survives, no version is made until it has applied every update. That took 80 s for 134 of them.
+
+**Still open.** `tests/known/admitted/outpaced_trainer_in_slow_rounds_is_left_out.py` shows what is left: with rounds of 2.8 s, the slow trainer has no gradient in 114 versions.
+With no limit on the time since the last version, it had 2 in 103. That was not kept, as the limit is what saves training from being undone when the other trainers die.

@@ -17,3 +17,5 @@ kinds without targets have of room in that step. That run now delivers 55% and 5
 
 **A target that is its step's first put.** The new test failed now and then. In Python such a put had taken its chain before the step was planned, so it was not served first, and pairs got 0.72 against 0.48.
 The plan now counts it. The test has five times the steps, and narrower limits that tell the two apart.
+
+**Still open.** `tests/known/admitted/large_whole_kind_never_finds_a_gap.py` shows what is left: 0.85 of a small kind is kept, and none of a whole one. Saving room up over steps has not been tried.

@@ -17,3 +17,6 @@ The manifest still lists every part, so the compactor's own work on it grows wit
 **Tried by a second tester.** Both tests fail without their fixes. Fifty seeds of the simulator with compaction, faults and slices of one file deleted nothing too early.
 But the last manifest and the last check take about a second of processor time for each day of the run, and a closed run's keeper gives up on a copy that shows no progress for 10 s.
 So after a week, or sooner on a busy core, it could have called a whole copy incomplete. Each slice now counts as progress: see `test_the_last_check_of_a_large_archive_shows_progress_so_that_it_is_waited_for`.
+
+**Still open.** `tests/known/admitted/compactors_work_grows_with_the_run.py` shows what is left: a generation writes 0.1 MB after an hour, and 2.3 MB, in 28 ms, after a day.
+A manifest in pages would end that. It changes the archive's format, and has not been tried.

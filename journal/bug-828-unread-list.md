@@ -9,3 +9,6 @@ So a put must treat both alike. If it raises, overload raises into a sound simul
 reuse the list as soon as the put returns. Dropping both is the one choice that does no harm: nothing unread ever reaches a trainer.
 
 **Test.** `tests/known/samples/unread_list_is_not_checked.py` shows it.
+
+**One more way was considered:** to refuse at once any list that is too long to read in a whole deadline, since its length is known. That would not close the gap.
+A short list is left unread too, if the step's earlier puts have spent its time, and to refuse that one would be to raise for overload.

@@ -148,6 +148,20 @@ def test_when_time_is_short_the_first_boxes_are_kept_as_often_as_the_last(how):
     assert min(thirds) > 0.1 and max(thirds) < min(0.9, 1.25 * min(thirds))
 
 
+def test_puts_that_wait_for_the_interpreter_leave_time_for_the_late_ones_to_wait_too():
+    """As beside two busy threads: 10 ms in a put that copies, and now and then longer in one that is late."""
+    geometry, now = ring.Geometry(), [0.0]
+    buffer = bytearray(geometry.data_at + MB)
+    rank = Rank(Config(), 0, buffer, geometry, Stopwatch(lambda: now[0]), Random(0))
+
+    def wait():
+        now[0] += 0.01
+        return rank.spend()
+
+    kept = sum(rank.put(0, "a", {"x": BOX}, afterwards=wait).kept > 0 for _ in range(1000))
+    assert kept > 15 and now[0] + 5 * 0.04 < 0.5
+
+
 def rank_with_slots(slots, seed=0):
     geometry = ring.Geometry(slots)
     buffer = bytearray(geometry.data_at + MB)

@@ -24,6 +24,7 @@ PUT_S = 20e-6  # about what a put takes that copies nothing, until that has been
 UNTIMED_S = 8e-6  # of each put, before the stopwatch starts and after its last lap
 FEW_PUTS, MEASURED_PUTS = 8, 32
 SMALL_BYTES = 64 << 10  # the copy is next to nothing of such a put's time
+HELD_PUTS = 16
 PLACES = 256  # in the order of turns. More kinds than this share places, so that a put's work has a bound.
 
 
@@ -157,8 +158,9 @@ class TimeBudget:
     over went to those still to come, the last would be kept more often than the first.
 
     A put that copies nothing takes time too. That is held back for each kind that is due or, if they are
-    more, for as many again as have come unexpectedly. So is thrice what a small put has lately taken, since
-    one that has begun cannot be stopped. Beside busy threads that is tens of milliseconds.
+    more, for as many again as have come unexpectedly. So is HELD_PUTS times what a small put has lately
+    taken, up to half the deadline. That is next to nothing unless they wait for the interpreter, beside busy
+    threads. Then the put that has begun, and those that copy nothing, will wait for it several times too.
 
     A kind that got no time has only a guess for its need. If most of the step's time then went unused, the
     guesses were wrong, as after a pause. All are forgotten, since a step could correct only a few.
@@ -247,7 +249,7 @@ class TimeBudget:
         to_come = len(self._owed_s) - 1
         if to_come < self._unexpected:
             to_come = self._unexpected
-        held_s = self._past.put_s * to_come + UNTIMED_S * len(self._needs_s) + 3 * self._small_put_s
+        held_s = self._past.put_s * to_come + UNTIMED_S * len(self._needs_s) + HELD_PUTS * self._small_put_s
         return self._deadline_s - self.spent_s - held_s
 
     def allowance_s(self, series: Series) -> float:
@@ -276,7 +278,8 @@ class TimeBudget:
             self._timed_owed_s += owed_s
             self._timed_bytes += nbytes
             if nbytes <= SMALL_BYTES:
-                self._small_put_s += (min(spent_s, self._deadline_s / 6) - self._small_put_s) / 2
+                most_s = self._deadline_s / 2 / HELD_PUTS
+                self._small_put_s += (min(spent_s, most_s) - self._small_put_s) / 2
         else:
             self._starved += 1
             self._starved_s += spent_s * (done is None)
