@@ -40,4 +40,4 @@ they gave back 2 and 3 MiB; with the three above, 7 and 4, 1 and 14, and again 2
 holes that vectors need. We had guessed that it was harmless.
 
 **What is left.** A vector that is needed only every 20 s or so still comes and goes: above, 0.2 MiB a second, and 4% of the level.
-Any wait has some period that does this. A node with a CUDA trainer keeps its high-water mark: `tests/known/admitted/stager_keeps_its_peak_beside_a_gpu.py` shows it.
+Any wait has some period that does this. A node with a CUDA trainer keeps its high-water mark: `tests/known/admitted/pinned_stager_keeps_its_peak.py` shows it.
