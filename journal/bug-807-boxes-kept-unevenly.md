@@ -39,3 +39,6 @@ A longer stride would part more pairs. Python now also counts a step's first put
 
 **Tests.** `test_when_slots_are_short_every_box_has_its_share_within_a_few_steps` and `test_a_target_that_is_its_steps_first_put_is_counted_when_slots_are_shared` in `tests/producer/test_late.py`,
 and `test_turns_for_slots_come_round_evenly_in_c` in `tests/producer/test_ring.py`.
+
+**What is left of it.** On a very busy machine the script then gave 0.25 for the first ninths and 0.18 for the last, which is within its bound. A step that turns out much slower than the one before
+runs out of time before its last boxes, since its plan was made from that earlier step.
