@@ -153,6 +153,7 @@ class Setup(Event):
     checkpoint_every_s: float
     wire_dtype: str = "float32"
     held_out_share: float = 0.0
+    held_out_steps: int = 1
 
 
 class Fault(Event):

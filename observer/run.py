@@ -48,9 +48,8 @@ def settings(group_size: int, workload: Workload) -> dict:
 
 
 def setup(nodes: int, workload: Workload) -> records.Setup:
-    return records.Setup(
-        nodes, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype, workload.held_out_share
-    )
+    held_out = workload.held_out_share, boxes.HELD_OUT_STEPS if workload.boxes else 1
+    return records.Setup(nodes, workload.overload, CHECKPOINT_EVERY_S, workload.wire_dtype, *held_out)
 
 
 class Stuck(Exception):

@@ -11,6 +11,7 @@ from observer.history import History
 from observer.truth import Truth
 
 SIGMAS = 6
+MOST_STRETCHES_OFF = 1.5  # for the most even draw, in up to 60 stretches
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 
 
@@ -56,7 +57,9 @@ def _share(history: History, claims: Claims, held: set[tuple[int, int]]) -> Iter
     share = history.setup.held_out_share
     staged = {(event.lot[0], event.lot[2]) for _, event in history.of(records.Staged)}
     found, due = len(held & staged), share * len(staged)
-    if abs(found - due) > SIGMAS * math.sqrt(due * (1 - share)):
+    # All ranks hold out the same stretches, and each whole, so a short run's count is coarse.
+    stretch = history.setup.held_out_steps * len({rank for rank, _ in staged})
+    if abs(found - due) > max(SIGMAS * math.sqrt(due * (1 - share)), MOST_STRETCHES_OFF * stretch):
         yield f"{found} of {len(staged)} staged steps were held out, where the share is {share}"
     if held and len(claims.versions) > FAIR_TRIAL and not claims.held_out_losses:
         yield f"none of {len(claims.versions)} versions has a held-out loss"
