@@ -37,7 +37,9 @@ from headrace.launch.rundir import free_keepers
 from headrace.ledger import client, source
 from headrace.ledger.keepers import Replies
 from headrace.ledger.source import decode_segment
+from headrace.storage import identity
 from headrace.storage.copies import note_home
+from headrace.storage.etcd.move import moving_mark
 from headrace.storage.identity import note_high_water, unused_mark
 from headrace.trainer.replica import TorchReplica
 from headrace.transport.host import RealHost
@@ -255,6 +257,47 @@ def test_copies_that_a_move_left_behind_do_not_vouch_for_a_keeper_that_dropped_o
     unused_mark(run, 0).unlink()
     with pytest.raises(HeadraceError, match=r"Only 1 of the 3.*a move left behind"):
         command("export", run.directory)
+
+
+@pytest.mark.parametrize("left_behind", [(0, 1, 2), (1, 2)])
+def test_copies_that_a_move_left_behind_are_moved_again_only_on_request(run, monkeypatch, left_behind):
+    moves = []
+    monkeypatch.setattr("headrace.launch.move.move_keepers", lambda _, keepers: moves.append(keepers))
+    for keeper in range(3):
+        Book().store(run.keeper_directory(keeper))
+    move = "move", run.directory, "--keepers", "a:1,b:1,c:1"
+    unused_mark(run, 2).touch()  # the other two outvote it
+    command(*move)
+    for keeper in left_behind:
+        unused_mark(run, keeper).touch()
+    with pytest.raises(HeadraceError, match=r"may be old copies.*--at-hand"):
+        command(*move)
+    assert len(moves) == 1
+    command(*move, "--at-hand")
+    command(*move[:-1], ",".join(run.config.run.keepers))  # the same move again
+    moving_mark(run, 2).touch()  # it was cut short
+    command(*move)
+    assert len(moves) == 4
+
+
+def test_the_loss_in_status_is_not_that_of_an_undone_version(run):
+    book = Book().update(loss=0.5).commit().update(loss=9.0).restore(1).turn(Phase.CLOSED)
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+    assert headrace.status(run.directory, exact=True)["loss"] == 0.5
+
+
+def test_a_later_headraces_run_is_refused_before_anything_is_read_or_started(run, monkeypatch):
+    (book := Book().turn(Phase.CLOSED)).store(run.keeper_directory(0))
+    pointer = msgspec.structs.replace(book.pointer(), attendance=b"in a form to come")
+    (run.keeper_directory(0) / "head.json").write_bytes(pointer.to_json())
+    with monkeypatch.context() as later:
+        later.setattr(identity, "FORMAT", identity.FORMAT + 1)
+        identity.record_identity(run, 0)
+    for look in headrace.overview, headrace.status, lambda path: headrace.LocalRun(path).__enter__():
+        with pytest.raises(HeadraceError, match="a later Headrace"):
+            look(run.directory)
+    assert not (run.directory / "exits.json").exists()
 
 
 def test_copies_vouch_only_for_what_was_written_before_they_were_made(run, tmp_path):

@@ -6,6 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from headrace.core.messages import BatchRef, Begin, Gradient, Save, Saved
+from headrace.core.run import Run as Directory
+from headrace.launch.rundir import create_run
+from headrace.ledger.keepers import Replies
+from headrace.ledger.source import Source
 from headrace.protocol.session import WRONG_MODEL
 from tests.protocol.script import Run, story
 
@@ -132,3 +136,15 @@ def test_it_does_not_take_the_number_of_an_update_that_is_being_decided():
         assert first_weights(run) == [0] and set(run.errors) == {WRONG_MODEL}
         run.errors.clear()
         run.close_and_audit()
+
+
+def test_its_commit_says_that_it_is_untrained_when_no_segment_can_be_read(tmp_path):
+    with after_a_faulty_model() as run:
+        start(run, "trainer-0", CORRECTED)
+        run.until("it has trained", lambda: run.committed == 1 and run.pointer.decision.version > 3)
+        uncommitted = run.pointer
+        run.close_and_audit()
+    create_run(tmp_path, {})
+    for pointer, is_untrained in (uncommitted, True), (run.pointer, False):
+        source = Source(Directory.open(tmp_path), Replies(None, []), pointer)
+        assert source.is_untrained(pointer.commit) == is_untrained

@@ -6,9 +6,10 @@ from unittest.mock import patch
 import pytest
 
 from headrace.core.messages import Stored
-from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PassedOn
+from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PartialSum, PassedOn
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, LogState
+from headrace.protocol.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
 from tests.protocol.script import story
 
 FEEDER, HEIR, STAGER = 1, 2, 3
@@ -166,3 +167,29 @@ def test_a_restore_rolls_back_only_what_a_slow_commit_left_out():
     for entry in (entry for segment in checks.segments for entry in segment.entries):
         live.enter(entry)
     assert live.counts["dropped/rolled_back"] == checks.ledger.totals()["dropped"]["rolled_back"]
+
+
+@pytest.mark.parametrize("loses_the_leader", [False, True])
+def test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count(loses_the_leader):
+    with story(homes=(0,), stagers=3, lost_after_s=1.0, put_samples=8) as run:
+        run.wait(1.0)
+        with patch.object(CommitLog, "_take_batches", only_from(None)):
+            run.wait(0.9)
+            run.restart("feeder-0", "rank-0", "stager-0", "stager-1", "stager-2")
+            if loses_the_leader:
+                run.restart(run.leader)
+            run.wait(0.1)
+        run.wait(6.0)
+        run.stop(drain=False)
+        checks, live = run.close_and_audit(), LogState()
+    for entry in (entry for segment in checks.segments for entry in segment.entries):
+        live.enter(entry)
+    assert live.figures()["samples"]["dropped"]["lost"] == checks.ledger.totals()["dropped"]["lost"] > 0
+
+
+def test_a_version_takes_only_the_ways_with_no_durable_count_and_not_too_many():
+    ways = tuple(PassedOn(((FEEDER, number), (STAGER, number)), 1) for number in range(1, 21))
+    partials = [PartialSum(n, STAGER, 1, [], 20, 0, b"", passed_on=ways) for n in range(100)]
+    kept = with_unfiled_ways(partials, {FEEDER: 3, STAGER: 5})
+    assert kept[0].passed_on == ways[5:] and len(kept) == 100
+    assert sum(len(partial.passed_on) for partial in kept) <= MOST_WAYS_IN_A_VERSION

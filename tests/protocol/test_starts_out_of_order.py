@@ -107,3 +107,22 @@ def test_a_rank_that_is_run_again_while_no_keeper_leads_is_in_no_doubt():
         run.start(*KEEPERS)
         run.wait(10.0)
         assert outcome(run) == ("finishes", True)
+
+
+def test_a_new_leader_does_not_take_an_earlier_starts_ending_for_that_of_the_one_that_runs():
+    with story(feeders=2, ranks=2, lost_after_s=30.0) as run:
+        earlier = run.site._add("rank", "sim-0", partial(run.site._rank, 2))
+        run.wait(2.0)  # its opening is on record
+        run.pause("feeder-0")
+        earlier.program.finishing = True
+        run.wait(1.0)
+        later = run.site._add("rank", "sim-1", partial(run.site._rank, 2))
+        run.wait(2.0)
+        replace_leader(run)
+        run.resume("feeder-0")
+        run.wait(3.0)
+        ranks = run.site.posts[run.leader].program.leader.commit_log.log_state.attendance.ranks
+        assert 2 in ranks.running
+        later.program.finishing = True
+        run.wait(3.0)
+        assert outcome(run) == ("finishes", True)

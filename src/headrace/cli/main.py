@@ -407,16 +407,22 @@ def keeper(
 def move(
     run_dir: RunDir,
     keepers: Annotated[str, Option(metavar="HOST:PORT,...", help="As many as the run has.")],
+    at_hand: Annotated[
+        bool, Option("--at-hand", help="The keepers have not run anywhere since the last move.")
+    ] = False,
 ) -> None:
     """Give a stopped run's keepers other addresses. All of their directories must be in RUN_DIR."""
-    from headrace.launch.move import has_begun, move_keepers
+    from headrace.launch.move import check_not_left_behind, has_begun, move_keepers
 
     if not has_begun(run := _open_to_serve(run_dir)):
         raise HeadraceError(
             f"{run_dir} holds no keeper's records: copy the keeper-N directories into it or, "
             "if the run has not begun, edit run.toml."
         )
-    move_keepers(run, [address.strip() for address in keepers.split(",")])
+    addresses = [address.strip() for address in keepers.split(",")]
+    if not at_hand:
+        check_not_left_behind(run, addresses)
+    move_keepers(run, addresses)
     print("Moved. Each keeper needs its directory as it is now, and every machine the new run.toml.")
 
 

@@ -232,7 +232,7 @@ class Handoff(Struct, array_like=True, gc=False):
 
 
 class PassedOn(Struct, array_like=True, gc=False):
-    """Samples that the writer has had from another stager, while no earlier count of them may be filed."""
+    """Samples that a stager has had from another, or that were used, while no count of them may be filed."""
 
     counted_in: Batches  # as in Block
     samples: Tally
@@ -291,6 +291,7 @@ class EventBatch(Record, tag="Page"):  # the tag is its name on disk
     latest: tuple[tuple[Int31, int], ...] = ()  # ranks, each with its latest incarnation, or 0 for as before
     unordered_ranks: tuple[Int31, ...] = ()  # of those: another start, with better news, may be the later
     settled_at: LeaderTime | None = None
+    doubled_ranks: tuple[Int31, ...] = ()  # one start was heard of while another had no ending on record
 
     @property
     def memory_bytes(self) -> int:
@@ -340,6 +341,8 @@ class PartialSum(Struct, array_like=True):
     fresh_bytes: int
     receipt: bytes  # see pack_spans; empty in a Version if it was filed ahead, in Receipts
     measures: Measures | None = None  # None in a Version, whose decision has them pooled
+    # The ways of those fresh samples of which no count may be filed yet. Their use may be all that is.
+    passed_on: tuple[PassedOn, ...] = ()
 
 
 class TrainOn(Struct, frozen=True, array_like=True):
@@ -416,6 +419,7 @@ class Commit(Record):
     # Most replicas got this state, where the vote had ended otherwise. A restore of it follows: see
     # protocol/late_votes.py.
     overrules: bool = False
+    untrained: bool | None = None  # it holds a model's first weights. Older runs do not say.
 
 
 class PhaseChange(Record):

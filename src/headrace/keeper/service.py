@@ -18,6 +18,7 @@ from headrace.core.run import Run, locked, node_name, settle
 from headrace.keeper.admission import FANOUT
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.keeper import Keeper
+from headrace.ledger.exits import note_keeper_without_launcher
 from headrace.storage.copies import note_home
 from headrace.storage.disk import POINTER_FILE, FileDisk, replace_durably
 from headrace.storage.etcd.client import EtcdClient
@@ -55,6 +56,8 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
         record_identity(run, index)  # a keeper whose disk is full must still start
         note_home(run.keeper_directory(index))
         settle(run, index)
+        if hold is None:  # a launcher always names one
+            note_keeper_without_launcher(run)
         _serve(run, index, resume, hold)
 
 

@@ -39,6 +39,7 @@ from headrace.ledger.close_detector import last_close, phase_on_disk
 from headrace.ledger.exits import Exits, forget_stop, is_stop_asked
 from headrace.ledger.keepers import ask
 from headrace.ring.endings import bytes_left_behind
+from headrace.storage.identity import check_formats
 from headrace.transport.machine import NODES_VARIABLE, RANKS_VARIABLE, machine_bytes
 
 log = logging.getLogger(__name__)
@@ -352,6 +353,7 @@ class LocalRun:
             simulation |= self._settings.get("simulation", {})
             create_run(self.directory, {**self._settings, "run": run, "simulation": simulation})
         check_settled(opened := Run.open(self.directory))
+        check_formats(opened)
         exits.enter_context(claim_secret(opened))
         config = opened.config
         if self._members:

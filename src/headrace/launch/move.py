@@ -52,6 +52,25 @@ def former_keepers(run: Run) -> dict[str, int]:
     return former | {address: index for index, address in enumerate(run.config.run.keepers)}
 
 
+def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
+    """Refuse to move copies that an earlier move left here, as the run may have gone on from others.
+
+    That move itself may be made again, and must be if it was cut short.
+    """
+    everyone = range(len(run.config.run.keepers))
+    if tuple(keepers) == run.config.run.keepers or any(
+        moving_mark(run, index).exists() for index in everyone
+    ):
+        return
+    begun = [index for index in everyone if startup_state_on_disk(run, index).has_history]
+    unused = [index for index in begun if unused_mark(run, index).exists()]
+    if unused and len(begun) - len(unused) <= len(everyone) // 2:
+        raise HeadraceError(
+            f"Keepers {unused} have not run in {run.directory} since the last move, so these may be old "
+            "copies: gather their directories from where they ran or, if they have not run, add --at-hand."
+        )
+
+
 def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> None:
     """Waits up to `patience_s` for keepers that are still running to exit."""
     document = tomlkit.parse((run.directory / "run.toml").read_text())

@@ -6,6 +6,9 @@ after it has closed one, and a trainer can fail after its loop. So a launcher ke
 start until it has seen every exit, and holds a lock for as long. Until then nobody may say that the run has
 succeeded. The finished record names its close, and is ignored after the run has been opened again.
 
+A launcher's keepers die with it. So a close that it did not live to name is still its own, unless a keeper
+has been started without it since, which notes that in the record.
+
 `headrace stop` leaves a mark for launchers, since one may be about to open the run again. It leaves the mark
 and then looks for a launcher, which takes its lock and then looks for the mark. So one sees the other.
 """
@@ -47,6 +50,7 @@ class Exits(msgspec.Struct, frozen=True):
     earlier: "Exits | None" = (
         None  # of the launch before, which holds if this one dies before opening the run
     )
+    taken_over: bool = False  # it died before the close, and the run went on by hand
 
 
 class ExitsWriter:
@@ -54,7 +58,7 @@ class ExitsWriter:
 
     def __init__(self, run: Run, exits: Exits) -> None:
         self._directory, self._changing = run.directory, threading.Lock()
-        self.before = last_launch(run)
+        self.before = _with_unseen_close(run, last_launch(run))
         earlier = self.before and _answering_for(exits.earlier_close, self.before)
         self.exits = replace(exits, final=False, earlier=earlier and replace(earlier, earlier=None))
         self._lock = _take_lock(run.directory / LOCK_FILE)
@@ -102,9 +106,24 @@ def last_launch(run: Run) -> Exits | None:
 
 def note_unseen_close(run: Run) -> None:
     """For a job that was requeued: if the run closed just as it was killed, its record answers for that."""
-    exits, close = last_launch(run), last_close(run)
-    if exits and not exits.final and not exits.close and close not in (None, exits.earlier_close):
-        ExitsWriter(run, replace(exits, close=close)).release()
+    if (exits := _with_unseen_close(run, recorded := last_launch(run))) and exits != recorded:
+        ExitsWriter(run, exits).release()
+
+
+def note_keeper_without_launcher(run: Run) -> None:
+    """For a keeper that is started by hand: a dead launcher does not answer for any close that is to come."""
+    if not _is_locked(run.directory / LOCK_FILE) and (exits := last_launch(run)) and _awaits_close(exits):
+        ExitsWriter(run, replace(_with_unseen_close(run, exits) or exits, taken_over=True)).release()
+
+
+def _awaits_close(exits: Exits) -> bool:
+    return not (exits.final or exits.close or exits.taken_over)
+
+
+def _with_unseen_close(run: Run, exits: Exits | None) -> Exits | None:
+    if exits and _awaits_close(exits) and (close := last_close(run)) not in (None, exits.earlier_close):
+        return replace(exits, close=close)
+    return exits
 
 
 def recorded_exits(run: Run) -> Exits | None:
@@ -112,7 +131,7 @@ def recorded_exits(run: Run) -> Exits | None:
     is_launched, exits = _is_locked(run.directory / LOCK_FILE), last_launch(run)
     if exits is None or (is_launched and not exits.final):
         return exits
-    if (exits := _answering_for(last_close(run), exits)) is None:
+    if (exits := _answering_for(last_close(run), _with_unseen_close(run, exits) or exits)) is None:
         return None
     if not exits.final:
         return replace(exits, final=True, gave_up="it was killed before it had seen its programs exit")

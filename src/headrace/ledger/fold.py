@@ -292,7 +292,8 @@ class Fold:
                 self.events.trainer_events += contribution.loads
             self._check_receipt(decision.version, partial, next(decoded))
         partials = [
-            replace(partial, receipt=b"") if partial.receipt else partial for partial in entry.partials
+            replace(partial, receipt=b"", passed_on=()) if partial.receipt or partial.passed_on else partial
+            for partial in entry.partials
         ]
         self.events.timeline.append(replace(entry, partials=partials))
 

@@ -18,6 +18,7 @@ from headrace.core.measures import keep_latest
 from headrace.core.metrics import MetricsHistory
 from headrace.core.records import CommitPointer, Entry, FileRef, SavedMetrics, Segment
 from headrace.core.run import Run
+from headrace.ledger.history import Survivors
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.members import rank_states
 from headrace.ledger.source import Source
@@ -109,7 +110,12 @@ def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
 
 
 def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
-    losses = [decision.loss for decision in ledger.history.decisions if decision.restores is None]
+    kept = Survivors(
+        ledger.summary, ledger.summary.latest
+    )  # up to the version that is shown, even after a crash
+    losses = [
+        each.loss for each in ledger.history.decisions if each.restores is None and each.version in kept
+    ]
     metrics: dict[str, float] = {}
     for decision in ledger.history.decisions:
         keep_latest(metrics, decision.metrics)

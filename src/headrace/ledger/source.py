@@ -37,7 +37,13 @@ from headrace.ledger.traces import traced_feeders
 from headrace.ring.notes import all_notes
 from headrace.ring.overruns import read_overruns
 from headrace.storage.copies import outdated_copies
-from headrace.storage.identity import check_directories, is_superseded, marks_in_sight, unused_mark
+from headrace.storage.identity import (
+    check_directories,
+    check_formats,
+    is_superseded,
+    marks_in_sight,
+    unused_mark,
+)
 from headrace.transport.blocking import Connection
 
 ASK_S = 3.0  # outlasts a pause of 2 s, which must not pass for a crash
@@ -94,6 +100,8 @@ class Source:
         # A keeper may go on if it is frozen, refuses this reader, or has an address that means nothing here.
         self.silent |= self.down and any(is_held(run.keeper_lock(index)) for index in everyone)
         self.crashed = self.down and not self.silent and not replies.refusal
+        if not self.is_leaders:
+            check_formats(run)
         marks = [] if self.is_leaders else marks_in_sight(run)  # first, in case the run is going on
         pointers = (
             [pointer] if pointer else [replies.answer.pointer] if replies.answer else pointers_on_disk(run)
@@ -249,7 +257,9 @@ class Source:
         return all_notes(self._run.directory)
 
     def is_untrained(self, commit: Commit) -> bool:
-        """Whether it is of a model's first weights. Their version is filed in one segment with it."""
+        """Whether it is of a model's first weights. In an older run, only its segment may tell."""
+        if commit.untrained is not None:
+            return commit.untrained
         decision = self.pointer.decision if self.pointer else None
         if commit.file.number == 0 or (decision and decision.is_untrained):
             return True

@@ -524,7 +524,9 @@ class CheckpointSchedule:
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         used_since = self._commit_log.used_since(snapshot.file.number)
-        self._entered = Commit(snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules)
+        self._entered = Commit(
+            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, snapshot.version < 0
+        )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:

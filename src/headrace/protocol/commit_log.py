@@ -67,6 +67,7 @@ from headrace.protocol.commit_log_events import (
 )
 from headrace.protocol.effects import FileReceipts, Then
 from headrace.protocol.log_state import LogState
+from headrace.protocol.losses import with_unfiled_ways
 from headrace.protocol.peers import Learn, PointerCopied
 from headrace.protocol.rank_order import ClockReadings, RankOrder
 from headrace.protocol.swap import (
@@ -330,7 +331,8 @@ class CommitLog:
         return self._file_segment(wall)
 
     def _decide(self, change: Decide, now: float, wall: float) -> list[LogEffect]:
-        version = change.version
+        durable = self.published.event_batches if self.published else {}
+        version = replace(change.version, partials=with_unfiled_ways(change.version.partials, durable))
         effects = self._file_receipts(version.partials, wall)
         if not _receipts_fit_in_etcd(version.partials):
             version = replace(version, partials=[replace(each, receipt=b"") for each in version.partials])

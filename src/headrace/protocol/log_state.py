@@ -129,7 +129,7 @@ class Account(Struct, array_like=True, gc=False):
     has_heir: bool = False  # which counts such puts in its place
     strays: int = 0  # those that `_count_strays` has booked
     term: int = 0  # in which it was first heard of
-    # As `ahead`, for samples that a stager has passed on before its own count of them was filed.
+    # As `ahead`, for samples that a stager has passed on, or used, before its own count of them was filed.
     passed_on: list[PassedOn] = field(default_factory=list)
 
     @property
@@ -185,6 +185,7 @@ class LogState(Struct):
     is_training_on_cut: bool = False  # it ended early, as no reservoir had a sample left after that restore
     last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
+    doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
 
     @property
     def closed(self) -> bool:
@@ -303,7 +304,7 @@ class LogState(Struct):
                 self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase
                 if phase is Phase.RUNNING:
-                    self.opened_ranks = self.finished_ranks = BitMap().serialize()
+                    self.opened_ranks = self.finished_ranks = self.doubled_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load = [], 0.0
@@ -352,9 +353,7 @@ class LogState(Struct):
             self._enter_handoff(handoff)
         self._count_strays(account)
         account.passed_on = [each for each in account.passed_on if not self._is_filed(each.counted_in)]
-        for passed_on in batch.passed_on:
-            if passed_on.counted_in and not self._is_filed(passed_on.counted_in):
-                self._account(passed_on.counted_in[0][0]).passed_on.append(passed_on)
+        self._enter_ways(batch.passed_on)
         for correction in [each for each in account.corrections if self._is_due(each)]:
             for feeder in {feeder for feeder, _ in correction.once_filed}:
                 with suppress(ValueError):  # that account has been forgotten
@@ -364,6 +363,9 @@ class LogState(Struct):
             self._enter_correction(correction)
         self.attendance.enter(batch)
         self.last_sighting_at = batch.settled_at or self.last_sighting_at
+        if batch.doubled_ranks:
+            doubled = BitMap.deserialize(self.doubled_ranks) | BitMap(batch.doubled_ranks)
+            self.doubled_ranks = doubled.serialize()
         self.furthest_step = max([self.furthest_step, *(put[1] for put in batch.puts)])
         for score in batch.scores:
             self._enter_score(score)
@@ -376,6 +378,11 @@ class LogState(Struct):
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
             self.finished_ranks = (BitMap.deserialize(self.finished_ranks) - opened | finished).serialize()
+
+    def _enter_ways(self, ways: Iterable[PassedOn]) -> None:
+        for way in ways:
+            if way.counted_in and not self._is_filed(way.counted_in):
+                self._account(way.counted_in[0][0]).passed_on.append(way)
 
     def _account(self, process: int) -> Account:
         """A feeder may send samples and die before any keeper hears of it. It is lost until it joins."""
@@ -483,6 +490,7 @@ class LogState(Struct):
             counts["used"] += partial.fresh
             counts["used_bytes"] += partial.fresh_bytes
             self._book(self.accounts[partial.stager], {"holding": -partial.fresh})
+            self._enter_ways(partial.passed_on)
             for contribution in partial.contributions:
                 self.last_applied.pop(contribution.trainer, None)  # so that the oldest come first
                 self.last_applied[contribution.trainer] = contribution.number, number

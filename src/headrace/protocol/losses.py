@@ -7,11 +7,17 @@ does, so a balance may be negative. When every live process has reported, the bo
 rules in ledger/fates.py.
 """
 
-from msgspec import Struct
+from collections import Counter
+from collections.abc import Iterable, Mapping
 
-from headrace.core.records import Reason
+from msgspec import Struct
+from msgspec.structs import replace
+
+from headrace.core.event_buffer import MOST_PASSED_ON
+from headrace.core.records import Batches, PartialSum, PassedOn, Reason
 
 LOST, LINK_LOST = f"dropped/{Reason.LOST}", f"dropped/{Reason.LINK_LOST}"
+MOST_WAYS_IN_A_VERSION = 256  # since it goes into etcd
 
 LinkId = tuple[int, int, int]  # sender, receiver, and the sender's number for it
 
@@ -27,3 +33,25 @@ class Balance(Struct, array_like=True, gc=False):
         if receiver_is_lost or (sender_is_lost and self.samples < 0):
             return {LOST: self.samples}
         return {LINK_LOST: max(0, min(self.samples, self.doubted))}
+
+
+def pool_ways(ways: Iterable[PassedOn]) -> tuple[PassedOn, ...]:
+    """For a partial sum. The leader must do no work for each block, so only the busiest ways are told."""
+    samples: Counter[Batches] = Counter()
+    for way in ways:
+        samples[way.counted_in] += way.samples
+    return tuple(PassedOn(*each) for each in samples.most_common(MOST_PASSED_ON))
+
+
+def with_unfiled_ways(partials: list[PartialSum], durable: Mapping[int, int]) -> list[PartialSum]:
+    """For a version. `durable` has each writer's last event batch that would outlive this leader."""
+    kept, room = [], MOST_WAYS_IN_A_VERSION
+    for partial in partials:
+        ways = tuple(
+            way
+            for way in partial.passed_on[:room]
+            if all(durable.get(writer, 0) < number for writer, number in way.counted_in)
+        )
+        room -= len(ways)
+        kept.append(partial if ways == partial.passed_on else replace(partial, passed_on=ways))
+    return kept

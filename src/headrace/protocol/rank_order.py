@@ -8,7 +8,8 @@ Where neither is later, the worse news stands, and the rank is *unordered* until
 
 The leader writes its conclusion into each event batch before filing it. So the log state, the metrics and
 every reader of the ledger agree, and none of them compares clocks. The intervals are not stored: the next
-leader inherits each rank's state, and the time of the last sighting of any.
+leader inherits each rank's state, the time of the last sighting of any, and which ranks are *doubled*: have
+had two starts with no ending on record, so that an ending may be either's.
 """
 
 import math
@@ -76,11 +77,17 @@ class RankOrder:
             self._rivals.clear()
         now = self._log_state.term, report.arrived_s
         inherited = self._inherited({seen.rank for seen in batch.sightings} - self._rivals.keys())
+        were_doubled, doubled = BitMap.deserialize(self._log_state.doubled_ranks), BitMap()
         for seen in batch.sightings:
-            # The first news of a start that had opened before is taken to be of the one that was running.
-            if (news := inherited.pop(seen.rank, None)) and not (news == "running" and seen.continues):
+            # A start that had opened before is the one that was running, if no other was open too.
+            is_only_start = seen.continues and seen.rank not in were_doubled
+            if (news := inherited.pop(seen.rank, None)) and not (news == "running" and is_only_start):
                 self._rivals[seen.rank] = [Start(Sighting(seen.rank, 0, -1, news), 0)]
+            rivals_before = self._rivals.get(seen.rank, [])
+            running = {start.seen.began_ns for start in rivals_before if start.seen.news == "running"}
             self._enter(self._date(seen, batch.writer, report))
+            if running - {seen.began_ns} or self._opens_late(seen):
+                doubled.add(seen.rank)
         rivals = {seen.rank: self._rivals[seen.rank] for seen in batch.sightings}
         while len(self._rivals) > MOST_RANKS:
             _, forgotten = self._rivals.popitem(last=False)
@@ -103,7 +110,12 @@ class RankOrder:
                 r for r, starts in rivals.items() if starts[0].gravity < starts[-1].gravity
             ),
             settled_at=now,
+            doubled_ranks=tuple(doubled - were_doubled),
         )
+
+    def _opens_late(self, seen: Sighting) -> bool:
+        """Another start stands for the rank already, so this one's ending may come after the next opens."""
+        return seen.news == "running" and self._rivals[seen.rank][-1].seen.began_ns != seen.began_ns
 
     def _enter(self, new: Start) -> None:
         rank = new.seen.rank

@@ -17,6 +17,7 @@ from headrace.core.messages import Announcement, Gradient
 from headrace.core.records import Contribution, PartialSum, TrainerEvent, pack_spans
 from headrace.protocol import partial_sums as sums
 from headrace.protocol.effects import Seal, Stream, Wake, Withdraw
+from headrace.protocol.losses import pool_ways
 from headrace.protocol.session import TrainerSession
 from headrace.protocol.session_events import (
     DraftBegun,
@@ -232,5 +233,6 @@ class Submissions:
             fresh_bytes=sum(stop - start for part in fresh for start, stop in part.extents),
             receipt=pack_spans([part.span for part in fresh]),
             measures=pool(each.gradient.measures for each in members),
+            passed_on=pool_ways(way for each in members for way in each.batch.passed_on),
         )
         self._sealed[partial.id] = partial, members

@@ -22,7 +22,7 @@ from headrace.core.run import Run
 from headrace.storage.disk import read_pointer, replace_durably
 from headrace.storage.etcd.recovery import startup_state_on_disk
 
-FORMAT = 4  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
+FORMAT = 5  # of a keeper's directory. The first had only FIRST_FORMATS_FILE, with the list of keepers.
 IDENTITY_FILE, FIRST_FORMATS_FILE = "identity.json", "keepers.json"
 BEGUN_FILE = "begun"  # left by `headrace move`, and by a Slurm job
 MOST_KEEPERS = 5
@@ -70,6 +70,13 @@ def check_directories(run: Run) -> None:
     for index in range(len(run.config.run.keepers)):
         if known := _identity_in(run, index):
             _check_belongs(run, index, known)
+
+
+def check_formats(run: Run) -> None:
+    """A later Headrace's records may not decode, or may decode and mean something else."""
+    for index in range(len(run.config.run.keepers)):
+        if known := _identity_in(run, index):
+            _check_format(run.keeper_directory(index), known)
 
 
 def check_keeper_count(run: Run) -> None:
@@ -138,10 +145,13 @@ def _has_id(run: Run, known: Identity) -> bool:
     return known.id == run.config.run.id or not (known.id and run.config.run.id)
 
 
-def _check_belongs(run: Run, index: int, known: Identity) -> None:
-    directory = run.keeper_directory(index)
+def _check_format(directory: Path, known: Identity) -> None:
     if known.format > FORMAT:
         raise HeadraceError(f"{directory} was written by a later Headrace: use that version for this run.")
+
+
+def _check_belongs(run: Run, index: int, known: Identity) -> None:
+    _check_format(directory := run.keeper_directory(index), known)
     if not _has_id(run, known):
         raise HeadraceError(
             f"{directory} belongs to another run, with id = {known.id}: "
