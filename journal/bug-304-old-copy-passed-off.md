@@ -23,3 +23,11 @@ in both, and nobody answers it in either. So a reader there gives the same answe
 | That exit 0 means the latest checkpoint | As now: the command says that the others have more if the run was resumed without this keeper. |
 
 A sure answer needs no copying any more: start the keepers, which [now wait for a reader](bug-726-closed-run-could-not-be-read.md).
+
+**Looked at again.** The argument holds, and three other ideas fail by it.
+
+| Idea | Why not |
+|---|---|
+| The close names one keeper that every resume must have, and only its copy is read alone | The other machines' sound copies are refused, as above, and the run ends for good with that machine. |
+| A resume without a keeper waits for some time after the close, and a lone copy is read only within that time | It is sound, but a wait that a user would bear is over before anybody exports. So it is the refusal again, and a slower resume too. |
+| The resumed keepers tell the absent machine | Nothing listens there, since its keeper has exited. |

@@ -28,3 +28,13 @@ The tests are the last two in `tests/protocol/test_losses.py`.
 
 Two cases are left, in which the live `lost` is too low and the ledger is right. Samples can be *used* before any count of them is filed (seed 117): their way would have to go into etcd with every version.
 And a stager reports no more than 32 ways in an event batch, since at the target's size there would be one for each block, more than a leader can read.
+
+**Samples that were used before any count.** That case is now fixed. A partial sum names the ways of those fresh samples whose arrival its stager does not know to be filed.
+The leader keeps the ways that have no durable count, and they go into etcd with the version, so they outlive the leader too. From there they are booked as `PassedOn` is.
+Held to exact equality, none of the simulator's seeds 100 to 399 differs. The test is `test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count`.
+
+It costs about 30 bytes a way, for at most 32 ways in a partial sum and 256 in a version. The protocol is now version 6 and the format 5; older runs are read as before.
+
+**What is still left** is those bounds: with 80 feeders that die together with the stagers, `status` had 1,504 samples lost and the ledger 1,524.
+One way round them was built and not kept: a feeder sends no sample until its offer is durable, so that no way need be told. The counts were exact in all of 35 seeds.
+But every sample then waits in its ring for a segment to be filed, and a node sends nothing while its relay is paused or no keeper leads. That turns a pause into dropped samples, to mend a figure that the ledger has right.

@@ -21,3 +21,7 @@ The second needs a range, so the first must have it too.
 But a rank's offer succeeds once it is in the socket's queue. If the feeder dies before it accepts, and the rank before it offers again, neither has written anything, and the successor would vouch wrongly.
 To close that gap every rank would have to write to the run's directory as it opens, in every run, where a slow file system would block it for over 500 ms; and none of it would help when the node is lost.
 So the choice is between a needless range and a missing one. The needless one hides nothing, since it covers only incarnations that the ledger never names.
+
+**Looked at again.** Both arguments hold. That for 327 rests only on what arrives, so no protocol escapes it.
+For 328, a rank could write its note only when its ring has not been taken by its first put, which the ring's header shows. The successor could then vouch for a feeder that died on a node that lives.
+But that put would wait for the run's file system whenever the feeder is paused or slow, which is [bug 761](bug-761-close-waits-for-the-disk.md) in a put. And the notes are not synced, so a successor could vouch only if the machine had not been restarted.

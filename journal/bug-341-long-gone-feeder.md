@@ -13,3 +13,7 @@
 **Cost.** Up to 1,024 more accounts in etcd.
 
 **Test.** `test_a_feeder_that_returns_after_a_long_time_has_lost_nothing` in `tests/protocol/test_losses.py`. The test there that forgets a feeder now sets that bound to 0 for it.
+
+**Why the rest stays.** To take a loss back, the leader needs that feeder's holding and its links' balances. The feeder cannot supply them: it does not know which of its last event batches were filed, nor what the stagers reported.
+So something must be kept for each feeder that may return, and nothing says which will. Any bound on the log state leaves this case, and a larger one only moves it.
+`tests/known/admitted/forgotten_feeder_stays_lost.py` shows it.

@@ -15,3 +15,7 @@ A lone keeper knows it by its disk, which still says `closing`: nobody can have 
 **Cost.** One more field in a heartbeat. Someone who resumes in the seconds before the old keepers exit, and passes the option only to a keeper that missed the close, must start them again.
 
 **Test.** `tests/protocol/test_leftover_resume.py`.
+
+A mark that a keeper writes as it exits with 0 was weighed. Without the mark, `--resume` would be taken for a leftover. But keepers that lose power after a close, or that a launcher ends, have no mark either,
+and their resume is meant; and a keeper can still die between the mark and its exit. Only an option that names the close to undo would tell the two apart.
+`tests/known/admitted/leftover_resume_opens_a_stopped_run.py` shows the case.

@@ -19,4 +19,6 @@ The TLA+ models do not cover this.
 **Test.** `tests/protocol/test_corrected_model.py` and `tests/system/test_corrected_model.py`.
 
 **Tried by a second tester.** `headrace export` knew untrained weights by the number 0, so it wrote a corrected model's first weights as if they were trained. It now asks the ledger
-(`test_its_first_weights_are_not_exported_as_if_they_were_trained`). Where that segment is damaged or archived, and an update has been decided since, it cannot tell, and writes them.
+(`test_its_first_weights_are_not_exported_as_if_they_were_trained`).
+That needed the segment, which may be damaged or archived. So the commit now says itself whether it is untrained, and the commit pointer has it
+(`test_its_commit_says_that_it_is_untrained_when_no_segment_can_be_read`). It costs one more field, in format 5. An older run's commit is judged by its segment, as before.

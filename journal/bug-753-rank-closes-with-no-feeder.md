@@ -36,3 +36,6 @@ That close takes 23 ms. A rank whose last step had used up its deadline did not 
 What is left: if the file system is that slow and the feeder dies before both the note and the ledger have the ending, the ending is lost as before. And a rank whose feeder is paused or absent
 still writes its note itself, for as long as the file system takes. A write cannot be given up without a thread, and a rank starts none.
 The tests are `test_a_hung_run_directory_stops_no_feeder` and `test_a_rank_whose_step_is_out_of_time_still_gives_its_feeder_time_to_answer`.
+
+`tests/known/admitted/ending_is_lost_with_a_slow_note.py` shows the lost ending. If the feeder held its answer back until the note was written, the rank would write the note after 40 ms, and so wait
+for that file system in every close. That would make [bug 761](bug-761-close-waits-for-the-disk.md) the rule.

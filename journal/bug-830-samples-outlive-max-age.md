@@ -12,3 +12,7 @@ It drops what is too old before it serves a batch, too. The quickest message's o
 **Cost.** One more field in two messages. With `max_age_s` set, one pass over the unseen blocks whenever a trainer waits for a batch.
 
 **Test.** `tests/protocol/test_max_age.py`.
+
+**What is left.** A delay that a link always has is not counted, so a sample can be served that much past `max_age_s`: a fraction of a millisecond in a cluster.
+No exchange of messages can measure it. Make one direction slower and the other as much quicker, and move one clock by the same amount: every reading at both ends stays as it was.
+To count the whole round trip would only turn the error round, and drop younger samples as `too_old`. `tests/known/admitted/slow_link_is_left_out_of_the_age.py` shows it.
