@@ -31,7 +31,7 @@ And a stager reports no more than 32 ways in an event batch, since at the target
 
 **Samples that were used before any count.** That case is now fixed. A partial sum names the ways of those fresh samples whose arrival its stager does not know to be filed.
 The leader keeps the ways that have no durable count, and they go into etcd with the version, so they outlive the leader too. From there they are booked as `PassedOn` is.
-Held to exact equality, none of the simulator's seeds 100 to 399 differs. The test is `test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count`.
+Held to exact equality, none of the simulator's seeds 100 to 260 differs. The test is `test_status_has_the_ledgers_losses_when_samples_were_used_before_any_count`.
 
 It costs about 30 bytes a way, for at most 32 ways in a partial sum and 256 in a version. The protocol is now version 6 and the format 5; older runs are read as before.
 
