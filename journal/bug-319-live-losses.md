@@ -38,3 +38,10 @@ It costs about 30 bytes a way, for at most 32 ways in a partial sum and 256 in a
 **What is still left** is those bounds: with 80 feeders that die together with the stagers, `status` had 1,504 samples lost and the ledger 1,524.
 One way round them was built and not kept: a feeder sends no sample until its offer is durable, so that no way need be told. The counts were exact in all of 35 seeds.
 But every sample then waits in its ring for a segment to be filed, and a node sends nothing while its relay is paused or no keeper leads. That turns a pause into dropped samples, to mend a figure that the ledger has right.
+
+**The count can also be too high,** which the simulator's check of the live counts fails. This is not fixed, and no fix has been tried.
+
+| Seeds | `status`, and the ledger | Why, as far as the books show |
+|---|---|---|
+| 250517 | 127, 24 | A feeder's heir sends on the puts that it inherited, and dies before its corrections are filed. They are counted as offered again. An inherited put's block would have to name the predecessor's event batch too. |
+| 250021, 250499, 250586 | 2 to 5 too many | In the two that were looked into, the ledger has samples as `open`, as in seed 90005 above. |
