@@ -1,9 +1,9 @@
-"""A resume with another schedule function keeps the old rate, if the function also prints and differs only later.
+"""A resume with another schedule function keeps the old rate, if it prints and has its value from PyTorch (bug 533).
 
 Promised (C10): after a resume, the schedule is where the new script's would be after as many versions.
 Happens: both scripts' functions print at step 5, from which the first decays and the second does not. The resumed run goes on
 from the first one's rate.
-Cause: `function_values` (trainer/schedulers.py) may not call a function with side effects ahead of time.
+Cause: the copy that trainer/dry_run.py calls may not call a library, which might be the side effect.
 With `control`, they do not print.
 """
 
@@ -12,6 +12,7 @@ import sys
 
 sys.path.insert(0, os.getcwd())
 
+import torch
 from torch.optim.lr_scheduler import MultiplicativeLR
 
 from tests.trainer.test_like_pytorch import scheduled, settings_of
@@ -19,7 +20,7 @@ from tests.trainer.test_like_pytorch import scheduled, settings_of
 
 def script(factor):
     def quiet(step):
-        return factor if step >= 5 else 1.0
+        return torch.tensor(factor).item() if step >= 5 else 1.0
 
     def loud(step):
         if step == 5:
