@@ -2,6 +2,7 @@
 
 import pytest
 
+from headrace.core.messages import Save
 from headrace.core.records import Phase
 from tests.protocol.script import Run, story
 
@@ -54,6 +55,43 @@ def test_a_deadline_does_not_make_it_the_last_checkpoint():
         run.site.truth.undo_from = run.now + 1
         run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
         nothing_wrong_was_kept(run)
+
+
+@pytest.mark.parametrize("homes", [(0, 1, 2), (0, 0, 0), (0, 0, 1, 1, 2)])
+@pytest.mark.parametrize("meanwhile", ["nothing", "its_step_is_wrong", "leader_restarts"])
+def test_a_deadline_undoes_only_the_step_that_is_unconfirmed(homes, meanwhile):
+    """(I20) The trainer that answers has left the last confirmed version behind, but its stager has not."""
+    with story(homes=homes, lost_after_s=1.0) as run:
+        busy = [f"trainer-{n}" for n in range(1, len(homes))]
+        run.until("all take part", lambda: len(run.contributors(run.version)) == len(homes))
+        run.wait(0.05)
+        for trainer in busy:
+            run.loop(trainer).busy = "after", 600.0
+        run.until("they are busy", lambda: all(run.loop(trainer).is_busy for trainer in busy))
+        confirmed = run.loop("trainer-1").driver.version
+        if meanwhile == "its_step_is_wrong":
+            run.until("it has their version", lambda: run.loop("trainer-0").driver.version == confirmed)
+            run.spoil_next_update("trainer-0")
+        run.wait(3)  # longer than a stager keeps any other snapshot
+        if meanwhile == "leader_restarts":
+            run.restart(run.leader)
+            run.wait(3)
+        assert run.version == confirmed + 1 and run.committed == 0
+        run.stop(deadline_s=1.0)
+        run.site.truth.undo_from = run.now + 1
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 10)
+        assert run.restores == [confirmed] and run.committed == confirmed
+        if meanwhile == "its_step_is_wrong":
+            nothing_wrong_was_kept(run)
+
+
+def test_no_base_is_saved_while_half_of_the_replicas_take_part():
+    with story(homes=(0, 1, 2, 3), lost_after_s=1.0) as run:
+        run.keep_busy("trainer-0", 600)
+        run.keep_busy("trainer-1", 600)
+        saves = len(run.seen(Save))
+        run.train(20, within_s=10)
+        assert len(run.seen(Save)) == saves
 
 
 def test_a_majority_that_is_frozen_for_good_costs_one_wait():

@@ -137,6 +137,7 @@ class Broadcaster(Receiver):
                 plan=rounds.plan_for(g),
                 batch_s=rounds.batch_s,
                 cutoff=rounds.cutoff,
+                keeps_base=rounds.keeps_base,
                 trace=self._tracer.trace,
                 closes_in_s=rounds.round.closes_in_s(now),
                 used=[

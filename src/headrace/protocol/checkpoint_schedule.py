@@ -625,7 +625,7 @@ class CheckpointSchedule:
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
-        """The latest version that an active trainer still holds, if that is not saved, and its stager.
+        """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
 
         One whose digest this leader never saw gets a single try, since its stager may not know that either.
         """
@@ -640,6 +640,10 @@ class CheckpointSchedule:
             if self._newest_saved < version < doubtful_from and state in (0, states.get(version, state))
             if version not in self._salvaged or (version in states and is_patient)
         ]
+        base = self._commit_log.version - 1
+        # I20: a deadline undoes only the step that is unconfirmed, if a stager has kept the version before.
+        if self._is_unconfirmed and self._newest_saved < base < doubtful_from and base not in self._salvaged:
+            held += [(base, status) for status in statuses if status.has_base and status.version > base]
         return max(held, key=lambda each: each[0], default=None)
 
     def _note_wait(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:

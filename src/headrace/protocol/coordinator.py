@@ -20,7 +20,7 @@ from statistics import median_low
 
 from headrace.core.config import Config
 from headrace.core.layout import Layout, Routes
-from headrace.core.messages import Plan, Status
+from headrace.core.messages import Absent, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.annotation import annotate
 from headrace.protocol.commit_log import CommitLog
@@ -165,6 +165,7 @@ class Coordinator:
         self._summings_s = deque([0.0], maxlen=2)  # the lesser counts, so that one pause does not
         self._summing_since = 0.0
         self._wake_at = float("inf")
+        self._well_attended = -1  # the latest version that half of the replicas or more had a gradient in
         self.late_votes = LateVotes(self._saved, self.version)
         self._open()
 
@@ -228,6 +229,14 @@ class Coordinator:
         vote = self.round.vote
         is_settled = vote.state or vote.disputed or self._commit_log.pointer.state
         return 0.0 if is_settled or vote.short_since is None else now - vote.short_since
+
+    @property
+    def keeps_base(self) -> bool:
+        """Whether the version before may be the last that can be saved at a stop's deadline.
+
+        A trainer whose gradient counts is waiting for the update, and votes at once. Any other may be busy.
+        """
+        return self._well_attended < self.version and not self._commit_log.pointer.state
 
     @property
     def cutoff(self) -> bool:
@@ -313,6 +322,8 @@ class Coordinator:
                 case Propose(decision, partials):
                     self._summings_s.append(now - self._summing_since)
                     self.phase = CoordinatorPhase.UPDATING
+                    if 2 * sum(len(partial.contributions) for partial in partials) >= self._count_replicas():
+                        self._well_attended = decision.version
                     effects.append(Propose(*self._annotated(decision, partials)))
         return effects
 
@@ -395,9 +406,8 @@ class Coordinator:
         """Each member's last status, however old, and how many more replicas than they show have a vote."""
         if self._commit_log.pointer.state or self.round.vote.state:
             return [], NOBODY
-        members, (restored_at, _) = self._membership.members, self._commit_log.log_state.restore
-        heard = self.last_statuses()
-        absent = absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
+        members, heard = self._membership.members, self.last_statuses()
+        absent = self._absent_voters(heard)
         away = sum(each.for_s > self._config.run.lost_after_s for each in absent)
         away += sum(count_lagging(status, self.version) for status in heard)
         # Until a stager answers this leader, it is supposed to be like the rest, or like the one it replaces.
@@ -407,6 +417,17 @@ class Coordinator:
             unheard += max(0, count_voters(old) + len(old.absent) - usual)
         cut_off = self._cut_off.count(self._membership.answering(now), self._membership.patience_s, now)
         return heard, Missing(len(absent) + unheard - cut_off, away)
+
+    def _absent_voters(self, heard: list[Status]) -> list[Absent]:
+        restored_at, _ = self._commit_log.log_state.restore
+        return absent_voters(heard, self.version, restored_at, self._config.training.wait_for_trainer_s)
+
+    def _count_replicas(self) -> int:
+        """About as many as will have a vote on the next version."""
+        heard = self.last_statuses()
+        voters = [count_voters(status) for status in heard]
+        unheard = (len(self._membership.members) - len(heard)) * max(voters, default=0)
+        return sum(voters) + unheard + len(self._absent_voters(heard))
 
     def _settle_orphan(self, trainer: int, gradient: int, base: int, now: float) -> list[CoordinatorEffect]:
         if self.round.is_in_plan(trainer):  # I5: a gradient that may be about to count gets no verdict yet

@@ -9,6 +9,10 @@ is never copied or committed (C1). Only the leader can have another, by naming i
     READY         whole, and known to be its version's state
     OVERRULING    saved here for the leader, by one of a majority that the record is wrong about
 
+A stop's deadline saves no version that most replicas have yet to confirm (I3), and a trainer that has applied
+an update no longer has the version before, its *base*. So if fewer than half of the replicas had a gradient in
+that update, one of those saves the base first, and it is kept here until the vote is on record (I20).
+
 Whoever asks hangs up, served or not. stager/catch_up.py is the shell.
 """
 
@@ -18,7 +22,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
-from headrace.core.chunks import MOST_SHARES, Share, chunk_at
+from headrace.core.chunks import MOST_SHARES, WHOLE, Share, chunk_at
 from headrace.core.fetch import WINDOW
 from headrace.core.layout import ModelSpec
 from headrace.core.memory_budget import MOST_UPDATES
@@ -57,6 +61,13 @@ class DigestsRecorded:
 @dataclass(slots=True)
 class TrainerMoved:
     """A trainer has been sent another version. If it is asked at once, it saves exactly that one."""
+
+
+@dataclass(slots=True)
+class BaseWanted:
+    """This trainer is about to be sent the latest update, and the leader wants its base kept."""
+
+    session: TrainerSession
 
 
 @dataclass(slots=True)
@@ -118,7 +129,7 @@ class AskToSave:
 
 
 DonorEvent = (ReaderAsked | ReaderGone | DigestsRecorded | TrainerMoved | ShareSaved | NoRoomToSave) | (
-    ArrivalBegan | ArrivalGrew | ArrivalEnded | Ticked
+    ArrivalBegan | ArrivalGrew | ArrivalEnded | BaseWanted | Ticked
 )
 DonorEffect = AnswerReader | SendChunk | DropReader | AskToSave
 Effects = list[DonorEffect]
@@ -160,17 +171,28 @@ class SnapshotDonor:
         self._states: dict[int, int] = {}  # recent versions' digests, as recorded by the leader
         self._saved: deque[int] = deque(maxlen=MOST_SHARES)  # their digests are kept, however slow the saves
         self._file_bytes = 0  # a snapshot's size is at most this, as far as is known
+        self._base: int | None = None  # the version that is kept
 
     @property
     def passes_on(self) -> bool:
         return any(held.from_peer for held in self._held)
+
+    @property
+    def has_base(self) -> bool:
+        return any(self._is_base(held) and held.phase is SharePhase.READY for held in self._held)
+
+    def _is_base(self, held: _HeldShare) -> bool:
+        return (held.snapshot.version, held.snapshot.share) == (self._base, WHOLE)
 
     def step(
         self, event: DonorEvent, run: RunFacts, sessions: Iterable[TrainerSession], now: float
     ) -> Effects:
         """The node's sessions are only read."""
         effects: Effects = []
+        self._base = run.version - 1 if run.assignment and run.assignment.keeps_base else None
         match event:
+            case BaseWanted(session):
+                return self._keep_base(session, list(sessions), now)
             case DigestsRecorded():
                 self._note_states(run)
             case Ticked():
@@ -181,6 +203,8 @@ class SnapshotDonor:
                     self._states[wanted.version] = wanted.state
             case ShareSaved():
                 effects = self._on_saved(event, run, now)
+                if self._base is not None:
+                    effects += self._check_records(run, now)
             case ReaderAsked(reader, WantChunk() as wanted):
                 return self._on_want_chunk(reader, wanted, now)
             case ReaderGone(reader):
@@ -190,6 +214,7 @@ class SnapshotDonor:
                 self._file_bytes = 0
                 return []
             case ArrivalBegan(snapshot, data):
+                self._file_bytes = snapshot.file.nbytes + HEADER_BYTES  # a base has no second try
                 self._arrival = _HeldShare(snapshot, data, SharePhase.ARRIVING, 0, now, from_peer=True)
                 return self._hold(self._arrival, now)
             case ArrivalGrew(filled):
@@ -248,8 +273,19 @@ class SnapshotDonor:
         is_worth_waiting = in_round and session.model.nbytes >= LARGE_MODEL_BYTES and wanted.share.parts == 1
         return None if is_worth_waiting and waited_s < 2 * session.speed.turnaround_s else session
 
+    def _keep_base(self, session: TrainerSession, sessions: list[TrainerSession], now: float) -> Effects:
+        is_waiting = session.submitted_on == session.sent and not session.saving  # so it answers at once
+        is_coming = any(
+            each.saving and each.saving.request.share == WHOLE and each.submitted_on == session.sent
+            for each in sessions
+        )
+        has_room = sum(bool(held.readers) or held is self._arrival for held in self._held) < MOST_HELD
+        if not (is_waiting and has_room) or is_coming or any(map(self._is_base, self._held)):
+            return []
+        return self._ask_to_save(session, WantSnapshot(session.sent), now)
+
     def _ask_to_save(self, session: TrainerSession, wanted: WantSnapshot, now: float) -> Effects:
-        file_bytes = self._file_bytes or session.state_bytes + HEADER_BYTES  # Saved says if it is too small
+        file_bytes = max(self._file_bytes, session.state_bytes + HEADER_BYTES)  # Saved says if it is too few
         self._saved.append(session.sent)
         untrained = wanted.version < 0 or wanted.overrules
         ask = AskToSave(session, untrained, wanted.share, wanted.share.room(file_bytes))
@@ -354,17 +390,22 @@ class SnapshotDonor:
         self._held = [
             held
             for held in self._held
-            if held.phase is not SharePhase.READY or held.readers or held.snapshot.share != share
+            if held.phase is not SharePhase.READY
+            or held.readers
+            or held.snapshot.share != share
+            or self._is_base(held)
         ]
         if len(self._held) < MOST_HELD:
             return []
-        return self._drop(min(self._held, key=lambda old: (bool(old.readers), old.used_at)), now)
+        spare = min(self._held, key=lambda old: (bool(old.readers), self._is_base(old), old.used_at))
+        return self._drop(spare, now)
 
     def _drop_unused(self, now: float) -> Effects:
         effects: Effects = []
         for held in self._held.copy():
             wanted = held.readers or any(held.answers(wanted) for wanted, _ in self._requests.values())
-            if held.phase is not SharePhase.ARRIVING and not wanted and now - held.used_at > KEEP_S:
+            is_needed = wanted or held.phase is SharePhase.ARRIVING or self._is_base(held)
+            if not is_needed and now - held.used_at > KEEP_S:
                 effects += self._drop(held, now)
         return effects
 

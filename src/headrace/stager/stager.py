@@ -15,7 +15,7 @@ from headrace.core.memory_budget import USUAL_NODE_BYTES
 from headrace.core.messages import Assignment, Hello, Message, Status, Trace, Tracing, demand_weight
 from headrace.core.records import Phase
 from headrace.protocol.catch_up import UpdateLog
-from headrace.protocol.donor import DigestsRecorded, TrainerMoved
+from headrace.protocol.donor import BaseWanted, DigestsRecorded, TrainerMoved
 from headrace.protocol.session import wanting_snapshot
 from headrace.protocol.session_events import Ticked
 from headrace.protocol.speed import MOST_MISSES_IN_A_ROW
@@ -66,6 +66,7 @@ class Stager(Receiver):
             to_allreduce=self._reducer.step,
             report=self._send_status,
             on_saved=lambda saved: self._donor.step(saved),
+            keep_base=lambda session: self._donor.step(BaseWanted(session)),
             on_update_sent=lambda: self._donor.step(TrainerMoved()),
             on_trace=lambda trace: self._uplink.send_trace(trace),
             count_alive=count_trainers,
@@ -263,6 +264,7 @@ class Stager(Receiver):
             older=self._log.older,
             lacks=self._lacks(),
             snapshot_source=self._joiner.machine.source,
+            has_base=self._donor.machine.has_base,
             passes_on=self._donor.machine.passes_on,
             main=main if any(s.trainer == main and s.leaving < 0 for s in active) else 0,
             unseen=self._shuffler.held_samples if assignment.phase is Phase.DRAINING else buffer.ready,

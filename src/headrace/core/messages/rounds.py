@@ -94,6 +94,7 @@ class Assignment(Message):
     # For each of the statuses' `leavers`, once the checkpoint has been read for it: whether it is intact.
     checked: dict[int, bool] = field(default_factory=dict)
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
+    keeps_base: bool = False  # too few trainers may be at hand to confirm this version: see protocol/donor.py
 
 
 class Absent(Struct, array_like=True):
@@ -177,6 +178,7 @@ class Status(Message):
     computed: tuple[Computed, ...] = ()
     misses: Natural = 0  # the most in a row that any of its trainers has had, of those that get no extension
     owed_s: Amount = 0.0  # what a gradient takes that must not miss, while it is to come: see LastChances
+    has_base: bool = False  # it has kept a snapshot of the version before this one
 
 
 class EventBatches(Message):
