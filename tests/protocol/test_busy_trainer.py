@@ -122,6 +122,26 @@ def test_a_stager_does_not_speak_for_another_machine_of_the_same_name(monkeypatc
         goes_on_without_a_restore(run, newcomer, 20)
 
 
+@pytest.mark.parametrize("leader_restarts", [False, True])
+def test_nor_does_one_that_was_never_heard_together_with_it(monkeypatch, leader_restarts):
+    start = Stager.start
+    monkeypatch.setattr(Stager, "start", lambda stager, name, *rest: start(stager, "localhost", *rest))
+    with story(homes=(0,), stagers=2, **SPARSE) as run:
+        run.kill("stager-1")
+        run.wait(3)
+        run.restart(run.leader)
+        run.train(2, within_s=10)
+        run.pause("stager-0", "trainer-0")
+        run.start("stager-1")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(3)
+        run.restart(*[run.leader] * leader_restarts)
+        run.wait(7)
+        assert run.restores == [] and "node localhost at node-0" in run.waiting_for
+        run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
 def test_a_stop_without_a_deadline_loses_neither_training_nor_samples():
     with story(homes=(0,), **SPARSE) as run:
         run.keep_busy("trainer-0", 40)

@@ -86,6 +86,11 @@ class Member(Struct, frozen=True, array_like=True, gc=False):
     intake: Name  # for feeders; apart, so that their number can be capped
     rack: Name = ""  # empty if it is not known
 
+    @property
+    def node(self) -> str:
+        """The same for each stager that runs there. A name alone will not do, as cloned machines share it."""
+        return f"{self.name} at {self.address.rpartition(':')[0]}"
+
 
 class ModelSpec(Struct, frozen=True, array_like=True):
     """The flat vector that trainers exchange."""

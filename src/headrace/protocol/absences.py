@@ -15,7 +15,6 @@ schedule restores nothing while a later version may be held, and the shutdown's 
 every trainer is absent.
 """
 
-from collections import Counter
 from typing import NamedTuple
 
 from headrace.core.config import Config
@@ -43,11 +42,10 @@ class Absences:
         self.is_patient = True  # neither a deadline nor the wait for trainers has run out
         self.has_given_up = False  # on the only trainers that there are
         self._needed_at = self._surveyed_at = now
-        self._inherited = {member.id: member.name for member in commit_log.log_state.layout.members()}
+        self._inherited = {member.id: member.node for member in commit_log.log_state.layout.members()}
         self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
-        self._twins: set[str] = set()  # names that two live stagers have had at once, as on cloned machines
 
     def suspect_a_crash(self) -> None:
         """For a leader that has itself just started. One that took over knows that not everything crashed."""
@@ -65,9 +63,6 @@ class Absences:
         self.has_given_up = left_s <= 0 and all_absent
         if self._crashed and any(status.stager in self._inherited for status in statuses):
             self._crashed = set()
-        seen = self._membership.seen
-        answers = Counter((seen[status.stager].member.name, status.heartbeat) for status in statuses)
-        self._twins.update(name for (name, _), stagers in answers.items() if stagers > 1)
         nodes = self._nodes = self._unreached(statuses)
         self._crashed &= nodes.keys()
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
@@ -126,10 +121,9 @@ class Absences:
         answering = {status.stager for status in statuses}
         for stager, seen in membership.seen.items():
             if stager not in answering and stager in membership.members and seen.may_have_trainers:
-                nodes[seen.member.name] = self._commit_log.version
+                nodes[seen.member.node] = self._commit_log.version
         for stager in answering if nodes else ():
-            if (name := membership.seen[stager].member.name) not in self._twins:
-                nodes.pop(name, None)
+            nodes.pop(membership.seen[stager].member.node, None)
         return nodes
 
 

@@ -159,7 +159,7 @@ class Membership:
     @property
     def joining(self) -> set[str]:
         """The nodes whose new stager cannot answer yet, as the layout that has it is not published."""
-        return {member.name for stager, member in self._members.items() if stager not in self.seen}
+        return {member.node for stager, member in self._members.items() if stager not in self.seen}
 
     @property
     def awaited(self) -> dict[int, Seen]:
@@ -343,11 +343,11 @@ class Membership:
         return seen is not None and (seen.status is None or seen.answered_at <= at)
 
     def _expel(self, stager: int) -> list[MembershipEffect]:
-        name = self._members.pop(stager).name
+        member = self._members.pop(stager)
         self.predecessors.pop(stager, None)
-        effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {name} is lost")]
+        effects: list[MembershipEffect] = [Notice(logging.WARNING, f"Stager {member.name} is lost")]
         if stager in self.seen and self.seen[stager].may_have_trainers:
-            effects.append(NoteLostNode(name))
+            effects.append(NoteLostNode(member.node))
         return [*effects, Append(Lost(stager))]
 
     def _rearrange(self, model: ModelSpec | None = None) -> list[MembershipEffect]:
