@@ -81,6 +81,29 @@ def test_a_deadline_undoes_nothing_before_a_keeper_that_reaches_the_trainers_is_
         assert not run.restores and run.committed == run.version
 
 
+@pytest.mark.parametrize("deadline_s", [0.5, None])
+def test_a_leader_that_hears_only_a_newcomer_makes_way_for_one_that_reaches_the_replica(deadline_s):
+    """(I20) With no deadline, the wait for the node would have run out in the same way."""
+    with story(homes=(0,), stagers=2, lost_after_s=2.0, waits={"wait_for_node_s": 8.0}) as run:
+        run.wait(2.5)  # until no stager has the snapshot that the run began with
+        run.cut("node-0", [run.leader, "node-1"])
+        run.add_trainer(stager=1)
+        run.wait(0.5)
+        run.stop(patience_s=2.0, deadline_s=deadline_s)
+        run.until("it has closed", lambda: run.pointer.phase is Phase.CLOSED, 20)
+        assert not run.restores and run.committed == run.version
+
+
+def test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing():
+    with story(homes=(0, 1), lost_after_s=1.0, waits={"wait_for_node_s": 8.0}) as run:
+        run.cut("node-0", [run.leader, "node-1"])
+        run.cut("node-1", [keeper for keeper in KEEPERS if keeper != run.leader])
+        term = run.pointer.term
+        run.lose_every_replica()
+        run.until("the run goes back", lambda: run.restores, 12)
+        assert run.pointer.term == term
+
+
 def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():
     with story(checkpoint_every_s=1.0) as run:
         run.hold(Heartbeat, to=run.leader)

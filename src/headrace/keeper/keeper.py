@@ -34,6 +34,7 @@ from headrace.protocol.election import (
     ElectionEvent,
     ExitKeeper,
     FeederRefused,
+    HolderRefused,
     JoinRefused,
     KeeperTicked,
     Lead,
@@ -130,6 +131,8 @@ class Keeper(Receiver):
                 else:
                     if isinstance(message, StagerJoin) and message.has_trainers:
                         self._step(JoinRefused())
+                    if isinstance(message, StagerJoin):
+                        self._step(HolderRefused(message.holds))
                     self._knocker.knock()
                     error = self._store_error() or self._store.error or self._election.error
                     turn_away(link, message, error, self._store_waiting() or self._peers.trouble)

@@ -242,6 +242,7 @@ class Leader:
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
+            lacks_after=self._checkpoints.lacks_after,
         )
 
     def end(self) -> None:

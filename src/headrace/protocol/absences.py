@@ -20,7 +20,7 @@ from typing import NamedTuple
 from headrace.core.config import Config
 from headrace.core.messages import Status
 from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.membership import Membership
+from headrace.protocol.membership import DEAF_S, Membership
 
 MOST_NAMED = 4
 TAKEOVER_S = 5.0  # twice what a standby takes to replace a leader that hears no trainers (election.py)
@@ -90,6 +90,11 @@ class Absences:
         """The nodes whose wait has not run out, with the latest version that each may hold."""
         since = now - self._settings.wait_for_node_s
         return {node: version for node, version in self._nodes.items() if self._silent_from[node] > since}
+
+    def is_out_of_reach(self, version: int, now: float) -> bool:
+        """Whether a node that may hold a later version has been silent long enough for a takeover."""
+        since = now - DEAF_S
+        return any(held > version and self._silent_from[node] < since for node, held in self._nodes.items())
 
     def is_any_on_its_way(self, version: int, statuses: list[Status], now: float) -> bool:
         """Whether a later version may be held by a trainer that is not busy, and has only to be reached.

@@ -216,6 +216,7 @@ class CheckpointSchedule:
         self._suspects: list[int] = []  # the donors that the last failure was put down to
         self._failed_calls: Counter[int] = Counter()  # by stager that answers by way of its relays
         self.is_cut_from_donors = False  # from all of them, so another keeper might do better
+        self.lacks_after: int | None = None  # see LeaderReach
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
@@ -560,8 +561,13 @@ class CheckpointSchedule:
         donors = self._donors(statuses)
         best = None if donors else self._worth_salvaging(statuses)
         disputed, is_patient = self._rounds.first_disputed, self.absences.is_patient
+        at_hand = best[0] if best else self._newest_saved
+        is_lacking = not any(s.replicas for s in statuses) and self.absences.is_out_of_reach(
+            at_hand, now.awake
+        )
+        self.lacks_after = at_hand if is_lacking else None
         if (
-            self._awaited(best[0] if best else self._newest_saved)  # I20: it is only busy
+            self._awaited(at_hand)  # I20: it is only busy
             or (is_patient and any(s.lacks and s.catching_up for s in statuses))
             or (is_patient and disputed and is_any_computing(statuses, disputed))
         ):

@@ -10,8 +10,8 @@ is never copied or committed (C1). Only the leader can have another, by naming i
     OVERRULING    saved here for the leader, by one of a majority that the record is wrong about
 
 A stop's deadline saves no version that most replicas have yet to confirm (I3), and a trainer that has applied
-an update no longer has the version before, its *base*. So if fewer than half of the replicas had a gradient in
-that update, one of those saves the base first, and it is kept here until the vote is on record (I20).
+an update no longer has the version before, its *base*. So if fewer than half of the replicas had a gradient
+in that update, one of those saves the base first, and it is kept here until the vote is on record (I20).
 
 Whoever asks hangs up, served or not. stager/catch_up.py is the shell.
 """

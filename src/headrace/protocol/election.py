@@ -9,9 +9,9 @@ It is always safe to try, because the swap that names a new leader fences the ol
 decide only how fast a silent leader is replaced, and how rarely a healthy one is.
 
 A leader that is heard is replaced too, if the run cannot go on under it and a standby may do better: it is
-cut off from all trainers or all feeders, which keep calling the standby; it says that it cannot commit; or
-it takes no calls. Trainers count for more than feeders, so that keepers who each reach only one of the two
-do not take turns, and commit nothing.
+cut off from all trainers, from all that hold the latest version, or from all feeders, which keep calling the
+standby; it says that it cannot commit; or it takes no calls. Trainers count for more than feeders, so that
+keepers who each reach only one of the two do not take turns, and commit nothing.
 
 Once the run has closed, keepers stay until each has a whole copy of it, for as long as any gets on with that.
 Each also stays while it is being read.
@@ -51,7 +51,7 @@ JOINING_S = 1.0
 SEARCHING_S = 1.5  # a feeder asks every keeper within this, so one that takes longer is cut off
 MOST_KNOCKS = 2  # in a row that only the leader leaves unanswered
 STUCK_S = 1.0  # for a leader that cannot commit to notice if that has passed
-UNFIT_S = 120.0  # after leading without reaching the trainers, before feeders are a reason to try again
+UNFIT_S = 120.0  # after leading without reaching the trainers, before a feeder or a holder is a reason again
 LINGER_S = 1.5  # after the run has closed, to tell everybody
 LONGEST_LINGER_S = 10.0  # for a keeper that is silent, or whose copy gets no further
 TELL_S = 0.2  # for a few heartbeats to say that our copy is whole
@@ -85,6 +85,13 @@ class JoinRefused:
 
 
 @dataclass(slots=True)
+class HolderRefused:
+    """A stager has asked us to let it join, and a trainer of its node holds this version."""
+
+    version: int
+
+
+@dataclass(slots=True)
 class FeederRefused:
     """A feeder that has searched for over SEARCHING_S has asked us to let it join."""
 
@@ -98,7 +105,7 @@ class Knocked:
     unanswered: set[int] = field(default_factory=set)
 
 
-ElectionEvent = KeeperTicked | JoinRefused | FeederRefused | Knocked | StoreRead | SwapEnded
+ElectionEvent = KeeperTicked | JoinRefused | HolderRefused | FeederRefused | Knocked | StoreRead | SwapEnded
 
 
 # Effects.
@@ -146,6 +153,7 @@ class Election:
         self._read_at, self._known, self._heard_at = float("-inf"), peers.pointer, peers.leader_heard_at
         self._serial, self._unchanged_since = -1, 0.0  # of the commit pointer, as reads have found it
         self._joining_since = self._join_asked_at = self._feeder_asked_at = float("-inf")
+        self._holding_since = self._holder_asked_at = float("-inf")  # with more than the leader has
         self._knocks = (0, 0)  # a term, and how many its leader has left unanswered in a row
         self._unstuck_at = now  # when the leader last could commit, or we could have done no better
         self._unfit_at = float("-inf")  # when a term of ours last ended with us cut off from the trainers
@@ -166,6 +174,12 @@ class Election:
                 if now - self._join_asked_at > 2 * JOINING_S:
                     self._joining_since = now
                 self._join_asked_at = now
+            case _, HolderRefused(version):
+                at_hand = self._peers.leaders_reach(now).lacks_after
+                if at_hand is not None and version > at_hand:
+                    if now - self._holder_asked_at > 2 * JOINING_S:
+                        self._holding_since = now
+                    self._holder_asked_at = now
             case _, FeederRefused():
                 self._feeder_asked_at = now
             case _, Knocked(term, answered, unanswered):
@@ -194,7 +208,7 @@ class Election:
         replaced = peers.pointer.term > self._bid.term
         if self.phase is ElectionPhase.LEADING and (tick.resigned or replaced or asked_late):
             self.phase = ElectionPhase.STANDING_BY
-            if tick.deaf or tick.reach.cannot_commit:
+            if tick.deaf or tick.reach.cannot_commit or tick.reach.lacks_after is not None:
                 self._unfit_at = now
             effects += [Notice(logging.INFO, "No longer in charge"), StepDown()]
         whole = not is_open and tick.caught_up and tick.member_is_sound
@@ -265,6 +279,10 @@ class Election:
             return True
         is_fit = now - self._unfit_at > UNFIT_S
         if reach.hears_no_feeder and is_fit and now - self._feeder_asked_at < JOINING_S:
+            return True
+        is_holder_calling = self._holder_asked_at > max(self._holding_since + JOINING_S, now - JOINING_S)
+        # I20: a leader that hears other trainers would undo what only that node holds.
+        if reach.lacks_after is not None and is_fit and is_holder_calling:
             return True
         insistent = self._join_asked_at > self._joining_since + JOINING_S
         return self._peers.leader_is_deaf and insistent and now - self._join_asked_at < JOINING_S

@@ -258,7 +258,7 @@ class Uplink(Receiver):
         elif way and way.backlog < 8 * MAX_BACKLOG_BYTES:
             way.send(trace)
 
-    def tick(self, has_trainers: bool) -> None:
+    def tick(self, has_trainers: bool, holds: int) -> None:
         view, now = self._view, self._view.clock()
         term = view.assignment.term if view.assignment else 0
         for relay in self._relays:
@@ -275,7 +275,7 @@ class Uplink(Receiver):
             keepers = view.config.run.keepers
             self._keeper = (self._keeper + 1) % len(keepers)
             link = view.host.dial(keepers[self._keeper], self)
-            link.send(StagerJoin(self._member, term, has_trainers))
+            link.send(StagerJoin(self._member, term, has_trainers, holds))
             self._joins[link] = now
             self._join_gap_s = min(1.3 * self._join_gap_s, LAST_JOIN_GAP_S / len(keepers))
             self._join_at = now + self._join_gap_s * view.host.random.uniform(0.5, 1.5)

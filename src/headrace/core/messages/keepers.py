@@ -18,6 +18,7 @@ class LeaderReach(Struct, array_like=True, frozen=True):
     hears_no_feeder: bool = False
     is_uncalled: bool = False  # no request has come to it lately
     feeder: Name = ""  # the address of one that it hears, by way of which others can join
+    lacks_after: int | None = None  # the latest version that it has, if a node out of reach may hold more
 
 
 class Heartbeat(Message):

@@ -16,6 +16,7 @@ class StagerJoin(Message):
     member: Member
     term: int  # of the last assignment that it had, or 0 if it has never been in a layout
     has_trainers: bool = False
+    holds: int = -1  # the latest version that any of its trainers has, busy or not
 
 
 class Expelled(Message):
