@@ -195,6 +195,25 @@ def test_a_later_commit_does_not_pass_for_that_of_an_undone_version():
         assert not machine.has_left_nothing_unsaved and machine.saved_through == 0
 
 
+def test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second():
+    with story(
+        homes=(0,), stagers=2, waits={"wait_for_node_s": 1.0}, checkpoint_every_s=5.0, **SPARSE
+    ) as run:
+        run.keep_busy("trainer-0", 25)
+        run.leave("trainer-0")
+        machine = run.loop("trainer-0").driver.machine
+        run.kill("stager-0")
+        run.site.truth.undo_from = run.now + 1
+        newcomer = run.add_trainer(stager=1)
+        run.until("a later version is saved", lambda: run.committed > machine.version + 2, 15)
+        run.train(1)
+        run.restart(newcomer)
+        run.until("it goes back again", lambda: len(run.restores) == 2, 10)
+        run.start("stager-0")
+        run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 25)
+        assert run.restores[0] < machine.leaves_at and machine.is_in_doubt
+
+
 def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():
     """It owes its stager nothing, as it has only been served, and no version comes to change that."""
     with story(homes=(0, 0), put_samples=2, compute_s=0.01, lost_after_s=1.0) as run:

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 import torch
@@ -64,6 +65,32 @@ def test_close_finds_a_stager_that_was_restarted(site):
     until(lambda: site.run.pid("stager-0") not in (None, old))
     trainer.close()
     assert site.committed == trainer.version == 3
+
+
+@pytest.mark.parametrize("is_undone", [True, False])
+def test_close_without_a_stager_asks_the_ledger_whether_a_later_commit_has_its_version(tmp_path, is_undone):
+    settings = {"run": {"lost_after_s": 2.0}, "training": {"checkpoint_every_s": 1e6, "wait_for_node_s": 1.0}}
+    simulation = [sys.executable, "-c", SIMULATION]
+    with headrace.LocalRun(tmp_path, simulation=simulation, stagers=2, settings=settings) as run:
+        (model, _, first), other = Site(run).join(), torch.nn.Linear(2, 1)
+        train(model, first, 3)
+        join = partial(headrace.Trainer, other, torch.optim.SGD(other.parameters(), 1e-4), run=tmp_path)
+        with ThreadPoolExecutor(1) as pool:  # a trainer that waits closes those that its own thread left open
+            if not is_undone:
+                joining = pool.submit(train, other, second := join(node="stager-1"), 1)
+                while not joining.done():
+                    train(model, first, 1)
+                joining.result()
+            run.hold("stager-0")
+            os.kill(run.pid("stager-0"), signal.SIGKILL)
+            if is_undone:
+                second = join(node="stager-1")
+            pool.submit(train, other, second, 3).result(PATIENCE_S)
+            pool.submit(second.close).result(PATIENCE_S)
+        assert second.committed > first.version
+        error = pytest.raises(headrace.HeadraceError, match="since version 0 is lost.*restored without it")
+        with error if is_undone else contextlib.nullcontext():
+            first.close()
 
 
 def test_a_signal_handler_may_close_in_the_middle_of_an_update(site):

@@ -60,6 +60,9 @@ class Survivors:
     def __contains__(self, version: int) -> bool:
         return any(version in versions for versions in self._ranges)
 
+    def latest_up_to(self, version: int) -> int:
+        return max((min(each[-1], version) for each in self._ranges if each.start <= version), default=0)
+
 
 class History:
     """One pass over a ledger's events. It keeps a little for each version, and nothing for a gradient."""

@@ -56,6 +56,7 @@ from headrace.protocol import replica_events as ev
 
 MAX_CHANGES_IN_A_ROW = 5
 MAX_LOADS = 8
+UNKNOWN_RESTORE = -1, -1  # in news of a commit that does not come from a stager
 MAX_FILLERS_IN_A_ROW = 8  # a loop that has taken so many is keeping a batch that it will never step
 # A gradient is on time if it is begun within this share of its usual time, and these seconds, of an update.
 ON_TIME_SHARE, ON_TIME_S = 0.25, 0.005
@@ -178,6 +179,7 @@ class ReplicaMachine:
         self._overruling = 0, 0  # see Committed
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
         self._undone: list[range] = []  # by the latest restores
+        self._surely_saved = -1  # the latest commit that no unknown restore can lie before
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -257,6 +259,11 @@ class ReplicaMachine:
         """Numbers go on through a restore, so a later commit says nothing of a version that was undone."""
         undone = (each.start - 1 for each in self._undone if self._was_trained and self.leaves_at in each)
         return min(undone, default=self.committed)
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """A later version is committed, but a restore that it never heard of may lie between the two."""
+        return self._was_trained and self._surely_saved < self.leaves_at < self.saved_through
 
     @property
     def is_overruled(self) -> bool:
@@ -371,7 +378,9 @@ class ReplicaMachine:
                 self._overruling = max(self._overruling, overruling)
                 if version > self.committed:
                     self.committed, self._changes.set_back = version, False
-                if restored_at and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
+                if 0 <= restored_at <= (self.leaves_at if self.is_leaving else self.version):
+                    self._surely_saved = max(self._surely_saved, version)
+                if restored_at > 0 and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
                     self._undone = [*self._undone, undone][-MAX_LOADS:]
             case Checked(intact):
                 self.is_checkpoint_intact = intact

@@ -20,7 +20,9 @@ from headrace.core.messages import Committed
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.ledger.close_detector import latest_pointer
+from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
+from headrace.protocol.replica import UNKNOWN_RESTORE
 
 log = logging.getLogger(__name__)
 
@@ -29,6 +31,7 @@ SLOWEST_SAVE_BYTES_S = 2e6
 NO_LEADER_S = 5.0  # outlasts an election
 LONGEST_LOOK_S = 1.0  # beyond this the trainer was saving, or paused, and not waiting
 FIRST_COMPLAINT_S, COMPLAIN_EVERY_S = 10.0, 60.0
+UNDONE = "the run was restored without it, and its log says why."
 MISSED_THE_END = (
     "The run closed without this trainer, whose model may be behind: "
     "take the final one from `headrace export`."
@@ -60,9 +63,25 @@ def news_on_disk(run: Run) -> Committed:
     """For a trainer that has no stager to tell it of commits."""
     pointer = latest_pointer(run)
     if (commit := pointer.commit if pointer else None) is None:
-        return Committed(-1)
+        return Committed(-1, UNKNOWN_RESTORE)
     overruling = (commit.file.number, commit.state) if commit.overrules else (0, 0)
-    return Committed(commit.file.number, overruling=overruling)
+    return Committed(commit.file.number, UNKNOWN_RESTORE, overruling)
+
+
+def check_survival(run: Run, version: int) -> None:
+    """For a trainer that may have missed a restore. Raises unless a commit in the ledger has this version."""
+    try:
+        # Nothing is asked about samples, and naming one rank spares reading the others'.
+        ledger = Source.with_records(run, at_hand=True).follow(lambda source: Ledger.of(source, only_rank=0))
+        if ledger.committed < version:
+            raise HeadraceError("Its records here end before that version's commit.")
+    except HeadraceError as error:
+        raise HeadraceError(
+            f"This trainer may have missed a restore that undid its version {version}, and the ledger cannot "
+            f"tell, so save its model yourself. {error}"
+        ) from None
+    if (kept := ledger.history.surviving.latest_up_to(version)) != version:
+        raise uncommitted(version, kept, UNDONE)
 
 
 def is_crashing() -> bool:

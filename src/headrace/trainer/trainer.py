@@ -411,9 +411,10 @@ class Trainer:
             raise ending.overruled(machine.leaves_at)
         if not machine.has_left_nothing_unsaved:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
-            undone = "the run was restored without it, and its log says why."
-            why = why or (undone if machine.has_version else changed)
+            why = why or (ending.UNDONE if machine.has_version else changed)
             raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
+        if machine.is_in_doubt:
+            ending.check_survival(self._run, machine.leaves_at)
 
     def _is_model_in_use(self) -> bool:
         loop = self._loop_thread
