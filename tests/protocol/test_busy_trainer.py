@@ -75,14 +75,24 @@ def test_a_node_that_is_gone_for_good_is_given_up():
         run.until("the run goes back", lambda: run.restores == [0], 3)
 
 
-def test_after_a_crash_of_everything_the_old_nodes_get_half_the_time():
+def test_after_a_crash_of_everything_the_old_nodes_are_given_up_in_the_same_time():
     with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
         run.kill("stager-0", "trainer-0")
         run.restart(*KEEPERS, "stager-1")
         run.add_trainer(stager=1)
-        run.wait(5)
+        run.wait(10)
         assert run.restores == []
         run.until("the run goes back", lambda: run.restores == [0], 4)
+
+
+def test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
+        run.pause("stager-0", "trainer-0")
+        run.restart(*KEEPERS, "stager-1")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(9.5)
+        run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
 
 
 def test_a_standby_that_takes_over_gives_frozen_nodes_all_their_time():

@@ -88,7 +88,6 @@ class Keeper(Receiver):
         self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water, config.run.id)
         self._knocker = Knocker(host.dial, self._peers, self._step)
         self.leader: Leader | None = None
-        self._has_led = False
         self.incomplete = False  # the run is over, and our copy of it could not be made whole
         self._exiting = False
         is_for_readers = by_hand and not resume and self._peers.noted.phase is Phase.CLOSED
@@ -195,6 +194,4 @@ class Keeper(Receiver):
             lead.reopen,
             self._held_open,
             self._compactor,
-            after_a_crash=not (self._has_led or self._peers.machine.has_heard_a_leader),
         )
-        self._has_led = True

@@ -167,12 +167,8 @@ class Leader:
         reopen: bool,
         held_open: Callable[[], bool],
         compactor: Compactor | None,
-        after_a_crash: bool,
     ) -> None:
-        """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it.
-
-        `after_a_crash` if this is the first term that this keeper's process has seen.
-        """
+        """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it."""
         self._host = host = LeaderHost(world)
         self._store, self._peers, self._blobs, self._repair = store, peers, blobs, repair
         self._config, self._reopen, self._held_open = config, reopen, held_open
@@ -185,8 +181,6 @@ class Leader:
         self._checkpoints = CheckpointSchedule(
             commit_log, membership, rounds, config, peers.copies, host.random, now
         )
-        if after_a_crash:
-            self._checkpoints.absences.suspect_a_crash()
         self._shutdown = Shutdown(
             commit_log, membership, rounds, self._checkpoints.absences, config, now.awake
         )

@@ -6,8 +6,7 @@ own calls, and its silence says nothing: it may be validating. So the leader goe
     a trainer is absent   its stager sees that the process lives (`Status.absent`), but it does not answer. It
                           is awaited for `training.wait_for_trainer_s`, from when the run first needed it.
     a node is unreached   it had trainers, and no stager answers for it. They may have died with it, so the
-                          wait is shorter: `training.wait_for_node_s`, from when it fell silent. After a
-                          crash of the keepers and of every stager, it is half of that.
+                          wait is shorter: `training.wait_for_node_s`, from when it fell silent.
 
 A stop's deadline ends both waits, but only a patience of 0 gives up on a trainer that is writing a
 checkpoint, and none on a node before a keeper that reaches it has had the time to take over. The checkpoint
@@ -42,14 +41,8 @@ class Absences:
         self.is_patient = True  # neither a deadline nor the wait for trainers has run out
         self.has_given_up = False  # on the only trainers that there are
         self._needed_at = self._surveyed_at = now
-        self._inherited = {member.id: member.node for member in commit_log.log_state.layout.members()}
-        self._crashed = set[str]()  # nodes, until one of those stagers answers
         self._silent_from: dict[str, float] = {}  # by node
         self._nodes: dict[str, int] = {}  # those that are unreached
-
-    def suspect_a_crash(self) -> None:
-        """For a leader that has itself just started. One that took over knows that not everything crashed."""
-        self._crashed = set(self._inherited.values())
 
     def survey(
         self, statuses: list[Status], has_replica: bool, is_needed: bool, past_deadline: bool, now: float
@@ -61,10 +54,7 @@ class Absences:
         self.is_patient = left_s > 0 and not past_deadline
         all_absent = any(s.absent for s in statuses) and not any(s.active for s in statuses)
         self.has_given_up = left_s <= 0 and all_absent
-        if self._crashed and any(status.stager in self._inherited for status in statuses):
-            self._crashed = set()
         nodes = self._nodes = self._unreached(statuses)
-        self._crashed &= nodes.keys()
         for node in self._membership.joining & self._silent_from.keys() if nodes else ():
             self._silent_from[node] += now - self._surveyed_at  # the delay is the keepers', as by a full disk
         self._surveyed_at = now
@@ -79,8 +69,7 @@ class Absences:
                     name = self._name(status, absent.name)
                     self.awaited.append(Awaited(name, absent.version, left_s, False))
         for node, version in () if past_deadline else nodes.items():
-            wait_s = self._settings.wait_for_node_s / (2 if node in self._crashed else 1)
-            if (node_s := self._silent_from[node] + wait_s - now) > 0:
+            if (node_s := self._silent_from[node] + self._settings.wait_for_node_s - now) > 0:
                 self.awaited.append(Awaited(f"node {node}", version, node_s, True))
 
     def holding_more_than(self, version: int) -> list[Awaited]:

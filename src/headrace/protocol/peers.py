@@ -138,7 +138,6 @@ class Peers:
         self.confirmed = False  # one has come from etcd or from a leader, and not only from a disk
         self.leader_heard_at = float("-inf")  # from the keeper that made `pointer`
         self.leader_is_deaf = False
-        self.has_heard_a_leader = False  # since this process began
         self.longest_gap_s = 0.0  # between its heartbeats, of late
         self._delays = RecurringDelay()
         self._own = Advertise()
@@ -235,7 +234,6 @@ class Peers:
         if heartbeat.pointer.serial >= self.pointer.serial:
             effects = self._learn(heartbeat.pointer, confirmed=heartbeat.leads)
         made_pointer = (heartbeat.pointer.term, heartbeat.keeper) == (self.pointer.term, self.pointer.keeper)
-        self.has_heard_a_leader |= heartbeat.leads
         if heartbeat.leads and made_pointer:
             if self.leader_heard_at > float("-inf"):
                 self.longest_gap_s = max(0.99 * self.longest_gap_s, now - self.leader_heard_at)
