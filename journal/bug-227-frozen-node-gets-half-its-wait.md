@@ -11,3 +11,13 @@
 **Cost.** If the leader and every training node are lost together for good, the restore comes after 60 s, and not 30. Keepers that have all been restarted still cannot tell frozen nodes from crashed ones, and wait for half the time.
 
 **Test.** `test_a_standby_that_takes_over_gives_frozen_nodes_all_their_time` in `tests/protocol/test_busy_trainer.py`.
+
+## After a restart of every keeper
+
+**How it showed.** Nodes that stayed frozen for 30 s after all keepers had been restarted had their training undone.
+
+**Fix.** Nothing tells those keepers a frozen node from a crashed one, so the wait is no longer halved at all.
+
+**Cost.** A crashed run that is resumed on other nodes trains again after 60 s, and not 30. A lower `wait_for_node_s` shortens that.
+
+**Test.** `test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted`. The test before it used to demand a restore within the second half of the wait, which was this bug. It now demands one in the same 4 s after the whole wait.

@@ -59,3 +59,10 @@ It acts once a second computation of the step exists, and what is left is the ti
 
 Overruling a wrong step that has already been *committed* was considered, since a dissenter's state can now be saved. That would take a commit back, which P4 forbids, so one wrong answer would be traded for another.
 Keeping a lone replica's versions provisional, so that they are no versions until confirmed, would withhold its verdicts for as long as its peer is paused, which is the stall that it is promised not to have.
+
+## After bug 230
+
+A stager can now keep [the version before an unconfirmed step](bug-230-deadline-undoes-confirmed-versions.md). Two uses of that were weighed, and neither ends what is left.
+
+- *Committing that version in place of the unchecked one* works once. The next commit must move forward (P4), and every later version rests on the unchecked step. So it is holding the commit by another name.
+- *Having the lone replica take its step again from that version* calls the user's optimizer and hooks twice, with the harm that bug 330 describes. And a faulty hook or core that gives the same wrong bits again would count as a second vote.

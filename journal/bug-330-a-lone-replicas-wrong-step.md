@@ -28,3 +28,6 @@ It does now cover a trainer that is alone only for a while, if its peer comes ba
 For a trainer that is always alone, no fix is possible without stepping twice. Take one run whose optimizer is meant to add 10<sup>6</sup> to a weight at its tenth step, and another in which a fault does so. Every byte that Headrace sees is the same in both,
 and the first must be saved. They differ only in what a second call would give. But the optimizer, its hooks and the scheduler are the user's code, and may act outside the replica, so a second call for each version is an update applied twice, which P5 forbids.
 A copy of them cannot be made, as a hook is a closure over the user's own objects. Only the user can supply a second, separate set, and that is a second trainer.
+
+**How far that argument reaches.** It holds wherever the step runs the user's code. For one of PyTorch's own optimizers with no hook and no scheduler, a second step from a copy has no side effect, so there it is a matter of cost and not of possibility:
+a save, a load and a second step for each version. It would find only a passing fault of the hardware in the step itself. That has not been built.

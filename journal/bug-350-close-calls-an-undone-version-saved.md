@@ -8,6 +8,16 @@
 
 **Fix.** A stager tells its trainers of each restore with the commits, and `close` raises if one undid the version that it holds.
 
-**Cost.** One more field in `Committed`. A trainer that had no stager during the restore, and gets none before a second restore or the run's end, still goes by the numbers.
+**Cost.** One more field in `Committed`.
 
 **Test.** `test_a_later_commit_does_not_pass_for_that_of_an_undone_version` in `tests/protocol/test_busy_trainer.py`.
+
+## A trainer that heard nothing of the restore
+
+**How it showed.** One that had no stager read a later commit's number from the disk, and took its version for saved. So did one that got a stager only after a second restore, as a stager knows only of the latest.
+
+**Fix.** A later commit proves a version saved only if the latest restore is known to lie before that version. Otherwise `close` looks it up in the ledger's surviving history (`ending.check_survival`).
+
+**Cost.** Such a `close` opens the ledger, and raises if it can read none, even if the version was in fact saved.
+
+**Test.** `test_close_without_a_stager_asks_the_ledger_whether_a_later_commit_has_its_version` in `tests/system/test_leaving.py`, and `test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second` in `tests/protocol/test_busy_trainer.py`.

@@ -28,6 +28,17 @@ With `lost_after_s` at 2 s any short deadline did, and it was enough that the le
 
 **Fix.** No deadline ends the wait for a node in its first 5 s under one leader, nor that for a live trainer in its new stager's first 2 s (`Absences.is_any_on_its_way`).
 
-**Cost.** A stop with a deadline, given just as the only trainers' nodes die, closes up to 5 s later. A leader that hears some other trainer is not replaced, and at the deadline still gives up on a node that it cannot reach.
+**Cost.** A stop with a deadline, given just as the only trainers' nodes die, closes up to 5 s later.
 
 **Test.** `test_a_deadline_undoes_nothing_before_a_keeper_that_reaches_the_trainers_is_back` in `tests/protocol/test_partly_reached.py`.
+
+## A leader that hears some other trainer
+
+**How it showed.** The only replica's node was cut from the leader and from the other stager, which had a newcomer. The leader heard a trainer, so it stayed, and undid the training at a deadline or after `wait_for_node_s`.
+
+**Fix.** A leader that hears no replica of the current version, while a node that may hold more has been silent for 1.5 s, says which version it has at hand (`LeaderReach.lacks_after`). A stager that asks to join says which its trainers hold.
+A standby takes over if one with a later version keeps calling it. Each tries once in two minutes, as for feeders, so a node that no keeper can call is still given up.
+
+**Cost.** Protocol 6: one more field in `LeaderReach` and in `StagerJoin`. Each takeover starts `wait_for_node_s` afresh. If that is over two minutes, and the node can call the keepers but none can call it, they take turns until it can be called or is ended, or a stop's deadline passes.
+
+**Test.** `test_a_leader_that_hears_only_a_newcomer_makes_way_for_one_that_reaches_the_replica` and `test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing`.

@@ -12,3 +12,7 @@ What the next keeper demands of the note is unchanged. Believing any note that n
 **Cost.** The doorman has a thread, and loads msgspec and xxhash. The note has one more field. If the keeper and the doorman are both frozen while etcd writes on, `go-on` is still needed.
 
 **Test.** `test_a_keeper_that_is_frozen_and_then_killed_is_current_unless_its_log_is_put_back` and `test_a_doorman_renews_no_note_of_an_earlier_start`, in `tests/etcd/test_cold_start.py`.
+
+**What is left, and why.** If both are frozen, no process of ours sees what is written to the log. What etcd appended then cannot be told from a backup of that time which was copied back in place: the note is the same, and the files are newer than it in both.
+A file that etcd never writes would betray a copy of the whole directory, but not one of the log alone. That would trade a wait, which `status` explains and which loses nothing, for the loss of bug 102.
+`tests/known/admitted/keeper_frozen_with_its_doorman_needs_go_on.py` shows it.

@@ -8,3 +8,5 @@
 
 **Why it stays.** The one that answers cannot show that its step was right, so it either waits or builds on a minority's result. Late votes would let it go on and be undone if it was wrong.
 But then a gradient from wrong weights is in a version, which P3 forbids. Since [bug 226](bug-226-late-majority-loses-its-training.md) the sound majority's training would be kept, but it is still a wrong answer in exchange for a pause, so the wait stays.
+
+Keeping [the version before](bug-230-deadline-undoes-confirmed-versions.md) does not change this. It makes a wrong step cheaper to undo, but the versions that were built on it would still have been decided, and their trainers told so.
