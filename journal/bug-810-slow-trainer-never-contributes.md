@@ -30,4 +30,4 @@ and `test_nothing_is_undone_if_the_only_other_trainer_dies_while_one_waits_to_sk
 
 **Tried by a second tester.** Nothing broke. In 36 simulated runs with trainers 1.5 to 20 times as slow, the fast trainers or their nodes were killed, or a trainer or the leader was paused, and no version was undone.
 On real processes, a trainer that had skipped ahead ended with the others' weights, also after they had both been killed.
-If only a trainer that is far behind survives, no version is made until it has applied every update. That took 80 s for 134 of them.
+If only a trainer that is far behind survives, no version is made until it has applied every update. That took 80 s for 134 of them. `status` says how far it has got (`test_the_status_says_that_a_lone_survivor_is_catching_up`).

@@ -284,3 +284,18 @@ def test_what_a_busy_laggard_holds_is_saved_by_a_stager_that_never_knew_its_dige
         run.start("stager-1")
         run.until("the run goes back", lambda: run.restores, 15)
         assert run.restores[0] >= held
+
+
+def test_the_status_says_that_a_lone_survivor_is_catching_up():
+    with story(homes=(0, 1)) as run:
+        run.pause("trainer-1")
+        run.train(15)
+        run.loop("trainer-1").update_s = 0.5
+        run.kill("trainer-0")
+        run.resume("trainer-1")
+        run.wait(4)
+        assert "a trainer on node-1 to catch up from version" in run.waiting_for
+        run.loop("trainer-1").update_s = 0.0
+        goes_on_without_a_restore(run, "trainer-1", 10)
+        run.wait(1)
+        assert run.waiting_for is None

@@ -88,7 +88,7 @@ def test_close_without_a_stager_asks_the_ledger_whether_a_later_commit_has_its_v
             pool.submit(train, other, second, 3).result(PATIENCE_S)
             pool.submit(second.close).result(PATIENCE_S)
         assert second.committed > first.version
-        error = pytest.raises(headrace.HeadraceError, match="since version 0 is lost.*restored without it")
+        error = pytest.raises(headrace.HeadraceError, match=r"since version 0 is lost.*restored without it")
         with error if is_undone else contextlib.nullcontext():
             first.close()
 

@@ -669,11 +669,29 @@ class CheckpointSchedule:
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self._awaited(self._newest_saved)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
-            self.waiting_for = describe(awaited) if awaited else ""
+            self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
         return (
             [Notice(logging.INFO, f"Waiting for {self.waiting_for}")]
             if self.waiting_for and not before
             else []
+        )
+
+    def _describe_catching_up(self, outlook: Outlook, now: Instant) -> str:
+        """Empty unless the run stands still because even the foremost trainer has updates to apply."""
+        held = [
+            (each.version, status.stager)
+            for status in outlook.statuses
+            for each in status.computed
+            if each.is_active and not each.is_past
+        ]
+        version, stager = max(held, default=(-1, 0))
+        restored_at, _ = self._commit_log.log_state.restore
+        is_still = now.awake - self._rounds.decided_at > SHORT_OF_VOTES_S
+        if not (is_still and restored_at <= version < self._commit_log.version - 1):
+            return ""
+        return (
+            f"a trainer on {self._membership.seen[stager].member.name} to catch up from version {version} to "
+            f"{self._commit_log.version}: leave it running, as no other that answers is further"
         )
 
     def _begin_restore(self, now: Instant) -> list[ScheduleEffect]:
