@@ -274,7 +274,8 @@ class SnapshotDonor:
         return None if is_worth_waiting and waited_s < 2 * session.speed.turnaround_s else session
 
     def _keep_base(self, session: TrainerSession, sessions: list[TrainerSession], now: float) -> Effects:
-        is_waiting = session.submitted_on == session.sent and not session.saving  # so it answers at once
+        # One whose gradient counted answers at once. After a miss, it may have gone back to its loop.
+        is_waiting = session.submitted_on == session.sent and not (session.speed.misses or session.saving)
         is_coming = any(
             each.saving and each.saving.request.share == WHOLE and each.submitted_on == session.sent
             for each in sessions
