@@ -74,7 +74,7 @@ def test_a_joiner_is_not_sent_back_to_a_donor_that_has_nothing_left_to_give():
 def test_nor_does_a_donor_keep_it_waiting_for_an_update_that_a_restore_has_made_impossible():
     """The other half of seed 2188. Its trainer holds version 4, and nobody has an update to version 5."""
     session = TrainerSession(Attach(1, "trainer", MODEL, 4, 7, 0, 4), Random(0), now=0.0)
-    assignment = SimpleNamespace(update_donors={1: 0}, decision=None)
+    assignment = SimpleNamespace(update_donors={1: 0}, decision=None, keeps_base=False)
     run = RunFacts(1, 5.0, SimpleNamespace(backlog_updates=4), assignment, MODEL, version=5)
     answers = SnapshotDonor().step(ReaderAsked("joiner", WantSnapshot(5)), run, [session], now=0.0)
     assert answers == [AnswerReader("joiner", Unavailable())]
