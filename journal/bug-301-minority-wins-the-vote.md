@@ -66,3 +66,6 @@ A stager can now keep [the version before an unconfirmed step](bug-230-deadline-
 
 - *Committing that version in place of the unchecked one* works once. The next commit must move forward (P4), and every later version rests on the unchecked step. So it is holding the commit by another name.
 - *Having the lone replica take its step again from that version* calls the user's optimizer and hooks twice, with the harm that bug 330 describes. And a faulty hook or core that gives the same wrong bits again would count as a second vote.
+
+**In the simulator's seeds.** Its check excuses no cut, so a seed fails if it happens to draw what is left. Seed 94 did after the fix of bug 230 had changed its timing: five trainers of six were cut off for 6 s, and their stagers declared lost.
+The sixth made and committed 40 versions alone, as it must during a long cut, and then took a wrong step. Giving lost stagers' replicas a vote would have prevented that, but only by making no version for as long as the cut lasted.
