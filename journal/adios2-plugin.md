@@ -46,7 +46,7 @@ variable never fits gets nothing. And filling a span with its first value is not
 ## One producer for the process
 
 Closing the producer at `Close` would have ended the run after the first file of a program that opens one for each step, as
-openPMD's `%T` does. And two IOs would have been two starts of one rank. So all engines share one producer, which closes in `on_exit`.
+openPMD's `%T` does. And two IOs would have been two starts of one rank. So all engines share one producer, which closes in `on_exit`, [after every other handler](bug-434-step-closed-by-a-destructor.md).
 That also tells a failure from an end, which the bridge cannot: a Python `with` block closes its stream either way, but the exit status differs.
 
 A mistake cannot be raised, since the program has no code to catch it. Skipping only the kind or the step would have left data
@@ -98,3 +98,8 @@ Also once by hand: a Fortran program on four MPI ranks, with ghost cells, gave a
 On a busy machine, one program of 500 had two steps dropped as `ring_full`, which the test does not allow. The test set `ring_mb` to have room for all that is written, but that is only a ceiling:
 a ring grows by itself to three steps' worth, and that program writes five at once. With the stager paused, the same two steps go every time, and with `reserve_mb` none does. So each program
 that writes more than the smallest ring now reserves it all. The programs and what is asked of them are the same.
+
+## A scalar as a span
+
+A span of one cell that was named as `step` or among `scalars` was passed over, so samples got the value from before it. It is now refused with a sentence:
+`test_a_scalar_that_is_put_as_a_span_is_refused` in `tests/plugin/test_calls.py`.

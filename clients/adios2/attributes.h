@@ -23,7 +23,7 @@ Names attribute_paths(adios2::IO io);
 // The JSON of each attribute, by its owner and then its name.
 using Attributes = std::map<std::string, std::map<std::string, std::string>>;
 
-inline const std::string STREAM = "/"; // the owner of those that belong to no field
+inline const std::string &STREAM = *new std::string("/"); // the owner of those that belong to no field
 
 // Keeps the shortest, as many as a declaration has room for. A program may attach its whole input file.
 std::string to_json(const Attributes &attributes);

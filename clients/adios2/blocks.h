@@ -30,7 +30,7 @@ class Axes {
     bool operator!=(const Axes &other) const { return !(*this == other); }
 
   private:
-    inline static const Numbers NONE;
+    inline static const Numbers &NONE = *new Numbers;
     std::shared_ptr<const Numbers> numbers;
 };
 

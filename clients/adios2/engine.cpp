@@ -4,6 +4,7 @@
 #include <adios2/plugin/PluginEngineInterface.h>
 #include <algorithm>
 #include <atomic>
+#include <thread>
 #include <unordered_map>
 #include <utility>
 
@@ -52,6 +53,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     ~Engine() override {
         std::lock_guard lock(process.mutex);
         blocks.clear();
+        flushed.erase(this);
     }
 
     adios2::StepStatus BeginStep(adios2::StepMode, float) override {
@@ -69,7 +71,9 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     void PerformPuts() override {
         attempt([&] {
             blocks.copy_borrowed();
+            if (settings.keep_flushed) return;
             was_performed = true;
+            if (!iterations.empty() && openpmd::is_series(m_IO)) flushed[this] = std::this_thread::get_id();
         });
     }
 
@@ -103,6 +107,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     ADIOS2_FOREACH_PRIMITIVE_STDTYPE_1ARG(PUT_SPAN)
 
   private:
+    using Frames = std::multimap<int64_t, Frame>; // by step
+
     bool is_writer() const { return m_OpenMode == adios2::Mode::Write || m_OpenMode == adios2::Mode::Append; }
 
     // Does the work of one call from ADIOS2 against the step's clock, and turns any failure into giving up.
@@ -125,29 +131,61 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     void forget_frames() {
         blocks.clear();
         iterations.clear();
+        flushed.erase(this);
         known.clear();
         process.spent_s = std::max(0.0, process.spent_s - std::exchange(spent_s, 0)); // if no put took it
         process.excused_s = std::max(0.0, process.excused_s - std::exchange(excused_s, 0));
         step_id = ++step_ids;
     }
 
-    // openPMD-api's default is one ADIOS2 step for the whole series, with PerformPuts after each iteration.
-    // So iterations that have been performed end when the next call begins a later one.
+    // openPMD-api's default is to end no ADIOS2 step until a file closes, with PerformPuts after each
+    // iteration. So iterations that have been performed end when a flush begins with a later one. That holds
+    // for all of the process's files and series, since they share a producer, whose steps must not go back.
     void end_iterations_before(const std::string &variable) {
-        if (!was_performed) return;
+        if (has_put && !was_performed) return;
         bool have_ended = false;
         attempt([&] {
-            if (!std::exchange(was_performed, false)) return;
-            if (iterations.empty() || !openpmd::is_series(m_IO)) return;
-            std::string next = openpmd::iteration_of(variable);
+            was_performed = false;
+            if (flushed.empty()) return;
+            flushed.erase(this);
+            if (!openpmd::is_series(m_IO)) return;
+            std::optional<int64_t> next = openpmd::number_in(openpmd::iteration_of(variable));
+            if (!next) return;
             for (const std::string &iteration : iterations)
-                if (!openpmd::comes_before(iteration, next)) return;
-            put_frames();
-            ended_early.insert(iterations.begin(), iterations.end());
-            have_ended = true;
+                if (openpmd::number_in(iteration).value_or(*next) >= *next) return;
+            have_ended = !iterations.empty();
+            Frames frames;
+            end_early(*next, frames);
+            put_in_order(frames, *next);
         });
         std::lock_guard lock(process.mutex);
         if (have_ended) forget_frames();
+    }
+
+    // Moves the iterations before `step` into `frames`.
+    void end_early(int64_t step, Frames &frames) {
+        for (const std::string &iteration : std::set(iterations))
+            if (int64_t number = openpmd::number_in(iteration).value_or(step); number < step) {
+                frames.emplace(number, frame_of(iteration));
+                ended_early.insert(iterations.extract(iteration));
+                known.clear();
+            }
+    }
+
+    // Puts the frames, and among them what other engines have flushed of iterations before `step`.
+    void put_in_order(Frames &frames, int64_t step) {
+        std::vector<Engine *> emptied;
+        for (const auto &[other, thread] : flushed) {
+            // No lock guards the IO of a series that another thread writes.
+            bool is_same_series = other->blocks.turns == blocks.turns;
+            if (other == this || (thread != std::this_thread::get_id() && !is_same_series)) continue;
+            other->blocks.stop_at = blocks.stop_at - process.gathering_allowance_s(settings) +
+                                    process.gathering_allowance_s(other->settings);
+            other->end_early(step, frames);
+            if (other->iterations.empty()) emptied.push_back(other);
+        }
+        for (const auto &[number, frame] : frames) process.put(frame, number);
+        for (Engine *other : emptied) other->forget_frames();
     }
 
     // Notes which iteration the variable is in, and says whether any kind needs it.
@@ -159,7 +197,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
         if (!ended_early.count(iteration)) iterations.insert(iteration);
         else if (is_taken)
             throw Mistake("Write all of an iteration before the next is flushed: " + quoted(variable) +
-                          " comes after its iteration has gone in.");
+                          " comes after its iteration has gone in. Or set `keep_flushed`, and close each.");
         return is_taken;
     }
 
@@ -286,6 +324,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
             char *memory = blocks.buffers.take(static_cast<int64_t>(size * sizeof(T)));
             internals::lend(variable, memory, step_id);
             if (value) std::fill_n(reinterpret_cast<T *>(memory), size, *value);
+            if (settings.is_scalar(variable.Name()))
+                throw Mistake("Put " + quoted(variable.Name()) + " as a value, and not as a span.");
             if (Written *written = process.has_given_up() ? nullptr : find(variable.Name()))
                 blocks.add(*written,
                            describe(type_of<T>(), internals::selection(&variable), memory, true,
@@ -298,14 +338,20 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     void put_frames() {
         check_groups();
-        std::map<int64_t, Frame> frames;
+        Frames frames;
+        int64_t latest = 0; // of the simulation's own steps: the plugin's count says nothing of iterations
         for (const std::string &iteration : iterations) {
-            Frame frame{m_IO, settings, blocks, single_values, adios2_step, iteration};
-            frames.emplace(step_of(frame), frame);
+            int64_t step = step_of(frame_of(iteration));
+            frames.emplace(step, frame_of(iteration));
+            if (!iteration.empty() || !settings.step.empty()) latest = std::max(latest, step);
         }
-        for (const auto &[step, frame] : frames) process.put(frame, step);
+        put_in_order(frames, latest);
         if (frames.empty() && single_values.count(settings.step))
-            process.follow(settings, step_of({m_IO, settings, blocks, single_values, adios2_step, ""}));
+            process.follow(settings, step_of(frame_of("")));
+    }
+
+    Frame frame_of(const std::string &iteration) {
+        return {m_IO, settings, blocks, single_values, adios2_step, iteration};
     }
 
     int64_t step_of(const Frame &frame) const {
@@ -319,6 +365,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     inline static bool knows_layout = false;
     inline static std::atomic<size_t> step_ids{0};
+    // The engines whose iterations have all been performed and not yet ended, and in which thread.
+    inline static auto &flushed = *new std::map<Engine *, std::thread::id>;
     Process &process = Process::get();
     Settings settings;
     Blocks blocks;

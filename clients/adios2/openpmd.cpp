@@ -6,7 +6,7 @@
 namespace headrace_adios2::openpmd {
 namespace {
 
-const std::string DATA = "/data", OFFSET = "positionOffset";
+const std::string &DATA = *new std::string("/data"), &OFFSET = *new std::string("positionOffset");
 
 double unit(adios2::IO io, const std::string &path) {
     std::vector<double> numbers = Attribute(io, path + "/unitSI").numbers;
@@ -31,7 +31,7 @@ std::string iteration_of(const std::string &variable) {
 }
 
 int64_t iteration_number(adios2::IO io, const std::string &iteration) {
-    if (iteration != DATA) return std::stoll(iteration.substr(DATA.size() + 1));
+    if (iteration != DATA) return number_in(iteration).value();
     std::optional<Scalar> number = Attribute(io, DATA + "/snapshot").scalar;
     if (!number || !number->type.as_integer)
         throw Mistake(
@@ -40,10 +40,9 @@ int64_t iteration_number(adios2::IO io, const std::string &iteration) {
     return number->type.as_integer(number->bytes);
 }
 
-bool comes_before(const std::string &iteration, const std::string &other) {
-    size_t first = DATA.size() + 1;
-    return iteration.size() > first && other.size() > first &&
-           std::stoll(iteration.substr(first)) < std::stoll(other.substr(first));
+std::optional<int64_t> number_in(const std::string &iteration) {
+    if (iteration.size() <= DATA.size()) return {};
+    return std::stoll(iteration.substr(DATA.size() + 1));
 }
 
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind) {
@@ -99,6 +98,10 @@ Numbers window(adios2::IO io, const std::string &record, size_t ndim, const Numb
     if (offsets.empty() || offsets.size() != spacings.size() || offsets.size() > ndim ||
         std::count(spacings.begin(), spacings.end(), 0))
         throw Mistake("Give a `moving` mesh a gridGlobalOffset and a gridSpacing for each axis of its tile.");
+    if (Attribute(io, record + "/dataOrder").text == "F") { // which lists the fastest axis first
+        std::reverse(offsets.begin(), offsets.end());
+        std::reverse(spacings.begin(), spacings.end());
+    }
     Numbers cells(ndim - offsets.size()), chosen; // azimuthal modes come first, and have no spacing
     // Whole and half cells are both usual, so neither may lie where rounding could go either way.
     for (size_t at = 0; at < offsets.size(); at++)

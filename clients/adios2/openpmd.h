@@ -16,8 +16,8 @@ bool is_series(adios2::IO io);
 std::string iteration_of(const std::string &variable);
 int64_t iteration_number(adios2::IO io, const std::string &iteration);
 
-// False unless both have their numbers in their paths.
-bool comes_before(const std::string &iteration, const std::string &other);
+// Empty unless the iteration has its number in its path.
+std::optional<int64_t> number_in(const std::string &iteration);
 
 // What comes before the name of each of the kind's components.
 std::string root(adios2::IO io, const std::string &iteration, const Kind &kind);

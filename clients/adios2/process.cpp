@@ -44,6 +44,18 @@ int64_t longest_span(const Settings &settings) {
     return span;
 }
 
+// A destructor or an exit handler may still end a step, so the producer must close after them all. Handlers
+// run in reverse order, and the loader's, which calls this, is the oldest. One that is added now follows it.
+__attribute__((destructor)) void close_last() {
+    on_exit(
+        [](int status, void *) {
+            // A signal handler may call exit in the middle of a put. The feeder then sees a rank that died.
+            std::unique_lock lock(Process::get().mutex, std::try_to_lock);
+            if (lock) Process::get().close(status ? HEADRACE_ABORTED : HEADRACE_FINISHED);
+        },
+        nullptr);
+}
+
 } // namespace
 
 Process &Process::get() {
@@ -52,17 +64,7 @@ Process &Process::get() {
 }
 
 void Process::open(const Settings &settings) {
-    if (!out) {
-        check(headrace_open(&out, nullptr, HEADRACE_ANY_RANK, nullptr));
-        on_exit(
-            [](int status, void *) {
-                // A signal handler may call exit in the middle of a put. The feeder then sees a rank that
-                // died.
-                std::unique_lock lock(get().mutex, std::try_to_lock);
-                if (lock) get().close(status ? HEADRACE_ABORTED : HEADRACE_FINISHED);
-            },
-            nullptr);
-    }
+    if (!out) check(headrace_open(&out, nullptr, HEADRACE_ANY_RANK, nullptr));
     if (settings.reserve_mb <= reserved_mb) return;
     lap();
     check(headrace_reserve(out, (reserved_mb = settings.reserve_mb) * MB));

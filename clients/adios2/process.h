@@ -2,7 +2,8 @@
 //
 // A program may have an IO for fields and another for particles, or open a new file for each step. It is one
 // rank all the same, so the producer opens with the first engine, and closes only as the process exits: as
-// finished if the exit status is 0, and otherwise as aborted.
+// finished if the exit status is 0, and otherwise as aborted. An engine may be used that late, so nothing static
+// in the plugin may have a destructor.
 #pragma once
 #include <mutex>
 
@@ -28,6 +29,7 @@ class Process {
     std::map<std::string, Turns> turns; // by an IO's first kind, since they too outlast its files
 
     void open(const Settings &settings);
+    void close(headrace_ending how);
 
     // Says why on standard error, and closes the producer as aborted. Nothing is put after this.
     void give_up(const char *why) noexcept;
@@ -40,8 +42,6 @@ class Process {
     void follow(const Settings &settings, int64_t step); // in place of `put`, if the step has no array
 
   private:
-    void close(headrace_ending how);
-
     headrace *out = nullptr;
     bool gave_up = false;
     std::map<std::string, Intake> intakes;

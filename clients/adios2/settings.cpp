@@ -7,7 +7,7 @@
 namespace headrace_adios2 {
 namespace {
 
-const std::string KINDS = "kinds.";
+const std::string &KINDS = *new std::string("kinds.");
 
 std::string stripped(const std::string &text, const char *ends = " \t\r\n") {
     size_t first = text.find_first_not_of(ends);
@@ -134,6 +134,7 @@ Settings::Settings(const std::map<std::string, std::string> &parameters) {
         size_t dot = key.rfind('.');
         if (key == "step") step = stripped(text);
         else if (key == "reserve_mb") reserve_mb = given.one(given.numbers(0));
+        else if (key == "keep_flushed") keep_flushed = given.one(given.flags());
         else if (starts_with(key, KINDS) && dot > KINDS.size())
             set(by_name[key.substr(KINDS.size(), dot - KINDS.size())], key.substr(dot + 1), given);
         // Other parameters are left alone, since programs set some for the engine that they expect. None has

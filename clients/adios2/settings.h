@@ -26,6 +26,7 @@ struct Settings {
     std::vector<Kind> kinds;
     std::string step; // the variable that holds the simulation's step
     int64_t reserve_mb = 0;
+    bool keep_flushed = false; // the program returns to openPMD iterations, so none ends before its step
 
     Settings() = default;
     explicit Settings(const std::map<std::string, std::string> &parameters);

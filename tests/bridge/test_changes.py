@@ -22,6 +22,7 @@ for step, (unit, offset) in enumerate(iterations):
     iteration = (series.iterations if access == "create" else series.snapshots())[step]
     iteration.time_unit_SI, rho, values = unit, iteration.meshes["rho"], np.full((4, 4), float(step))
     rho.grid_spacing, rho.grid_global_offset = [1.0, 1.0], [0.0, offset]
+    rho.data_order = sys.argv[6]
     rho.reset_dataset(io.Dataset(values.dtype, values.shape))
     rho[:, :] = values
     series.flush() if access == "create" else iteration.close()
@@ -63,10 +64,10 @@ main()
 """
 
 
-def series(rig, iterations, access="create_linear", encoding="variable_based", new_steps=0):
+def series(rig, iterations, access="create_linear", encoding="variable_based", new_steps=0, order="C"):
     options = {"iteration_encoding": encoding, "adios2": {"engine": {"parameters": LOOPBACK}}}
     arguments = [str(rig.root / "stream.sst"), access, json.dumps(options), json.dumps(iterations)]
-    rig.start([sys.executable, "-c", SERIES, *arguments, str(new_steps)])
+    rig.start([sys.executable, "-c", SERIES, *arguments, str(new_steps), order])
 
 
 def discarding(rig, kinds):
@@ -121,6 +122,12 @@ def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):
     series(rig, [[1.0, offset] for offset in (0.0, -0.0, 0.25, 0.5, 0.5)])
     rig.finish(rig.launch(rig.bridge("[kinds.k]\nmoving = true\ntarget_after = 1")))
     assert pairs(rig, "k", "rho") == [(0, 1), (3, 4)]
+
+
+def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
+    series(rig, [[1.0, 0.0], [1.0, 8.0]], order="F")
+    rig.finish(rig.launch(rig.bridge("[kinds.k]\nmoving = true")))
+    assert {sample.step: list(sample.position) for sample in rig.samples("k")} == {0: [0, 0], 1: [8, 0]}
 
 
 @pytest.mark.parametrize("vouched", ["", "fixed_pace = true"])

@@ -5,13 +5,21 @@
 //   at NAME SIZE START ROWS VALUE (the same, of a global array of SIZE rows), select (give blocks a memory
 //   selection), perform, scalar NAME VALUE, reopen (a new file), series (say that this is openPMD),
 //   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array), attribute PATH VALUE,
-//   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis), integer NAME VALUE
+//   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis), integer NAME VALUE,
+//   io NAME (go on with that IO's engine), close, text PATH VALUE and pair PATH VALUE VALUE (attributes),
+//   span NAME VALUE (an array of one cell), leave (let an exit handler close the engine)
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
+#include <map>
 #include <sys/mman.h>
 
+adios2::Engine left_open;
+
 int main(int, char **argv) {
+    std::atexit([] {
+        if (left_open) left_open.Close();
+    });
     const size_t columns = 1024, bytes = 1024 * columns * sizeof(float);
     adios2::ADIOS adios(argv[1]);
     adios2::IO io = adios.DeclareIO("output");
@@ -19,12 +27,18 @@ int main(int, char **argv) {
     auto *scratch =
         static_cast<float *>(mmap(0, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     bool selects = false;
+    std::map<std::string, adios2::Engine> others;
     for (std::string call; std::cin >> call;) {
         if (call == "begin") engine.BeginStep();
         if (call == "end" || (call == "end?" && engine.BetweenStepPairs())) engine.EndStep();
         if (call == "write") engine.PerformDataWrite();
         if (call == "free") munmap(scratch, bytes);
         if (call == "ack") std::cout << 0 << std::endl;
+        if (call == "close") engine.Close();
+        if (call == "leave") {
+            left_open = engine;
+            std::exit(0);
+        }
         if (call == "select") selects = true;
         if (call == "perform") engine.PerformPuts();
         if (call == "series") io.DefineAttribute<std::string>("/openPMD", "1.1.0");
@@ -43,6 +57,17 @@ int main(int, char **argv) {
             std::cin >> name >> value;
             engine.Put(call == "local" ? defined(adios2::LocalValueDim) : defined(), value);
         }
+        if (call == "io") {
+            std::cin >> name;
+            others[io.Name()] = engine;
+            io = others.count(name) ? adios.AtIO(name) : adios.DeclareIO(name);
+            engine = others.count(name) ? others[name] : io.Open(name + ".bp", adios2::Mode::Write);
+        }
+        if (std::string text; call == "text" && std::cin >> name >> text) io.DefineAttribute(name, text);
+        if (float pair[2]; call == "pair" && std::cin >> name >> pair[0] >> pair[1])
+            io.DefineAttribute(name, pair, 2);
+        if (call == "span" && std::cin >> name >> value)
+            engine.Put(defined(columns, size_t{0}, size_t{1}))[0] = value;
         if (call == "integer") {
             std::cin >> name >> first;
             auto found = io.InquireVariable<size_t>(name);

@@ -123,6 +123,65 @@ def test_openpmd_iterations_stream_though_their_step_never_ends(rig):
     assert run_calls(rig, ROW, f"series begin {calls}") == [(9, 9), (10, 10), (20, 20)]
 
 
+def iteration(step):
+    return f"at /data/{step}/meshes/a 1 0 1 {step}"
+
+
+def run_ios(rig, ios, calls, closing=""):
+    """Returns the kind, step and last field of each sample. One must arrive before the `closing` calls."""
+    running = rig.serve(1)
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, **ios))
+    writer.write(line=f"{calls} ack")
+    until(lambda: rig.notes.read("sample"))
+    writer.write(line=f"{closing} ack")
+    assert writer.close() == ""
+    assert list(rig.finish(running).endings().values()) == ["finished"]
+    return sorted(
+        (kind, sample.step, sample.fields[max(sample.fields)].max())
+        for kind in ("k", *ios)
+        for sample in rig.samples(kind)
+    )
+
+
+def test_iterations_stream_though_their_files_stay_open(rig):
+    """The last two are flushed together. openPMD-api flushes and closes files in the order of their names."""
+    ios = dict.fromkeys(["output", "7", "8", "9", "10"], ROW)
+    calls = " ".join(f"io {step} series {iteration(step)} perform" for step in (7, 8, 10, 9))
+    had = run_ios(rig, ios, f"close {calls}", "io 10 close io 7 close io 8 close io 9")
+    assert had == [("k", step, step) for step in (7, 8, 9, 10)]
+
+
+def test_a_file_may_be_returned_to_if_its_flushed_iteration_is_kept(rig):
+    ios = dict.fromkeys(["output", "1", "2"], ROW | {"keep_flushed": "true"})
+    calls = " ".join(f"io {step} series {iteration(step)} perform" for step in (1, 2))
+    had = run_ios(rig, ios, f"close {calls} io 1 at /data/1/meshes/a 1 0 1 7 close io 2")
+    assert had == [("k", 1, 7), ("k", 2, 2)]
+
+
+@pytest.mark.parametrize(("flushed_every", "ending"), [(1, "perform"), (1, "end"), (4, "perform")])
+def test_two_series_at_different_intervals_are_no_rewind(rig, flushed_every, ending):
+    ios = {
+        name: {f"kinds.{name}.tile": "1, 1024", f"kinds.{name}.target_after": every}
+        for name, every in [("output", "1"), ("rare", "2")]
+    }
+    calls = []
+    for first in range(0, 8, flushed_every):
+        steps = range(first, first + flushed_every)
+        calls += ["io output series", *map(iteration, steps), ending]
+        calls += ["io rare series", *(iteration(step) for step in steps if step % 2 == 0), "perform"]
+    pairs = [("output", step, step + 1) for step in range(7)] + [("rare", n, n + 2) for n in (0, 2, 4)]
+    assert run_ios(rig, ios, " ".join(calls), "io output close io rare") == pairs
+
+
+def test_a_step_arrives_that_is_ended_as_the_program_exits(rig):
+    running = rig.serve(1)
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=ROW))
+    writer.write(line="begin put a 1 0 end begin put a 1 1 ack leave")
+    assert writer.close() == ""
+    assert list(rig.finish(running).endings().values()) == ["finished"]
+    assert sorted((sample.step, sample.fields["a"].max()) for sample in rig.samples("k")) == [(0, 0), (1, 1)]
+
+
 def test_an_iteration_that_has_gone_in_cannot_be_added_to(rig):
     rig.serve(1)
     writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=ROW))
@@ -176,6 +235,18 @@ def test_a_rewind_to_a_step_with_no_array_at_all_pairs_no_two_histories(rig):
     calls = " ".join(f"begin integer cycle {step} {put} end" for step, put in steps)
     kind = ROW | {"step": "cycle", "kinds.k.target_after": "2"}
     assert run_calls(rig, kind, calls) == [(0, 0, 1), (4, 102, 103)]
+
+
+def test_a_window_in_fortran_order_lists_its_fastest_axis_first(rig):
+    path = "/data/0/meshes/a"
+    mesh = f"text {path}/dataOrder F pair {path}/gridSpacing 0.25 0.5 pair {path}/gridGlobalOffset 1 8"
+    run_calls(rig, ROW | {"kinds.k.moving": "true"}, f"series begin {mesh} {iteration(0)} end")
+    assert [list(sample.position) for sample in rig.samples("k")] == [[16, 4]]
+
+
+def test_a_scalar_that_is_put_as_a_span_is_refused(rig):
+    calls = "begin cell t 0 1 put a 1 0 end begin span t 2 put a 1 0 end"
+    assert "Put 't' as a value" in refusal(rig, ROW | {"kinds.k.scalars": "t"}, calls)
 
 
 def test_a_window_that_moves_by_less_than_a_cell_has_no_target(rig):

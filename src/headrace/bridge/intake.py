@@ -145,6 +145,8 @@ class Intake:
         cells = [
             math.floor(offset / spacing + 0.25) for offset, spacing in zip(offsets, spacings, strict=True)
         ]
+        if mesh.attributes.get("dataOrder") == "F":  # which lists the fastest axis first
+            cells.reverse()
         return [0] * (axes - len(cells)) + cells  # azimuthal modes come first, and have no spacing
 
     def _renamed(self, arrays: dict[str, Array]) -> dict[str, Array]:

@@ -1,0 +1,14 @@
+# Bug 434: the plugin lost a step that a destructor closed
+
+**How it showed.** A program left its last step to the `Close` in a global object's destructor. That step was in no record, and the rank was `finished`.
+
+**Who found it.** Independent review and testing.
+
+**Cause.** The first `Open` registered the exit handler that closes the producer. Handlers run in reverse order, so it ran before every older handler and destructor.
+
+**Fix.** The handler is now registered as the loader finalizes the plugin, which is itself the last handler's work. So it runs after all the others, and after the destructors of every shared library.
+The plugin's own static strings are never destroyed, since an engine may use them that late.
+
+**Cost.** A rank ends only once its destructors have run. One that crashes in them has died, where it used to be `finished`.
+
+**Test.** `test_a_step_arrives_that_is_ended_as_the_program_exits` in `tests/plugin/test_calls.py`.
