@@ -9,6 +9,9 @@
 **Fix.** The handler is now registered as the loader finalizes the plugin, which is itself the last handler's work. So it runs after all the others, and after the destructors of every shared library.
 The plugin's own static strings are never destroyed, since an engine may use them that late.
 
-**Cost.** A rank ends only once its destructors have run. One that crashes in them has died, where it used to be `finished`.
+By then OpenSSL has cleaned up, and the first try crashed in its `HMAC` when the rank had no feeder. `test_a_writer_runs_to_its_end_with_no_run_or_no_feeder` showed that.
+So the C client now makes the same signature from OpenSSL's `SHA256_` calls, which use no global state.
+
+**Cost.** A rank ends only once its destructors have run. One that crashes in them has died, where it used to be `finished`. OpenSSL 3 has deprecated those calls, so a build of it without the deprecated ones will not do.
 
 **Test.** `test_a_step_arrives_that_is_ended_as_the_program_exits` in `tests/plugin/test_calls.py`.

@@ -2,8 +2,8 @@
 //
 // A program may have an IO for fields and another for particles, or open a new file for each step. It is one
 // rank all the same, so the producer opens with the first engine, and closes only as the process exits: as
-// finished if the exit status is 0, and otherwise as aborted. An engine may be used that late, so nothing static
-// in the plugin may have a destructor.
+// finished if the exit status is 0, and otherwise as aborted. An engine may be used that late, so nothing
+// static in the plugin may have a destructor.
 #pragma once
 #include <mutex>
 

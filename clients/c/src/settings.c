@@ -4,7 +4,8 @@
 #include <limits.h>
 #include <locale.h>
 #include <math.h>
-#include <openssl/hmac.h>
+#define OPENSSL_SUPPRESS_DEPRECATED /* see hr_sign */
+#include <openssl/sha.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -273,8 +274,29 @@ headrace_status hr_check_held_out(const Settings *settings, const headrace_decla
                    2.0 * (double)declared->targets * (double)declared->target_after);
 }
 
+/* The SHA-256 of one text followed by another. */
+static bool digest(unsigned char *to, const void *first, size_t first_bytes, const void *second,
+                   size_t second_bytes) {
+    SHA256_CTX state;
+    bool is_done = SHA256_Init(&state) && SHA256_Update(&state, first, first_bytes) &&
+                   SHA256_Update(&state, second, second_bytes) && SHA256_Final(to, &state);
+    explicit_bzero(&state, sizeof state);
+    return is_done;
+}
+
+/* HMAC-SHA256, by RFC 2104. OpenSSL's own crashes once its exit handler has run, and a rank may put and close
+ * later than that. Only these older calls need none of OpenSSL's global state. */
 headrace_status hr_sign(Key *signature, const void *key, size_t key_bytes, const void *text,
                         size_t text_bytes) {
-    if (HMAC(EVP_sha256(), key, (int)key_bytes, text, text_bytes, signature->bytes, NULL)) return HEADRACE_OK;
-    return hr_fail(HEADRACE_NO_RESOURCES, "OpenSSL cannot compute HMAC-SHA256: check OPENSSL_CONF.");
+    enum { INNER_PAD = 0x36, OUTER_PAD = 0x5c };
+    unsigned char padded[SHA256_CBLOCK] = {0}, inner[SHA256_DIGEST_LENGTH];
+    bool is_done = true;
+    if (key_bytes > sizeof padded) is_done = digest(padded, key, key_bytes, "", 0);
+    else memcpy(padded, key, key_bytes);
+    for (size_t i = 0; i < sizeof padded; i++) padded[i] ^= INNER_PAD;
+    is_done = is_done && digest(inner, padded, sizeof padded, text, text_bytes);
+    for (size_t i = 0; i < sizeof padded; i++) padded[i] ^= INNER_PAD ^ OUTER_PAD;
+    is_done = is_done && digest(signature->bytes, padded, sizeof padded, inner, sizeof inner);
+    explicit_bzero(padded, sizeof padded);
+    return is_done ? HEADRACE_OK : hr_fail(HEADRACE_NO_RESOURCES, "OpenSSL cannot compute SHA-256.");
 }
