@@ -78,7 +78,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     void EndStep() override {
-        attempt([&] { put_frames(); });
+        attempt([&] {
+            put_frames();
+            ended_snapshot = openpmd::snapshot(m_IO);
+        });
         std::lock_guard lock(process.mutex);
         was_begun = has_put = false;
         forget_frames();
@@ -164,8 +167,10 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     // Moves the iterations before `step` into `frames`.
     void end_early(int64_t step, Frames &frames) {
+        std::optional<int64_t> snapshot = openpmd::snapshot(m_IO);
+        int64_t if_not_in_path = snapshot && snapshot != ended_snapshot ? *snapshot : step;
         for (const std::string &iteration : std::set(iterations))
-            if (int64_t number = openpmd::number_in(iteration).value_or(step); number < step) {
+            if (int64_t number = openpmd::number_in(iteration).value_or(if_not_in_path); number < step) {
                 frames.emplace(number, frame_of(iteration));
                 ended_early.insert(iterations.extract(iteration));
                 known.clear();
@@ -375,6 +380,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::set<std::string> ended_early; // iterations of this step that have gone in before its end
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::unordered_map<std::string, Written *> known; // what `find` has found
+    std::optional<int64_t> ended_snapshot;            // openPMD's, as the latest step ended
     SingleValues single_values;
     std::set<std::string> checked_values;
     struct InGroup {
