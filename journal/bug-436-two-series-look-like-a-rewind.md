@@ -7,11 +7,10 @@
 **Cause.** Each series held its flushed iteration until its own next one. So the rarer one's reached the shared producer after later steps of the other.
 
 **Fix.** That of [bug 435](bug-435-flushed-files-pile-up.md): a later iteration of any series ends the earlier ones of all, in order.
-A `variable_based` one goes by its `snapshot` attribute, unless that is still the last step's. Each encoding was also run with openPMD-api 0.17.1, built from source.
 
 **Cost.** As there. An iteration cannot be added to once another series has flushed a later one, unless `keep_flushed` is set.
 
 **What is left.** The order still goes back if the program itself hands an iteration to ADIOS2 after a later one of another series, as `snapshots()` does with one that is neither flushed nor closed.
-It also does for series that different threads write: the plugin cannot read an IO that another thread may be changing.
+It also does for a `variable_based` iteration that is flushed and not closed, and for series that different threads write: the plugin cannot read an IO that another thread may be changing.
 
-**Test.** `test_two_series_at_different_intervals_are_no_rewind`, and the next, in `tests/plugin/test_calls.py`.
+**Test.** `test_two_series_at_different_intervals_are_no_rewind` in `tests/plugin/test_calls.py`.

@@ -78,10 +78,7 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     }
 
     void EndStep() override {
-        attempt([&] {
-            put_frames();
-            ended_snapshot = openpmd::snapshot(m_IO);
-        });
+        attempt([&] { put_frames(); });
         std::lock_guard lock(process.mutex);
         was_begun = has_put = false;
         forget_frames();
@@ -167,10 +164,8 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
 
     // Moves the iterations before `step` into `frames`.
     void end_early(int64_t step, Frames &frames) {
-        std::optional<int64_t> snapshot = openpmd::snapshot(m_IO);
-        int64_t if_not_in_path = snapshot && snapshot != ended_snapshot ? *snapshot : step;
         for (const std::string &iteration : std::set(iterations))
-            if (int64_t number = openpmd::number_in(iteration).value_or(if_not_in_path); number < step) {
+            if (int64_t number = openpmd::number_in(iteration).value_or(step); number < step) {
                 frames.emplace(number, frame_of(iteration));
                 ended_early.insert(iterations.extract(iteration));
                 known.clear();
@@ -380,7 +375,6 @@ class Engine final : public adios2::plugin::PluginEngineInterface {
     std::set<std::string> ended_early; // iterations of this step that have gone in before its end
     bool was_performed = false;        // whether PerformPuts has come since the last Put
     std::unordered_map<std::string, Written *> known; // what `find` has found
-    std::optional<int64_t> ended_snapshot;            // openPMD's, as the latest step ended
     SingleValues single_values;
     std::set<std::string> checked_values;
     struct InGroup {

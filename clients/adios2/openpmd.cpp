@@ -30,16 +30,14 @@ std::string iteration_of(const std::string &variable) {
     return end != variable.npos && end > first && variable[end] == '/' ? variable.substr(0, end) : DATA;
 }
 
-std::optional<int64_t> snapshot(adios2::IO io) {
-    std::optional<Scalar> number = Attribute(io, DATA + "/snapshot").scalar;
-    if (!number || !number->type.as_integer) return {};
-    return number->type.as_integer(number->bytes);
-}
-
 int64_t iteration_number(adios2::IO io, const std::string &iteration) {
-    if (auto number = iteration == DATA ? snapshot(io) : number_in(iteration)) return *number;
-    throw Mistake("Write one iteration in a step, with openPMD-api 0.15 or later, and let every rank write "
-                  "attributes: leave out `attribute_writing_ranks`.");
+    if (iteration != DATA) return number_in(iteration).value();
+    std::optional<Scalar> number = Attribute(io, DATA + "/snapshot").scalar;
+    if (!number || !number->type.as_integer)
+        throw Mistake(
+            "Write one iteration in a step, with openPMD-api 0.15 or later, and let every rank write "
+            "attributes: leave out `attribute_writing_ranks`.");
+    return number->type.as_integer(number->bytes);
 }
 
 std::optional<int64_t> number_in(const std::string &iteration) {

@@ -15,7 +15,6 @@ bool is_series(adios2::IO io);
 // The path of the iteration that has this variable.
 std::string iteration_of(const std::string &variable);
 int64_t iteration_number(adios2::IO io, const std::string &iteration);
-std::optional<int64_t> snapshot(adios2::IO io); // which may still be an earlier step's
 
 // Empty unless the iteration has its number in its path.
 std::optional<int64_t> number_in(const std::string &iteration);

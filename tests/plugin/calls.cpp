@@ -7,7 +7,7 @@
 //   local NAME VALUE (a local value), cell NAME START VALUE (one of a global array), attribute PATH VALUE,
 //   join NAME AXIS ROWS VALUE (a block of an array that is joined along that axis), integer NAME VALUE,
 //   io NAME (go on with that IO's engine), close, text PATH VALUE and pair PATH VALUE VALUE (attributes),
-//   span NAME VALUE (an array of one cell), snapshot NUMBER, leave (let an exit handler close the engine)
+//   span NAME VALUE (an array of one cell), leave (let an exit handler close the engine)
 #include <adios2.h>
 #include <algorithm>
 #include <iostream>
@@ -66,8 +66,6 @@ int main(int, char **argv) {
         if (std::string text; call == "text" && std::cin >> name >> text) io.DefineAttribute(name, text);
         if (float pair[2]; call == "pair" && std::cin >> name >> pair[0] >> pair[1])
             io.DefineAttribute(name, pair, 2);
-        if (call == "snapshot" && std::cin >> first)
-            io.DefineAttribute<size_t>("/data/snapshot", first, "", "/", true);
         if (call == "span" && std::cin >> name >> value)
             engine.Put(defined(columns, size_t{0}, size_t{1}))[0] = value;
         if (call == "integer") {

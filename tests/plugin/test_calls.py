@@ -173,20 +173,6 @@ def test_two_series_at_different_intervals_are_no_rewind(rig, flushed_every, end
     assert run_ios(rig, ios, " ".join(calls), "io output close io rare") == pairs
 
 
-def test_a_flushed_iteration_goes_by_its_snapshot_unless_that_is_the_last_steps(rig):
-    """The rare series has the `variable_based` encoding. Its second snapshot comes only as the step ends."""
-    ios = {name: {f"kinds.{name}.tile": "1, 1024"} for name in ("output", "rare")}
-    calls = [
-        "io rare series snapshot 0 at /data/meshes/a 1 0 1 0 perform",
-        f"io output series {iteration(1)} end",
-        "io rare end at /data/meshes/a 1 0 1 2 perform",
-        f"io output {iteration(2)} close",
-        "io rare snapshot 2",
-    ]
-    had = run_ios(rig, ios, " ".join(calls))
-    assert had == [("output", 1, 1), ("output", 2, 2), ("rare", 0, 0), ("rare", 2, 2)]
-
-
 def test_a_step_arrives_that_is_ended_as_the_program_exits(rig):
     running = rig.serve(1)
     writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=ROW))
