@@ -101,5 +101,5 @@ that writes more than the smallest ring now reserves it all. The programs and wh
 
 ## A scalar as a span
 
-A span of one cell that was named as `step` or among `scalars` was passed over, so samples got the value from before it. It is now refused with a sentence:
+A span of one cell that was named as `step` or among `scalars` was passed over, so that an earlier value held, or else was taken as an array. It is now refused with a sentence:
 `test_a_scalar_that_is_put_as_a_span_is_refused` in `tests/plugin/test_calls.py`.
