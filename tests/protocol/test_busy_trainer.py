@@ -75,14 +75,24 @@ def test_a_node_that_is_gone_for_good_is_given_up():
         run.until("the run goes back", lambda: run.restores == [0], 3)
 
 
-def test_after_a_crash_of_everything_the_old_nodes_get_half_the_time():
+def test_after_a_crash_of_everything_the_old_nodes_are_given_up_in_the_same_time():
     with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
         run.kill("stager-0", "trainer-0")
         run.restart(*KEEPERS, "stager-1")
         run.add_trainer(stager=1)
-        run.wait(5)
+        run.wait(10)
         assert run.restores == []
         run.until("the run goes back", lambda: run.restores == [0], 4)
+
+
+def test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted():
+    with story(homes=(0,), stagers=2, waits={"wait_for_node_s": 10.0}, **SPARSE) as run:
+        run.pause("stager-0", "trainer-0")
+        run.restart(*KEEPERS, "stager-1")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(9.5)
+        run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
 
 
 def test_a_standby_that_takes_over_gives_frozen_nodes_all_their_time():
@@ -118,6 +128,26 @@ def test_a_stager_does_not_speak_for_another_machine_of_the_same_name(monkeypatc
         newcomer = run.add_trainer(stager=1)
         run.wait(10)
         assert "node localhost" in run.waiting_for
+        run.resume("stager-0", "trainer-0")
+        goes_on_without_a_restore(run, newcomer, 20)
+
+
+@pytest.mark.parametrize("leader_restarts", [False, True])
+def test_nor_does_one_that_was_never_heard_together_with_it(monkeypatch, leader_restarts):
+    start = Stager.start
+    monkeypatch.setattr(Stager, "start", lambda stager, name, *rest: start(stager, "localhost", *rest))
+    with story(homes=(0,), stagers=2, **SPARSE) as run:
+        run.kill("stager-1")
+        run.wait(3)
+        run.restart(run.leader)
+        run.train(2, within_s=10)
+        run.pause("stager-0", "trainer-0")
+        run.start("stager-1")
+        newcomer = run.add_trainer(stager=1)
+        run.wait(3)
+        run.restart(*[run.leader] * leader_restarts)
+        run.wait(7)
+        assert run.restores == [] and "node localhost at node-0" in run.waiting_for
         run.resume("stager-0", "trainer-0")
         goes_on_without_a_restore(run, newcomer, 20)
 
@@ -173,6 +203,25 @@ def test_a_later_commit_does_not_pass_for_that_of_an_undone_version():
         run.leave(newcomer)
         run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 20)
         assert not machine.has_left_nothing_unsaved and machine.saved_through == 0
+
+
+def test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second():
+    with story(
+        homes=(0,), stagers=2, waits={"wait_for_node_s": 1.0}, checkpoint_every_s=5.0, **SPARSE
+    ) as run:
+        run.keep_busy("trainer-0", 25)
+        run.leave("trainer-0")
+        machine = run.loop("trainer-0").driver.machine
+        run.kill("stager-0")
+        run.site.truth.undo_from = run.now + 1
+        newcomer = run.add_trainer(stager=1)
+        run.until("a later version is saved", lambda: run.committed > machine.version + 2, 15)
+        run.train(1)
+        run.restart(newcomer)
+        run.until("it goes back again", lambda: len(run.restores) == 2, 10)
+        run.start("stager-0")
+        run.until("it hears of a later commit", lambda: machine.committed > machine.leaves_at > 0, 25)
+        assert run.restores[0] < machine.leaves_at and machine.is_in_doubt
 
 
 def test_a_frozen_trainer_does_not_keep_the_last_samples_from_the_others():
@@ -249,3 +298,18 @@ def test_what_a_busy_laggard_holds_is_saved_by_a_stager_that_never_knew_its_dige
         run.start("stager-1")
         run.until("the run goes back", lambda: run.restores, 15)
         assert run.restores[0] >= held
+
+
+def test_the_status_says_that_a_lone_survivor_is_catching_up():
+    with story(homes=(0, 1)) as run:
+        run.pause("trainer-1")
+        run.train(15)
+        run.loop("trainer-1").update_s = 0.5
+        run.kill("trainer-0")
+        run.resume("trainer-1")
+        run.wait(4)
+        assert "a trainer on node-1 to catch up from version" in run.waiting_for
+        run.loop("trainer-1").update_s = 0.0
+        goes_on_without_a_restore(run, "trainer-1", 10)
+        run.wait(1)
+        assert run.waiting_for is None
