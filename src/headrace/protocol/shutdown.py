@@ -111,6 +111,7 @@ class Shutdown:
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
         self._drain = True  # no stop has asked to do without
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
+        self._given_up_after: tuple[int, int] | None = None  # likewise, when training on could not go on
 
     @property
     def frozen(self) -> bool:
@@ -219,6 +220,8 @@ class Shutdown:
             self._awaited_at = now.awake
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
+        if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
+            effects += self._give_up_training_on()
         if self._is_out_of_patience(now) or not self._drain:
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
@@ -265,7 +268,7 @@ class Shutdown:
 
     def _give_up_training_on(self) -> list[ShutdownEffect]:
         """Samples that a restore has undone may not be replayed (I13), so all it can do is to say so."""
-        self.phase, self._enough_after = ShutdownPhase.SAVING, self._log_state.restore
+        self.phase, self._given_up_after = ShutdownPhase.SAVING, self._log_state.restore
         if not (self._log_state.is_set_back and self._has_nothing_left()):
             return []
         return [Notice(logging.ERROR, "A restore has left nothing to train on from"), CutTrainingOn()]
