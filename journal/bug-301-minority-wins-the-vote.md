@@ -69,3 +69,7 @@ A stager can now keep [the version before an unconfirmed step](bug-230-deadline-
 
 **In the simulator's seeds.** Its check excuses no cut, so a seed fails if it happens to draw what is left. Seed 94 did after the fix of bug 230 had changed its timing: five trainers of six were cut off for 6 s, and their stagers declared lost.
 The sixth made and committed 40 versions alone, as it must during a long cut, and then took a wrong step. Giving lost stagers' replicas a vote would have prevented that, but only by making no version for as long as the cut lasted.
+
+**A node that returns.** Seed 58 of `test_direct.py` drew a case that could be fixed. A node with three sound replicas had been declared lost, and had just joined again. Until its stager answered it was supposed to have one replica, like the rest,
+so one wrong vote was half. Such a stager now stands for what its node last had, as a restarted one does. That can hold a vote up for `lost_after_s`, once, if it never answers.
+The test is `test_and_through_its_being_declared_lost_and_joining_again`. Seed 94 passes only because later changes moved its events: its case is still open.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from headrace.core.messages import Save
+from headrace.core.messages import GroupReport, Save
 from headrace.core.records import Phase
 from tests.protocol.script import Run, story
 
@@ -139,3 +139,19 @@ def test_replicas_that_share_a_stager_keep_their_votes_through_its_restart():
         run.train(5, within_s=10)
         assert run.restores == []
         nothing_wrong_was_kept(run)
+
+
+def test_and_through_its_being_declared_lost_and_joining_again():
+    with story(homes=(0, 1, 1), lost_after_s=1.0) as run:
+        run.pause("trainer-0")
+        run.kill("stager-1")
+        run.wait(2)
+        statuses = run.hold(GroupReport, lambda report: any(each.trainers > 1 for each in report.statuses))
+        run.start("stager-1")
+        run.wait(0.3)
+        membership = run.site.posts[run.leader].program.leader._membership
+        assert [old.trainers for old in membership.predecessors.values()] == [2]
+        statuses.release()
+        run.resume("trainer-0")
+        run.train(5, within_s=10)
+        assert not membership.predecessors
