@@ -100,12 +100,14 @@ class Evaluated(Record):
     version: Natural
     samples: Int31
     loss: float
+    state: int = 0  # the digest of the replica that was scored; 0 in older runs
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
         samples = self.samples + other.samples
         mine, theirs = self.samples / max(1, samples), other.samples / max(1, samples)
-        return Evaluated(self.version, min(samples, MAX_COUNT), mine * self.loss + theirs * other.loss)
+        loss = mine * self.loss + theirs * other.loss
+        return Evaluated(self.version, min(samples, MAX_COUNT), loss, self.state)
 
 
 class RankOpened(Record):

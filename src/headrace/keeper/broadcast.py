@@ -89,6 +89,7 @@ class Broadcaster(Receiver):
         trains_on: bool,
         error: str,
         model_may_change: bool,
+        weights_may_change: bool,
         admission: Admission,
         checked: dict[int, bool],
     ) -> None:
@@ -125,6 +126,7 @@ class Broadcaster(Receiver):
                 first_relay=chosen[0] if chosen else 0,
                 error=error,
                 model_may_change=model_may_change,
+                weights_may_change=weights_may_change,
                 patience_s=membership.patience_s,
                 epoch=rounds.layout.epoch,
                 phase=published.pointer.phase,

@@ -486,6 +486,7 @@ class Leader:
                 bool(shutdown.train_on),
                 checkpoints.error,
                 checkpoints.model_may_change,
+                checkpoints.weights_may_change,
                 self._admission,
                 self._checked,
             )

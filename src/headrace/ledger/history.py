@@ -78,6 +78,7 @@ class History:
         self.flaws: list[str] = []
         self.repeats: list[tuple[int, int, int]] = []
         loads: set[tuple[int, int, int]] = set()
+        scores: dict[tuple[int, int], records.Evaluated] = {}  # by version and digest
         for events in facts.events():
             self.decisions += [e.decision for e in events.timeline if isinstance(e, records.Version)]
             self.commits += [entry for entry in events.timeline if isinstance(entry, records.Commit)]
@@ -86,8 +87,8 @@ class History:
             self.flaws += events.flaws
             self.repeats += events.repeats
             for score in events.scores:
-                earlier = self.scores.get(score.version)
-                self.scores[score.version] = earlier.pooled(score) if earlier else score
+                earlier = scores.get(key := (score.version, score.state))
+                scores[key] = earlier.pooled(score) if earlier else score
             for event in events.trainer_events:
                 # A load is usually written twice: by the stager, and with the trainer's next contribution.
                 if event.what == "loaded":
@@ -112,6 +113,10 @@ class History:
         for commit in self.commits:
             if commit.overrules:  # all that was built on any other digest is undone
                 self.states[commit.file.number] = {commit.state: "its checkpoint"}
+        for (version, state), score in scores.items():
+            if state in (0, next(iter(self.states.get(version, ())), state)):  # or its replica was outvoted
+                earlier = self.scores.get(version)
+                self.scores[version] = earlier.pooled(score) if earlier else score
 
     def timeline(self) -> Iterator[records.Version | records.Commit | records.Lost | records.PhaseChange]:
         """Read afresh each time, since the partial sums of a long run would not fit in memory."""

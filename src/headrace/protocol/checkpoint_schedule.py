@@ -237,6 +237,7 @@ class CheckpointSchedule:
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
+        self._has_seen_replica = False  # in this term
         self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
@@ -283,6 +284,17 @@ class CheckpointSchedule:
         if self._is_untrained:
             return not any((s.has_served_model and s.trainers) or s.model == model for s in statuses)
         return model is not None and not any(s.has_served_model or s.model == model for s in statuses)
+
+    @property
+    def weights_may_change(self) -> bool:
+        """The run has never trained, and its first weights are left over: nobody has been seen to hold them.
+
+        A script that is run again may have been corrected to begin with others.
+        """
+        return self._is_untrained and not self._has_seen_replica
+
+    def _may_take(self, model: ModelSpec | None) -> bool:
+        return self.model_may_change or (self.weights_may_change and model == self._rounds.layout.model)
 
     @property
     def _is_untrained(self) -> bool:
@@ -371,7 +383,7 @@ class CheckpointSchedule:
         if donors or not is_needed:
             self._replica_seen_at, self._salvaged = now.awake, set()
         if donors:
-            self._looked_up = {}
+            self._looked_up, self._has_seen_replica = {}, True
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
@@ -392,9 +404,11 @@ class CheckpointSchedule:
     def _consider_other_model(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         """Take the model of the trainers that wait with another than the run's: that of most."""
         current = self._rounds.layout.model
-        if current is None or outlook.frozen or not self.model_may_change:
+        if current is None or outlook.frozen or not (self.model_may_change or self.weights_may_change):
             return []
-        offered = (status.model for status in outlook.statuses if status.model)
+        offered = (
+            status.model for status in outlook.statuses if status.model and self._may_take(status.model)
+        )
         wanted = Counter(model for model in offered if self._is_untrained or model.could_succeed(current))
         all_heard = len(outlook.statuses) == len(self._membership.awaited)
         if not (wanted and all_heard) or self._commit_log.log_state.layout.model != current:
@@ -553,6 +567,7 @@ class CheckpointSchedule:
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
+        self._has_seen_replica = True  # its donor
         first = Version(Decision(snapshot.file.number, restores=snapshot.file.number), [], now.wall)
         return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
 
@@ -561,7 +576,8 @@ class CheckpointSchedule:
         rounds, log_state = self._rounds, self._commit_log.log_state
         is_offered = any(status.model == attempt.model for status in rounds.last_statuses())
         is_idle = not rounds.deciding and rounds.round.planned is None
-        return is_offered and is_idle and self.model_may_change and log_state.phase is not Phase.CLOSING
+        is_wanted = is_offered and self._may_take(attempt.model)
+        return is_wanted and is_idle and log_state.phase is not Phase.CLOSING
 
     def _is_new(self, snapshot: Snapshot) -> bool:
         if self._entered is None:

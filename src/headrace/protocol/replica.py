@@ -176,7 +176,7 @@ class ReplicaMachine:
         self.is_leaving, self.leaves_at = False, -1  # and the version that it wants committed first
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._leaves_with = 0  # its digest of that version
-        self._overruling = 0, 0  # see Committed
+        self._overruling = self._on_record = 0, 0  # versions and their digests: see Committed
         self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
         self._undone: list[range] = []  # by the latest restores
         self._surely_saved = -1  # the latest commit that no unknown restore can lie before
@@ -270,6 +270,25 @@ class ReplicaMachine:
         """The version that it leaves at was committed as most replicas got it, and it got another state."""
         version, state = self._overruling
         return 0 < version == self.leaves_at and state != self._leaves_with
+
+    @property
+    def is_outvoted(self) -> bool:
+        """Its version came out otherwise here than in the run, and it has not been reloaded since."""
+        version, state = self._overruling if self._overruling[0] == self.version else self._on_record
+        if self.has_version:  # the word of it may come after that of the commit
+            return 0 < version == self.version and state != self._state
+        was_upheld = (version, state) == (self.version, self._state)
+        return not was_upheld and any(each.loaded == self._loaded for each in self._outvoted)
+
+    @property
+    def state_left(self) -> int:
+        """Its digest, if it still holds the version that it leaves at; otherwise 0."""
+        return self._state if self.has_version and self.version == self.leaves_at else 0
+
+    @property
+    def may_be_undone(self) -> bool:
+        """It knows of no commit that has the version that it holds in its history."""
+        return self.has_version and self._surely_saved < self.version
 
     @property
     def has_left_nothing_unsaved(self) -> bool:
@@ -374,8 +393,10 @@ class ReplicaMachine:
                 if untrained and not self.has_version:
                     return [ev.ReadDigest(message)]
                 return self._check_before(message)
-            case Committed(version, (restored_at, checkpoint), overruling):
+            case Committed(version, (restored_at, checkpoint), overruling, state):
                 self._overruling = max(self._overruling, overruling)
+                if state:
+                    self._on_record = version, state
                 if version > self.committed:
                     self.committed, self._changes.set_back = version, False
                 if 0 <= restored_at <= (self.leaves_at if self.is_leaving else self.version):

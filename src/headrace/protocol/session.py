@@ -99,6 +99,7 @@ class TrainerSession:
         self._longest_probe_s = 0.0  # that it has taken to answer one
         self.leaving = -1  # the version that it wants committed before it goes
         self._is_intact: bool | None = None  # the checkpoint, as it was last told since then
+        self._leaves_blank = False  # it asked to go while it held no version
         self.dismissed = False
         self._told_committed = Committed(-1)
         # Its replica.
@@ -127,6 +128,8 @@ class TrainerSession:
         self.orphaned_gradient = attach.orphaned_gradient  # whose verdict the leader must give, or 0
         self.orphaned_base = attach.orphaned_base
         self.last_gradient = attach.orphaned_gradient  # the latest that may have reached any stager
+        self._is_unjudged = False  # that one is with this stager, and has no verdict yet
+        self._applied_in = 0  # the latest version that has one of its gradients
         self._start_by = -1, 0.0  # the last StartBy that it was sent
         self.speed = Speed()
 
@@ -143,6 +146,11 @@ class TrainerSession:
     def awaits_check(self) -> bool:
         """It is leaving, and may hold the only good copy of the checkpoint's state."""
         return self.leaving >= 0 and not self._is_intact and not self.dismissed
+
+    @property
+    def _awaits_verdict(self) -> bool:
+        """It would take a dismissal for word that its gradient missed (I5)."""
+        return self._is_unjudged or self.orphaned_gradient > 0
 
     @property
     def supplied(self) -> bool:
@@ -177,12 +185,15 @@ class TrainerSession:
         return Computed(self.trainer, self._loaded, self.version, self.state, is_active, is_past)
 
     def is_candidate(self, run: RunFacts) -> bool:
-        """A new trainer with other hyperparameters or, if the run has never trained, with another model.
+        """A new trainer with other hyperparameters or, if the run has never trained, any other start.
 
         It takes no part until the leader has adopted that.
         """
-        if self.furthest >= 0 or self.dismissed or run.model in (None, self.model):
+        if self.furthest >= 0 or self.dismissed or run.model is None:
             return False
+        if run.model == self.model:
+            may_change = run.assignment is not None and run.assignment.weights_may_change
+            return may_change and self.sent < 0 and self.state != _state(run)
         return _is_untrained(run) or self._fits(run)
 
     def _fits(self, run: RunFacts) -> bool:
@@ -272,7 +283,7 @@ class TrainerSession:
                 self.wants = False
                 return [Exhausted()]
             case ev.OrphanFound(base):
-                self.submitted_on, self.orphaned_gradient = base, 0
+                self.submitted_on, self.orphaned_gradient, self._is_unjudged = base, 0, True
             case ev.RolledBack():
                 if any(not part.fresh for batch in self.batches.values() for part in batch.parts):
                     return self._revoke()
@@ -318,7 +329,8 @@ class TrainerSession:
                 ]
             case Leave():
                 if self.version < 0:  # I18: a trainer with nothing to save waits for no commit
-                    effects = self._dismiss()
+                    self._leaves_blank = True
+                    effects = [] if self._awaits_verdict else self._dismiss()
                 else:
                     self.leaving, self.wants = self.version, False
                     effects = self._answer_leave(run)
@@ -431,14 +443,16 @@ class TrainerSession:
             took_s = max(took_s, now - max(run.opened_at, batch.served_at))
         self.speed.note_gradient(batch.samples, batch.nbytes, gradient.compute_s, took_s)
         draft, self.phase, self.submitted_on = self._open_draft, Between(), gradient.base
+        self._is_unjudged = True
         return [ev.GradientIn(gradient, batch, draft)]
 
     def _on_judged(self, judged: ev.Judged, run: RunFacts) -> Effects:
         """A gradient's samples become seen or go back to the buffer, and never both."""
         gradient, batch, speed = judged.gradient, judged.batch, self.speed
+        self._is_unjudged = False
         if judged.applied:
             speed.note_hit()
-            self._given_up = None
+            self._given_up, self._applied_in = None, gradient.base + 1
             return [Verdict(gradient.number, gradient.base + 1), ev.MarkUsed(batch.draws, gradient.base + 1)]
         speed.note_miss()
         if gradient.base == run.version:  # I18: it may try again, as nobody else may end this round
@@ -455,6 +469,7 @@ class TrainerSession:
         self.orphaned_gradient = 0
         if verdict[1] == FORGOTTEN:  # I5: a trainer gets an error in place of a verdict that nobody knows
             return self._dismiss(FORGOTTEN_VERDICT)
+        self._applied_in = max(self._applied_in, verdict[1])
         return [Verdict(*verdict)]
 
     def _set_deadline(self, run: RunFacts, node_time: float) -> Effects:
@@ -517,7 +532,11 @@ class TrainerSession:
         told = self._told_committed
         restore = max(told.restore, run.assignment.restore) if run.assignment else told.restore
         overruling = max(told.overruling, run.assignment.overruling) if run.assignment else told.overruling
-        self._told_committed = Committed(max(told.version, run.committed), restore, overruling)
+        version = max(told.version, run.committed)
+        state = told.state if version == told.version else 0
+        if run.assignment and run.version == version > 0:
+            state = run.assignment.state
+        self._told_committed = Committed(version, restore, overruling, state)
         return [] if self._told_committed == told else [self._told_committed]
 
     def _answer_leave(self, run: RunFacts) -> Effects:
@@ -558,7 +577,7 @@ class TrainerSession:
         if assignment is None or self.dismissed:
             return []
         if not assignment.error and self.is_candidate(run):
-            if assignment.model_may_change:
+            if assignment.model_may_change or self.model == run.model:
                 self._had_hope_at = now
                 return []
             if _is_untrained(run) and now - self._had_hope_at < OLD_NEWS_S:
@@ -566,7 +585,10 @@ class TrainerSession:
         if assignment.error or (run.model and self.model != run.model):
             return self._refuse(assignment.error or WRONG_MODEL)
         restored_at, _ = assignment.restore
+        if self._leaves_blank and not self._awaits_verdict:
+            return self._dismiss()
         is_needed = self.leaving == restored_at and self.awaits_check
+        is_needed |= self._awaits_verdict or self._applied_in > restored_at  # it may leave at a later version
         # I18: no commit will name a restored or an undone version.
         if 0 < self.leaving <= restored_at and not is_needed:
             return self._dismiss()
@@ -609,9 +631,13 @@ def _is_untrained(run: RunFacts) -> bool:
     return bool(run.assignment and run.assignment.decision and run.assignment.decision.is_untrained)
 
 
+def _state(run: RunFacts) -> int:
+    return run.assignment.state if run.assignment else 0
+
+
 def _final(run: RunFacts) -> tuple[int, int] | None:
     """A stager that learnt of the close only by asking to join may have missed versions (I16)."""
-    state = run.assignment.state if run.assignment else 0
+    state = _state(run)
     return (run.version, state) if run.closing and (state or run.version < 0) else None
 
 

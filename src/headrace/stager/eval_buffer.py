@@ -7,6 +7,8 @@ the whole run; letting one go is not a drop.
 One may kill whoever evaluates it (deaths.py). Those that two trainers have died with count in no score until
 each has had a *trial*: an evaluation of that sample alone, after the real one. One that a third trainer dies
 with is never lent again.
+
+A replica may have gone wrong without knowing it yet, so its score waits for the vote on its version.
 """
 
 import logging
@@ -25,6 +27,7 @@ from headrace.stager.replay_buffer import BlockPool, Draw, StoredBlock, fits, la
 from headrace.stager.view import View
 
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
+DIGESTS_KEPT = 256  # versions; the ledger itself sets aside a wrong score that comes later still
 NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
 
 log = logging.getLogger(__name__)
@@ -37,6 +40,28 @@ class EvalBuffer:
         # The samples that each trainer may be reading, the version that they are for, and since when.
         self._lent: WeakKeyDictionary[TrainerSession, tuple[int, list[Draw], float]] = WeakKeyDictionary()
         self._has_suspects = False
+        self._scores: list[Evaluated] = []  # of the latest version, until its digest is on record
+        self._digests: dict[int, int] = {}  # on record, by version
+
+    def on_assignment(self) -> None:
+        assignment = self._view.assignment
+        if assignment and (decision := assignment.decision):
+            if decision.base_state:
+                self._digests[decision.version - 1] = decision.base_state
+            if assignment.state:
+                self._digests[decision.version] = assignment.state
+        while len(self._digests) > DIGESTS_KEPT:
+            del self._digests[next(iter(self._digests))]
+        self._write_scores()
+
+    def _write_scores(self) -> None:
+        view, scores, self._scores = self._view, self._scores, []
+        for score in scores:
+            digest = self._digests.get(score.version)
+            if digest is None and score.version == view.version and not view.closing:
+                self._scores.append(score)
+            elif digest in (None, score.state) and not view.event_buffer.signed_off:
+                view.event_buffer.write(score)
 
     def awaits_score(self, session: TrainerSession) -> bool:
         """Whether it may still be evaluating. One that is silent for long is not waited for."""
@@ -73,7 +98,9 @@ class EvalBuffer:
             if draws[0].is_apart:
                 draws[0].block.deaths = deaths.without(draws[0].block.deaths, draws[0].lo, draws[0].hi)
             elif math.isfinite(message.loss):
-                events.write(Evaluated(version, sum(len(draw.span) for draw in draws), message.loss))
+                samples = sum(len(draw.span) for draw in draws)
+                self._scores.append(Evaluated(version, samples, message.loss, session.state))
+                self._write_scores()
         if view.closing:
             return None
         # A slow trainer's batches have been shrunk to fit the rounds, and so is its evaluation.

@@ -121,6 +121,7 @@ class Stager(Receiver):
             self._shuffler.buffer.forget_used_after(checkpoint)  # I13: rolled-back samples are not replayed
             self.trainers.revoke_replays()  # I13: nor do those count that are in a batch already
         self._reducer.on_assignment()
+        self._shuffler.eval_buffer.on_assignment()
         self.trainers.on_assignment()
         self._donor.step(DigestsRecorded())
         self._updates.fetch(self._lacks())

@@ -20,6 +20,7 @@ from headrace.core.messages import Committed
 from headrace.core.records import Phase
 from headrace.core.run import Run
 from headrace.ledger.close_detector import latest_pointer
+from headrace.ledger.history import History
 from headrace.ledger.ledger import Ledger
 from headrace.ledger.source import Source
 from headrace.protocol.replica import UNKNOWN_RESTORE
@@ -65,11 +66,19 @@ def news_on_disk(run: Run) -> Committed:
     if (commit := pointer.commit if pointer else None) is None:
         return Committed(-1, UNKNOWN_RESTORE)
     overruling = (commit.file.number, commit.state) if commit.overrules else (0, 0)
-    return Committed(commit.file.number, UNKNOWN_RESTORE, overruling)
+    return Committed(commit.file.number, UNKNOWN_RESTORE, overruling, commit.state)
 
 
-def check_survival(run: Run, version: int) -> None:
+def check_survival(run: Run, version: int, state: int) -> None:
     """For a trainer that may have missed a restore. Raises unless a commit in the ledger has this version."""
+    history = _history_through(run, version)
+    if (kept := history.surviving.latest_up_to(version)) != version:
+        raise uncommitted(version, kept, UNDONE)
+    if state and state not in history.states.get(version, [state]):
+        raise overruled(version)
+
+
+def _history_through(run: Run, version: int) -> History:
     try:
         # Nothing is asked about samples, and naming one rank spares reading the others'.
         ledger = Source.with_records(run, at_hand=True).follow(lambda source: Ledger.of(source, only_rank=0))
@@ -80,8 +89,15 @@ def check_survival(run: Run, version: int) -> None:
             f"This trainer may have missed a restore that undid its version {version}, and the ledger cannot "
             f"tell, so save its model yourself. {error}"
         ) from None
-    if (kept := ledger.history.surviving.latest_up_to(version)) != version:
-        raise uncommitted(version, kept, UNDONE)
+    return ledger.history
+
+
+def _kept_of(run: Run, held: int) -> int:
+    """How far the training in this version survives. A restore or first weights have none of their own."""
+    history = _history_through(run, held)
+    if any(each.version == held and each.restores is not None for each in history.decisions):
+        return held
+    return history.surviving.latest_up_to(held)
 
 
 def is_crashing() -> bool:
@@ -147,7 +163,9 @@ def _exit_with_failure() -> None:
     os._exit(1)
 
 
-def final_checkpoint(run: Run, held: int, final: tuple[int, int] | None) -> tuple[int, int, bytes]:
+def final_checkpoint(
+    run: Run, held: int, final: tuple[int, int] | None, may_be_undone: bool = False
+) -> tuple[int, int, bytes]:
     """The closed run's final version, its state and its file. `final` is the first two, if they are known.
 
     `held` is the version that the trainer has reached.
@@ -161,10 +179,10 @@ def final_checkpoint(run: Run, held: int, final: tuple[int, int] | None) -> tupl
         is_closed = pointer.phase in (Phase.CLOSING, Phase.CLOSED) and held <= version
         if not (final == (version, commit.state) if final else is_closed):
             raise HeadraceError("The records that can be read here are not those of that close.")
-        if commit.file.number < held < version:  # loading would destroy the only copy of that training
-            raise HeadraceError(
-                f"The run went back to version {commit.file.number}, and this one has {held}."
-            )
+        # Numbers go on through a restore, so a later commit does not show that `held` is in its history.
+        kept = _kept_of(run, held) if may_be_undone and held < commit.file.number else commit.file.number
+        if kept < held < version:  # loading would destroy the only copy of that training
+            raise HeadraceError(f"The run went back to version {kept}, and this one has {held}.")
         read, data = source.checkpoint(commit)
         if read != commit:
             raise HeadraceError("The run has been resumed since.")

@@ -358,6 +358,12 @@ class Trainer:
                 # A signal handler may have called `close` in a pass, which goes on when that returns.
                 with self._sparing_graphs(bool(self._handed_out()) and not self._is_model_in_use()):
                     self._await_commit()
+            elif not self._has_final_version:  # its loop heard the dismissal, and ended without asking why
+                self._disconnect()
+                self._driver.leave()
+                if self.committed < self.version:
+                    self._driver.on_message(ending.news_on_disk(self._run), NOTHING)
+                self._check_saved("")
         except HeadraceError as error:
             self._failure = error
         finally:
@@ -405,6 +411,11 @@ class Trainer:
             why = str(error)
         finally:
             takeover.close()
+        self._check_saved(why)
+
+    def _check_saved(self, why: str) -> None:
+        """Raises unless what it leaves with is in the run's saved history. `why` its wait was cut short."""
+        machine = self._driver.machine
         if machine.is_checkpoint_intact is False:
             raise ending.not_saved_again(self.committed, why)
         if machine.is_overruled:
@@ -413,8 +424,10 @@ class Trainer:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             why = why or (ending.UNDONE if machine.has_version else changed)
             raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
+        if machine.is_outvoted:
+            raise ending.overruled(machine.version)
         if machine.is_in_doubt:
-            ending.check_survival(self._run, machine.leaves_at)
+            ending.check_survival(self._run, machine.leaves_at, machine.state_left)
 
     def _is_model_in_use(self) -> bool:
         loop = self._loop_thread
@@ -554,7 +567,9 @@ class Trainer:
         if final and final[0] < 0:
             return
         if final is None or final[1] != self._replica.digest():
-            version, state, data = ending.final_checkpoint(self._run, self.version, final)
+            version, state, data = ending.final_checkpoint(
+                self._run, self.version, final, driver.machine.may_be_undone
+            )
             self._replica.load(data)
             driver.on_message(Keep(version, state), NOTHING)
         elif final[0] != self.version or not driver.machine.has_version:  # it restores what is held here

@@ -220,6 +220,7 @@ class Committed(Message):
     version: int
     restore: tuple[int, int] = (0, 0)  # as in Assignment. It undid the versions between the two.
     overruling: tuple[int, int] = (0, 0)  # as in Assignment. No other state of that version is saved.
+    state: int = 0  # the digest on record for `version`, or 0 if the sender does not know it
 
 
 class Checked(Message):
