@@ -63,3 +63,10 @@ def test_the_live_score_is_the_latest_that_is_whole_and_survives():
     book.restore(0)
     assert after((2, 10, 5.0)) is None
     assert after((4, 10, 4.0)) == Evaluated(4, 10, 4.0)
+
+
+def test_a_score_with_another_digest_than_its_versions_is_left_out():
+    book = Book().update().update()
+    state = book.read().versions()[1].state
+    book.write(STAGER, Evaluated(1, 10, 900.0, state + 1), Evaluated(1, 30, 1.0, state))
+    assert book.read().held_out_losses() == [(1, 1.0, 30, True)]

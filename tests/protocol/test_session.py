@@ -5,6 +5,7 @@ from random import Random
 from typing import Any
 
 import msgspec
+import pytest
 
 from headrace.core.chunks import WHOLE
 from headrace.core.layout import ModelSpec
@@ -15,6 +16,7 @@ from headrace.core.messages import (
     Begin,
     Committed,
     Gradient,
+    Leave,
     Part,
     Reached,
     Save,
@@ -185,3 +187,29 @@ def test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_la
         run = replace(run_at(version), committed=version // 50 * version)
         told += session.step(ev.Reassigned(float(version)), run, float(version))
     assert told[-1:] == [Committed(50)] and len(told) <= 2
+
+
+def restored_at_1(version: int = 1, **fields: Any) -> ev.RunFacts:
+    return run_at(version, restore=(1, 0), checked={9: True}, **fields)
+
+
+def is_dismissed(node: Node) -> bool:
+    node.step(ev.Reassigned(0.0))
+    return node.session.dismissed
+
+
+@pytest.mark.parametrize("is_blank", [False, True])
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_a_trainer_that_leaves_is_not_dismissed_before_its_gradient_is_judged(is_applied, is_blank):
+    node = Node()
+    node.session = session_at(1)
+    node.assign(restored_at_1())
+    node.serve(1)
+    for message in Begin(1, 1, STATE), Written(1, 8, [(0, 100)]), Gradient(1, 1, 1, STATE, 0.5, 0.1, draft=1):
+        node.step(message)
+    if is_blank:
+        node.step(Reached(-1, STATE + 1, False))
+    node.step(Leave())
+    assert not is_dismissed(node)
+    node.assign(restored_at_1(2, used=[node.submissions.partials[0].id] * is_applied))
+    assert is_dismissed(node) == (is_blank or not is_applied)  # or it has a version to be committed

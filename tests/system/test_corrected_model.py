@@ -11,6 +11,7 @@ from torch import nn
 import headrace
 from tests.cli.programs import training
 from tests.cli.test_verbs import headrace_command
+from tests.system.test_leaving import launch
 from tests.system.test_script_takes_effect import BATCHES, site  # noqa: F401
 
 
@@ -51,3 +52,17 @@ def test_its_first_weights_are_not_exported_as_if_they_were_trained(site):  # no
     headrace.stop(directory, 0)
     assert [each.restores for each in site.ledger().versions()][:3] == [0, 1, None]
     assert is_refused()
+
+
+@pytest.mark.parametrize(("weight", "rate", "first"), [(5.0, 1e-9, 1), (5.0, 2e-9, 1), (1.0, 1e-9, 0)])
+def test_a_run_that_is_started_again_untrained_takes_corrected_first_weights(tmp_path, weight, rate, first):
+    for value, lr in (1.0, 1e-9), (weight, rate):
+        with launch(tmp_path):
+            nn.init.constant_((model := nn.Linear(2, 1, bias=False)).weight, value)
+            optimizer = torch.optim.SGD(model.parameters(), lr)
+            trainer = headrace.Trainer(model, optimizer, run=tmp_path, node="stager-0")
+            next(trainer.batches(4))
+            trainer.close()
+            headrace.stop(tmp_path, 0)
+    assert (trainer.version, model.weight.tolist()) == (first, [[weight] * 2])
+    assert headrace.Ledger.open(tmp_path).state_dict()["weight"].tolist() == [[weight] * 2]

@@ -335,3 +335,68 @@ def test_leaving_a_local_run_commits_what_this_threads_trainer_holds(tmp_path):
         model, _, trainer = Site(run).join()
         train(model, trainer, 3)
     assert trainer.committed == headrace.status(tmp_path)["committed"] == 3
+
+
+def stop_from_outside(directory):
+    """`headrace.stop` would first close the trainers of its own thread."""
+    subprocess.run([*HEADRACE, "stop", directory, "--patience-s", "0"], check=True, timeout=PATIENCE_S)
+
+
+def test_close_raises_for_undone_training_though_a_step_has_heard_the_dismissal(tmp_path):
+    with launch(tmp_path) as run:
+        model, _, trainer = Site(run).join()
+        train(model, trainer, 3)
+        loss = backward(model, next(trainer.batches(4)))
+        stop_from_outside(tmp_path)
+        assert not trainer.step(loss).applied
+        assert trainer._driver.dismissed
+        with pytest.raises(headrace.HeadraceError, match=r"version 3, .* since version 0 is lost"):
+            trainer.close()
+
+
+def test_a_loop_does_not_load_a_later_commit_over_training_that_was_undone(tmp_path):
+    with launch(tmp_path, wait_for_trainer_s=1.0) as run, ThreadPoolExecutor(1) as pool:
+        model, _, first = (site := Site(run)).join()
+        train(model, first, 3)
+        trained, (other, _, second) = model.weight.clone(), site.join()
+        pool.submit(train, other, second, 2).result(PATIENCE_S)
+        pool.submit(second.close).result(PATIENCE_S)
+        stop_from_outside(tmp_path)
+        assert site.committed > first.version == 3
+        with pytest.raises(headrace.HeadraceError, match="went back to version 0, and this one has 3"):
+            next(first.batches(4), None)
+        assert torch.equal(model.weight, trained)
+        with pytest.raises(headrace.HeadraceError, match="since version 0 is lost"):
+            first.close()
+
+
+def test_close_raises_if_the_last_step_was_outvoted_and_no_reload_can_come(tmp_path):
+    def take_part(model, trainer):
+        for batch in trainer.batches(4):
+            if not is_done(trainer) and trainer.step(backward(model, batch)).applied:
+                joined.add(trainer.id)
+            if len(joined) == 3 and not last:
+                last.append(trainer.version + 20)
+            if is_done(trainer):
+                return
+
+    def is_done(trainer):
+        return last and trainer.version >= last[0]
+
+    def go_wrong(*_):
+        if last and faulty.version + 1 >= last[0]:
+            model.bias.data += 1000
+
+    joined, last = set(), []
+    with launch(tmp_path, grace_ms=2000.0) as run, ThreadPoolExecutor(3) as pool:
+        everyone = [(site := Site(run)).join(), site.join(), site.join()]
+        model, optimizer, faulty = everyone[0]
+        optimizer.register_step_post_hook(go_wrong)
+        for loop in [pool.submit(take_part, each, trainer) for each, _, trainer in everyone]:
+            loop.result(PATIENCE_S)
+        for _, _, sound in everyone[1:]:
+            sound.close()
+        stop_from_outside(tmp_path)
+        assert site.committed == faulty.version
+        with pytest.raises(headrace.HeadraceError, match="discard this model"):
+            faulty.close()
