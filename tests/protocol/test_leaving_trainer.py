@@ -2,8 +2,14 @@
 
 from unittest.mock import patch
 
-from headrace.core.messages import Dismiss, Leave, Load, WantSnapshot
+import pytest
+
+from headrace.core.messages import Committed, Dismiss, Keep, Leave, Load, WantSnapshot
+from headrace.protocol import replica_events as ev
+from headrace.protocol.replica import ReplicaMachine
 from tests.protocol.script import story
+
+STATE = 7
 
 
 def test_the_only_one_leaves_at_a_restored_version():
@@ -41,3 +47,23 @@ def test_trainers_that_leave_together_are_not_asked_for_a_version_that_will_neve
         assert run.contributors(last) == {"trainer-0", "trainer-1"}
         run.until("their version is committed", lambda: run.committed == last, within_s=1.0)
         assert run.seen(WantSnapshot)[-1].message.share.parts == 2
+
+
+def holding(version: int) -> ReplicaMachine:
+    machine = ReplicaMachine(1, "trainer", STATE)
+    machine.step(ev.DigestRead(Keep(version, STATE), STATE), 0.0)
+    return machine
+
+
+@pytest.mark.parametrize(("version", "is_saved"), [(7, False), (5, True), (2, True)])
+def test_a_loaded_version_that_is_undone_is_not_saved_unless_it_was_a_restore(version, is_saved):
+    machine = holding(version)
+    for event in Committed(2, (5, 2)), Committed(12, (9, 2)), ev.Leaving(), Dismiss():
+        machine.step(event, 0.0)
+    assert machine.has_left_nothing_unsaved == is_saved
+
+
+@pytest.mark.parametrize("state", [STATE, STATE + 1])
+def test_word_of_the_commit_is_enough_to_learn_that_it_was_outvoted(state):
+    (machine := holding(3)).step(Committed(3, state=state), 0.0)
+    assert machine.is_outvoted == (state != STATE)

@@ -176,7 +176,7 @@ def test_a_trainer_that_hangs_through_the_close_finds_the_last_commit():
     session, run = session_at(0), replace(run_at(9), committed=9)
     session.step(ev.UpdateAtHand(Decision(1), "vector", 0, 0), run_at(1), 0.0)
     told = session.step(ev.Reassigned(60.0), run, 60.0) + session.step(ev.RunClosed(False), run, 60.0)
-    assert told.count(Committed(9)) == 1
+    assert told.count(Committed(9, state=STATE)) == 1
 
 
 def test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_later_assignment_may_come():
@@ -186,7 +186,7 @@ def test_a_hung_trainer_is_told_of_the_commit_that_saves_its_version_since_no_la
     for version in range(10, 100):
         run = replace(run_at(version), committed=version // 50 * version)
         told += session.step(ev.Reassigned(float(version)), run, float(version))
-    assert told[-1:] == [Committed(50)] and len(told) <= 2
+    assert told[-1:] == [Committed(50, state=STATE)] and len(told) <= 2
 
 
 def restored_at_1(version: int = 1, **fields: Any) -> ev.RunFacts:

@@ -177,7 +177,7 @@ class ReplicaMachine:
         self.is_checkpoint_intact: bool | None = None  # as it has heard since it began to leave
         self._leaves_with = 0  # its digest of that version
         self._overruling = self._on_record = 0, 0  # versions and their digests: see Committed
-        self._was_trained = False  # that version came as an update, so no checkpoint has it by another number
+        self._was_trained = False  # that version is no restore, so no checkpoint has it by another number
         self._undone: list[range] = []  # by the latest restores
         self._surely_saved = -1  # the latest commit that no unknown restore can lie before
         # The replica.
@@ -441,7 +441,9 @@ class ReplicaMachine:
         )
         if not self.is_leaving:
             self.is_leaving, self.leaves_at, self._leaves_with = True, self.version, self._state
-            self._was_trained = self.decision is not None and self.decision.version == self.version
+            is_restore = self.version in (0, *(each.stop for each in self._undone))
+            came_as_update = self.decision is not None and self.decision.version == self.version
+            self._was_trained = came_as_update or (self.has_version and not is_restore)
         return [*effects, *self._want(0, 0), Leave()]
 
     def _detach(self) -> Effects:
