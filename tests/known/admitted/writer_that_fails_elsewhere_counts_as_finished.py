@@ -1,21 +1,20 @@
-"""A simulation behind the bridge that takes over 10 s to fail counts as finished, and `headrace run` exits with 0.
+"""A simulation that fails out of its bridge's sight, as on another node, counts as finished, and `headrace run` exits with 0.
 
 Promised: exit 0 means that the simulation ended normally, or was stopped on request.
-Happens: a writer that was started apart from the launcher raises inside its `with` block, spends 20 s on a last
-dump of its state, and exits with 1. A writer on another node counts as finished however soon it fails.
-Cause: ADIOS2's `Stream.__exit__` closes the stream whatever the exception, so only the exit status tells. The bridge
-waits `EXIT_S` for that (bridge/stream.py), since a healthy writer may compute on for hours.
+Happens: a writer raises inside its `with` block, and exits with 1. The run is in a namespace of process ids of its own, which
+stands for another node. In the `control` it is not.
+Cause: ADIOS2's `Stream.__exit__` closes the stream whatever the exception, so only the exit status tells, and
+bridge/writer_process.py can learn that only of a process that it sees.
 """
 
-import atexit
 import shlex
 import subprocess
 import sys
-import time
 
 import _tools as tools
 
 LOOPBACK = {"NetworkInterface": "lo", "DataTransport": "WAN"}
+UNSHARE = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]
 
 
 def write(name):
@@ -23,7 +22,6 @@ def write(name):
     import adios2
     import numpy as np
 
-    atexit.register(time.sleep, 20)
     library = adios2.Adios()
     io = library.declare_io("output")
     io.set_engine("SST")
@@ -39,13 +37,16 @@ def write(name):
 def judge(scratch):
     import headrace
 
+    apart = [] if "control" in sys.argv else UNSHARE
+    if subprocess.run([*apart, "true"]).returncode:
+        raise tools.CannotTell("this user may not make namespaces")
     sst = "".join(f'{key} = "{value}"\n' for key, value in LOOPBACK.items())
     (scratch / "bridge.toml").write_text(f'[kinds.fields]\ntake = ["phi"]\n[sst]\n{sst}')
     bridge = shlex.join([*tools.HEADRACE, "bridge", str(scratch / "stream"), str(scratch / "bridge.toml")])
     programs = ["--simulation", bridge, "--training", shlex.join(tools.me("train"))]
     with tools.Processes() as processes:
         writer = processes.start(tools.me("write", scratch / "stream"), stderr=subprocess.PIPE, text=True)
-        launcher = processes.start([*tools.HEADRACE, "run", scratch / "run", *programs])
+        launcher = processes.start([*apart, *tools.HEADRACE, "run", scratch / "run", *programs])
         if "diverged" not in (said := writer.communicate(timeout=90)[1]):
             raise tools.CannotTell(f"the writer did not get as far as its failure: {said[-300:]}")
         code = launcher.wait(60)
