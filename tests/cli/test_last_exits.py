@@ -13,6 +13,7 @@ import psutil
 import pytest
 
 import headrace
+from headrace.cli import follow
 from headrace.core.errors import INCOMPLETE
 from headrace.core.messages import ATTEMPT_BITS
 from headrace.core.records import CommitPointer, Decision, Phase
@@ -399,3 +400,27 @@ def test_a_launcher_whose_output_cannot_be_written_sees_its_run_to_the_end(tmp_p
             command, stdout=full, stderr=subprocess.PIPE, env=os.environ | ENV, timeout=PATIENCE_S
         )
     assert done.returncode == 0 and headrace.overview(tmp_path)["succeeded"], done.stderr
+
+
+@pytest.mark.parametrize("redirection", [">&- 2>&-", ">/dev/full 2>&1"])
+def test_neither_of_a_launchers_streams_changes_its_exit_status(redirection):
+    program = (
+        "import logging; from headrace.cli.output import Unfailing; Unfailing.replace_streams(); "
+        "print('a line'); logging.getLogger('headrace').warning('a warning')"
+    )
+    command = f"{shlex.join([sys.executable, '-c', program])} {redirection}"
+    assert subprocess.run(command, shell=True, env=os.environ | {"PYTHONUNBUFFERED": ""}).returncode == 0
+
+
+def test_samples_that_a_restore_takes_back_are_not_a_launchs_training(monkeypatch):
+    def look(run, console, give_up):
+        for used in (900, 900, 600, 600, 616, 600):
+            status["samples"]["used"] = used
+            yield status
+            give_up()
+
+    status, answers = {"live": True, "samples": {}}, []
+    run = SimpleNamespace(status=lambda: status, end_on_mistake=lambda trained: answers.append(trained()))
+    monkeypatch.setattr(follow, "follow", look)
+    follow.follow_to_mistake(run, None)
+    assert answers == [False] * 4 + [True] * 2

@@ -1,5 +1,6 @@
 """Follows a run in the terminal: a view that updates in place or, in a log, a line now and then."""
 
+import math
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -48,12 +49,16 @@ def follow(
 def follow_to_mistake(run: LocalRun, console: Console) -> tuple[str, FirstFailure] | None:
     """Follow a run to its end. If a mistake in a program ended it, say which process failed, and how."""
     mistake: tuple[str, FirstFailure] | None = None
-    used: set[int] = set()  # the first two counts that were seen; a resumed run's does not start at 0
+    used, has_risen = math.inf, False  # a resumed run's count does not start at 0, and a restore lowers it
+
+    def note(count: int) -> None:
+        nonlocal used, has_risen
+        used, has_risen = count, has_risen or count > used
 
     def has_trained() -> bool:
-        if len(used) < 2 and (status := run.status()).get("live"):
-            used.add(status["samples"]["used"])
-        return len(used) > 1
+        if not has_risen and (status := run.status()).get("live"):
+            note(status["samples"]["used"])
+        return has_risen
 
     def give_up() -> bool:
         nonlocal mistake
@@ -61,8 +66,7 @@ def follow_to_mistake(run: LocalRun, console: Console) -> tuple[str, FirstFailur
         return mistake is not None
 
     for seen in follow(run, console, give_up):
-        if len(used) < 2:
-            used.add(seen["samples"]["used"])
+        note(seen["samples"]["used"])
     return mistake
 
 

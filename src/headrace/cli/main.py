@@ -164,7 +164,7 @@ def run(
     except ValueError as error:
         raise HeadraceError(f"Correct the options: {str(error).rstrip('.').lower()}.") from None
     _exit_on_sigterm()
-    Unfailing.replace_stdout()
+    Unfailing.replace_streams()
     console = _console()
     with contextlib.nullcontext() if quiet else ProgramOutput(run_dir, console), local:
         mistake = follow_to_mistake(local, console)

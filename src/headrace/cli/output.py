@@ -9,7 +9,7 @@ import os
 import sys
 import threading
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Self, TextIO
 
 from rich.console import Console
 from rich.text import Text
@@ -29,11 +29,18 @@ class Unfailing(io.FileIO):
             return len(data)
 
     @classmethod
-    def replace_stdout(cls) -> None:
+    def replace_streams(cls) -> None:
+        """Standard error too: Python exits with 120 if it cannot flush that."""
+        sys.stdout, sys.stderr = cls._in_place_of(sys.stdout), cls._in_place_of(sys.stderr)
+
+    @classmethod
+    def _in_place_of(cls, stream: TextIO | None) -> Any:
         with contextlib.suppress(OSError, ValueError):  # it is no file
-            sys.stdout.flush()
-            raw = cls(sys.stdout.fileno(), "w", closefd=False)
-            sys.stdout = io.TextIOWrapper(io.BufferedWriter(raw), sys.stdout.encoding, line_buffering=True)
+            if stream is not None:  # as it is if the launcher was started with it closed
+                stream.flush()
+                raw = io.BufferedWriter(cls(stream.fileno(), "w", closefd=False))
+                return io.TextIOWrapper(raw, stream.encoding, stream.errors, line_buffering=True)
+        return stream
 
 
 class ProgramOutput:
