@@ -84,6 +84,7 @@ class Cluster:
         self.services = self.keepers + self.feeders + self.stagers
         self.roles = self.services + self.ranks + self.trainers
         self.nodes = [role.node for role in self.services]
+        self.fresh_in, self.fresh_applied = {}, 0  # fresh samples: by gradient, and in all that were applied
         self.status, self.latest, self.applied, self.files, self.ending, self.running, self.cuts = (
             {},
             {},
@@ -273,8 +274,11 @@ class Cluster:
             for line in self.files[life].readlines() if life in self.files else []:
                 if not line.endswith(b"\n"):
                     self.files[life].seek(-len(line), os.SEEK_CUR)
-                elif line[7:11] in (b"stat", b"star", b"vers", b"outc", b"step"):
+                elif line[7:11] in (b"stat", b"star", b"vers", b"outc", b"step", b"grad"):
                     event = json.loads(line)
+                    if event["e"] == "gradient":
+                        self.fresh_in[event["c"]] = sum(sample[5] for sample in event["samples"])
+                        continue
                     self.committed = max(self.committed, event.get("committed") or -1)
                     if event["e"] == "status":
                         self.status = event
@@ -282,6 +286,7 @@ class Cluster:
                         self.version = max(self.version, event["v"])
                     elif event.get("status") == "applied":
                         self.applied[life] = event["t"]
+                        self.fresh_applied += self.fresh_in.pop(event["c"], 0)
                     self.latest[life] = event
                     if event["e"] == "step":
                         self.latest[life.split(".")[0]] = event

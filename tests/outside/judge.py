@@ -437,10 +437,28 @@ class Judge:
                     )
                     self.check(
                         "V11",
-                        hit or odd,
+                        hit or odd or self.is_busy_past_a_stop(life, restores[0]),
                         f"{life} held version {a['v']}, undisturbed, yet that was undone by {b['v']}",
                     )
         self.checked["V11"] += sum(v["restores"] is not None for v in self.listed.values()) - 1
+
+    def is_busy_past_a_stop(self, life, restored_at):
+        """`stop --patience-s` undoes what only a busy trainer holds, once its deadline has passed.
+
+        The trainer must have been told to validate, and have done nothing from the deadline to the restore.
+        """
+        name = life.rstrip("+")
+        orders = [e for _, e in self.events("order") if e["what"] == "validate" and name in e["lives"]]
+        for _, stop in self.events("stop asked"):
+            deadline = stop["t"] + stop["patience_s"]
+            if (
+                deadline <= restored_at
+                and not any(stop["t"] < e["t"] < restored_at for _, e in self.events("resuming"))
+                and any(e["t"] < deadline < e["t"] + e["seconds"] for e in orders)
+                and not any(deadline < e["t"] < restored_at for e in self.lives[life])
+            ):
+                return True
+        return False
 
     def shelters(self):
         """Trainers that were only busy, or that left in good order, lose nothing that they held."""

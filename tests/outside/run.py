@@ -26,6 +26,8 @@ from cluster import HEADRACE, Cluster, until  # noqa: E402
 import clients  # noqa: E402
 
 STYLES = ["plain", "plain", "slow", "accumulate", "edit", "ahead", "ahead", "fetch", "loader"]
+# A drain may outlast its 100 s only while it trains on so many fresh samples in 5 s, and by so long after.
+BRISK_SAMPLES, AFTER_DRAIN_S = 100, 15
 RARE_SETTINGS = [
     ("simulation.ring_mb", 0.1),
     ("run.lost_after_s", 2),
@@ -182,8 +184,9 @@ def close(c, stop, fault, name, end_ranks=True, absent=()):
         c.send(c.ranks, signal.SIGTERM)
 
     def ask():
+        c.record("stop asked", patience_s=(patience_s := c.random.choice([1, 20])))
         return subprocess.Popen(
-            [*HEADRACE, "stop", c.run, "--patience-s", str(c.random.choice([1, 20])), "--no-wait"],
+            [*HEADRACE, "stop", c.run, "--patience-s", str(patience_s), "--no-wait"],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )
@@ -204,12 +207,18 @@ def close(c, stop, fault, name, end_ranks=True, absent=()):
             until(lambda: not c.advances(0.25, by=1), 40)
         c.record("fault", name=f"in closing: {moment}")
         faults.blow(c)
-    deadline = time.time() + 100
-    while not until(lambda: c.status.get("phase") == "closed", 5) and time.time() < deadline:
+    deadline, fresh = time.time() + 100, c.fresh_applied
+    while not until(lambda: c.status.get("phase") == "closed", 5):
+        # With no stop, a drain lasts as long as its samples. No more are put, and each is fresh only once.
+        if not stop and c.fresh_applied >= fresh + BRISK_SAMPLES:
+            deadline = max(deadline, time.time() + AFTER_DRAIN_S)
+        fresh = c.fresh_applied
+        if time.time() >= deadline:
+            break
         if stop and asking.poll():  # it found no keeper in charge
             asking = ask()
     if c.status.get("phase") != "closed":
-        c.wrong("R5", f"the run has not closed 100 s after its end; status: {c.status}")
+        c.wrong("R5", f"the run has not closed 100 s after its end, and is not draining briskly: {c.status}")
     if busy and not stop and not fault:
         c.record("sheltered", promise="V11", began=began, lives=lives, why="busy at the end")
     c.record("closed")
