@@ -11,3 +11,5 @@
 **Cost.** Such a recovery takes longer by one read of each segment since that version.
 
 **Test.** `test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager` in `tests/protocol/test_busy_trainer.py`, and seed 1250105 in `tests/simulator/test_seeds.py`.
+
+**Tried by a second tester.** It held in 15 further stories: a laggard 0.3 to 7 s behind, with the leader restarted, gone for good, or restarted with all the keepers.

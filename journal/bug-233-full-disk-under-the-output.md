@@ -11,3 +11,6 @@
 **Cost.** Those lines are lost. The programs' own output is still in `logs/`.
 
 **Test.** `test_a_launcher_whose_output_cannot_be_written_sees_its_run_to_the_end` in `tests/cli/test_last_exits.py`.
+
+**Tried by a second tester.** The fix made `headrace run >&-` crash at its start. And it left standard error out, though Python exits with 120 if it cannot flush that.
+Both streams are now replaced, unless they are closed: `test_neither_of_a_launchers_streams_changes_its_exit_status`.

@@ -9,3 +9,6 @@
 **Fix.** An update is the launch's own only if a later term decided it, which its attempt's number shows.
 
 **Test.** `test_versions_that_only_etcd_had_at_a_crash_are_not_the_next_launchs_training` in `tests/cli/test_last_exits.py`.
+
+**Tried by a second tester.** A trainer that failed in its loop, and so had caused a restore, was still started again and again. The restore lowered the count of used samples,
+and any change of that was taken for training. Now only a rise is: `test_samples_that_a_restore_takes_back_are_not_a_launchs_training`.

@@ -1354,13 +1354,20 @@ A new tester ran 26 seeds, once each and two at a time, on four cores of a crowd
 | 4025 | `--faults disks` | damaged_note x2, damaged_etcd_disk, disk_and_late_keeper, in closing: last version (disks: head.json: empty; etcd: database; head.json: digit; empty) | none |
 | 4026 | `--faults clients` | all_leave x3, paused_and_newcomers x2, wrong_step, slow_saves x2, closed_in_backward, busy_and_newcomers x2, busy_beside_others, in closing: closing | none |
 
-In both failures the check asked for more than is promised. It has not been changed, and neither seed was run again.
+In both failures the check asked for more than is promised.
 
 - **4005.** The seed drew `stock = "memory"` and no replays, and its keepers were paused for 26 s. So tens of thousands of samples were waiting when the simulation ended, with no stop.
   The drain used 19,096 in 140 s, and never stood still for over 1.1 s once the keepers were back. The check allows a drain 100 s whatever its size (R5); the documents set no bound.
   It then killed the draining run and started only the keepers, which closed it, as they should. That gave R6 and R7.
 - **4007.** All three trainers validated for 25 s, and the run was stopped with `--patience-s 20`. Three versions were undone after that deadline, as `stop` says they will be.
   The trainers woke 0.2 s later, before the close, and loaded the restore, which the check's V11 does not excuse. It does not record a stop's patience: 20, and not 1, follows from the leader's log.
+
+Another tester agreed, and replaced the two rules.
+
+- **R5.** The 100 s still hold for a stop. With no stop, a drain may take longer only while it trains on 100 fresh samples in 5 s, and must close within 15 s of the last time that it did.
+  The record of 4005 has 360 or more in each such span from the 100th second until it was killed. Run once more, the seed passed, but its drain took only 65 s.
+- **V11.** Each stop and its patience are recorded. An undo is excused only after that deadline and before any resume, for a trainer that was validating from the deadline to the restore.
+  The record of 4007 passes with a stop of 20 s added. It still fails with none, with one of 30 s, and with one whose deadline came before the validation.
 
 That tester also read the core, and found six bugs that were not known. Each repeated on real processes, and passed with its trigger left out.
 

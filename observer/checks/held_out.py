@@ -11,7 +11,7 @@ from observer.history import History
 from observer.truth import Truth
 
 SIGMAS = 6
-MOST_STRETCHES_OFF = 1.5  # for the most even draw, in up to 60 stretches
+MOST_STRETCHES_OFF = 1.5  # a sound draw is seldom further off, though at a share of 0.1 it can be by 1.8
 FAIR_TRIAL = 400  # versions, within which some must have been evaluated
 
 

@@ -7,6 +7,7 @@ import shutil
 import subprocess
 import time
 from itertools import combinations
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -216,6 +217,15 @@ def test_a_lone_member_that_etcd_rejects_says_so_and_keeps_its_files(new_cluster
     alone.start(0)
     alone.until(lambda: "etcd keeps failing" in alone.members[0].error)
     assert list(frames(wal)) == before and database.exists()
+
+
+def test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_data(tmp_path, monkeypatch):
+    child = object.__new__(process.EtcdProcess)
+    child.process, child.log_path, child._log_start = subprocess.Popen(["false"]), tmp_path / "etcd.log", 0
+    child.log_path.touch()
+    assert child.rejected_its_data()
+    monkeypatch.setattr("tempfile.TemporaryFile", lambda dir: Path("/dev/full").open("wb"))  # noqa: SIM115
+    assert not child.rejected_its_data() and child.hindrance() == "no space left"
 
 
 def test_a_backup_that_is_copied_over_the_files_in_place_is_not_taken_for_current(trio):

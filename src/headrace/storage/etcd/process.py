@@ -11,6 +11,7 @@ when there is no quorum to ask.
 """
 
 import contextlib
+import errno
 import json
 import logging
 import os
@@ -20,6 +21,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -98,6 +100,7 @@ def own_copy() -> Path:
 # One etcd process, which dies with its keeper and has a bounded log.
 
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
+PROBE_BYTES = 1 << 16
 NOT_THE_DATAS_FAULT = (
     b"address already in use",
     b"no space left",
@@ -192,14 +195,25 @@ class EtcdProcess:
         return not self.hindrance()
 
     def hindrance(self) -> str:
-        """What it lacked, if its last words say."""
+        """What it lacked, if its last words say, or if its disk is too full to have taken them."""
         said = self.log_path.read_bytes()[self._log_start :][-16384:]
-        return next((reason.decode() for reason in NOT_THE_DATAS_FAULT if reason in said), "")
+        named = next((reason.decode() for reason in NOT_THE_DATAS_FAULT if reason in said), "")
+        return named or ("no space left" if _is_full(self.log_path.parent) else "")
 
     def kill(self) -> None:
         """All that etcd has acknowledged is synced, and a polite stop waits seconds for absent peers."""
         self.process.kill()
         self.process.wait()
+
+
+def _is_full(directory: Path) -> bool:
+    """It writes, since a count of free blocks does not show a quota."""
+    try:
+        with tempfile.TemporaryFile(dir=directory) as probe:
+            probe.write(os.urandom(PROBE_BYTES))
+    except OSError as error:
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return False
 
 
 @contextlib.contextmanager

@@ -1,0 +1,15 @@
+# Bug 235: a full disk passed for damage to etcd's files, and ended the launch
+
+**How it showed.** The run's disk was kept full for 25 s under `headrace run`, with one keeper or three. The launcher exited with 2, ended the simulation and committed nothing.
+It said that etcd keeps failing, and advised a new run.
+
+**Who found it.** Independent testing of the fix of bug 234.
+
+**Cause.** A keeper told a lack of room from damage by etcd's last words. On a disk with no block left, `etcd.log` cannot take them.
+
+**Fix.** If the log names no hindrance, the keeper tries to write 64 kB beside it. If there is no room, etcd has not rejected its data, and is started again until there is.
+Both launches now go on once the disk is freed, and exit with 0.
+
+**Cost.** Real damage on a full disk is reported only once there is room.
+
+**Test.** `test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_data` in `tests/etcd/test_cold_start.py`.
