@@ -13,4 +13,4 @@
 **Test.** `tests/slurm/test_full_disk.py`.
 
 **Tried by a second tester.** With the disk kept full for 20 s, which is no race, an ensemble and a single simulation both completed. But `status` blamed etcd's files,
-which was [bug 235](bug-235-full-disk-passes-for-damage.md).
+which was [bug 239](bug-239-full-disk-passes-for-damage.md).

@@ -1,4 +1,4 @@
-# Bug 235: a full disk passed for damage to etcd's files, and ended the launch
+# Bug 239: a full disk passed for damage to etcd's files, and ended the launch
 
 **How it showed.** The run's disk was kept full for 25 s under `headrace run`, with one keeper or three. The launcher exited with 2, ended the simulation and committed nothing.
 It said that etcd keeps failing, and advised a new run.
