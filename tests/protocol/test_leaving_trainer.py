@@ -67,3 +67,11 @@ def test_a_loaded_version_that_is_undone_is_not_saved_unless_it_was_a_restore(ve
 def test_word_of_the_commit_is_enough_to_learn_that_it_was_outvoted(state):
     (machine := holding(3)).step(Committed(3, state=state), 0.0)
     assert machine.is_outvoted == (state != STATE)
+
+
+@pytest.mark.parametrize(("restore", "is_sure"), [((0, 0), True), ((5, 2), True), ((9, 8), False)])
+def test_a_joiner_that_heard_of_a_later_commit_before_it_loaded_need_not_ask_the_ledger(restore, is_sure):
+    machine = ReplicaMachine(1, "trainer", STATE)
+    for event in Committed(12, restore), ev.DigestRead(Keep(7, STATE), STATE), ev.Leaving():
+        machine.step(event, 0.0)
+    assert machine.is_in_doubt != is_sure

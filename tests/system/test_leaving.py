@@ -13,6 +13,7 @@ import pytest
 import torch
 
 import headrace
+from headrace.core.messages import Dismiss, Update
 from headrace.trainer.ending import LeavingWait
 from headrace.trainer.gradients import Gradients
 from tests.system.rig import ENV, HEADRACE, PATIENCE_S, until
@@ -400,3 +401,27 @@ def test_close_raises_if_the_last_step_was_outvoted_and_no_reload_can_come(tmp_p
         assert site.committed == faulty.version
         with pytest.raises(headrace.HeadraceError, match="discard this model"):
             faulty.close()
+
+
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_a_step_that_is_dismissed_before_its_update_does_not_return_with_an_older_model(tmp_path, is_closed):
+    def lose_the_update(message, payload):
+        if not isinstance(message, Update):
+            on_message(message, payload)
+        elif is_closed:  # a new link's stager knows of no verdict, and so lets it go at a restored version
+            trainer.close()
+            on_message(Dismiss(), payload)
+        else:
+            stop_from_outside(tmp_path)
+
+    with launch(tmp_path) as run:
+        model, _, trainer = Site(run).join()
+        loss = backward(model, next(trainer.batches(4)))
+        on_message, trainer._driver.on_message = trainer._driver.on_message, lose_the_update
+        if is_closed:
+            with pytest.raises(headrace.HeadraceError, match="is in version 1, but it was closed before"):
+                trainer.step(loss)
+            stop_from_outside(tmp_path)
+        else:
+            assert trainer.step(loss).version == 1 <= trainer.version
+            trainer.close()

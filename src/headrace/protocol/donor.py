@@ -233,7 +233,7 @@ class SnapshotDonor:
         effects: Effects = []
         active = [session for session in sessions if session.is_active(run, now)]
         # Those whose first weights the leader may ask for. The stager's status names the first one's model.
-        newcomers = active if run.version < 0 else [each for each in sessions if each.is_candidate(run)]
+        newcomers = active if run.version < 0 else [s for s in sessions if s.offers_its_start(run, now)]
         # A trainer is silent while it saves, for as long as that takes. It is for the reader to give up.
         coming = [s.saving.request.share for s in sessions if s.saving and not s.dismissed]
         saving = {session: session.saving.request.share for session in active + newcomers if session.saving}

@@ -180,6 +180,7 @@ class ReplicaMachine:
         self._was_trained = False  # that version is no restore, so no checkpoint has it by another number
         self._undone: list[range] = []  # by the latest restores
         self._surely_saved = -1  # the latest commit that no unknown restore can lie before
+        self._told_saved = range(0)  # from the latest restore through the latest commit, as it last heard
         # The replica.
         self.version = self.committed = -1
         self.integrity, self._state = Integrity.BLANK, state
@@ -399,6 +400,8 @@ class ReplicaMachine:
                     self._on_record = version, state
                 if version > self.committed:
                     self.committed, self._changes.set_back = version, False
+                if restored_at >= 0:
+                    self._told_saved = range(restored_at, version + 1)
                 if 0 <= restored_at <= (self.leaves_at if self.is_leaving else self.version):
                     self._surely_saved = max(self._surely_saved, version)
                 if restored_at > 0 and (undone := range(checkpoint + 1, restored_at)) not in self._undone:
@@ -777,6 +780,8 @@ class ReplicaMachine:
     def _reach(self, version: int, state: int, how: Literal["load", "update"]) -> Effects:
         self.version, self._state, self.integrity = version, state, Integrity.VERIFIED
         self._on_time_until = 0.0
+        if version in self._told_saved and not self.is_leaving:  # a joiner hears of the commit first
+            self._surely_saved = max(self._surely_saved, self._told_saved[-1])
         if self._suspension is Suspension.WAITING:  # that gradient is of the weights before (I3)
             self._suspension = Suspension.OVERTAKEN
         effects = self._stop_computing() if self._draft else []

@@ -196,6 +196,10 @@ class TrainerSession:
             return may_change and self.sent < 0 and self.state != _state(run)
         return _is_untrained(run) or self._fits(run)
 
+    def offers_its_start(self, run: RunFacts, now: float) -> bool:
+        """A candidate that hangs when it is asked to save must not hold up the others on its node."""
+        return self.is_candidate(run) and not self._is_hung(run, now)
+
     def _fits(self, run: RunFacts) -> bool:
         """Whether it could load the run's state."""
         return run.model is None or self.model == run.model or self.model.could_succeed(run.model)

@@ -229,6 +229,7 @@ class Stager(Receiver):
         waiting = allreduce.waiting(view.clock())
         main = assignment.decision.main if assignment.decision else 0
         candidates = trainers.candidates()
+        offering = [each for each in candidates if each.offers_its_start(view.facts, view.clock())]
         self._statuses += 1
         status = Status(
             stager=view.me,
@@ -236,7 +237,7 @@ class Stager(Receiver):
             heartbeat=assignment.heartbeat,
             number=self._statuses,
             version=version,
-            model=next((s.model for s in (active if version < 0 else candidates)), None),
+            model=next((s.model for s in (active if version < 0 else offering)), None),
             has_served_model=trainers.has_served_model(),
             trainers=len(trainers.sessions) - len(candidates),
             active=len(active),

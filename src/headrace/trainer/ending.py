@@ -60,6 +60,13 @@ def overruled(version: int) -> HeadraceError:
     )
 
 
+def left_behind(version: int) -> HeadraceError:
+    return HeadraceError(
+        f"This trainer's gradient is in version {version}, but it was closed before that update came, so its "
+        "model is behind: take the run's from `headrace export`."
+    )
+
+
 def news_on_disk(run: Run) -> Committed:
     """For a trainer that has no stager to tell it of commits."""
     pointer = latest_pointer(run)

@@ -284,6 +284,8 @@ class Trainer:
             if outcome.status != "missed":
                 self._replica.drop_set_buffers(outcome.applied)
             self._resume()
+            if outcome.version and self.version < outcome.version:
+                self._do_without_update(outcome.version)
         if self._failure:  # a step hook's `close` could not raise it, and the loop may end here
             raise self._failure
         self._recorder.enter("between steps")
@@ -597,6 +599,13 @@ class Trainer:
         if not driver.machine.has_version:
             raise HeadraceError(ending.MISSED_THE_END)
         self._has_final_version = True
+
+    def _do_without_update(self, version: int) -> None:
+        """It was dismissed between its verdict and the update, and "applied" vouches for the model too."""
+        if self._closed:
+            raise self._failure or ending.left_behind(version)
+        with self._sparing_graphs(bool(self._handed_out())):
+            self._take_final_version()
 
     def _resume(self) -> None:
         """If the loop has its next batch already, it computes as soon as we return, so catch up first."""
