@@ -11,3 +11,6 @@
 **Cost.** Such an end opens the ledger, and raises if it can read none. A trainer that wakes while the run is still open is reloaded, as after any restore.
 
 **Test.** `test_a_loop_does_not_load_a_later_commit_over_training_that_was_undone` in `tests/system/test_leaving.py`.
+
+**Tried by a second tester.** One case is open. A trainer that wakes between a deadline's restore and the close is reloaded, and its loop ends with no error: `tests/known/admitted/trainer_that_wakes_just_before_the_close_is_reloaded.py`.
+Its stager cannot tell that restore from one after which the run trains on, where the reload is needed. That would take a new field in the assignment, and was not tried.

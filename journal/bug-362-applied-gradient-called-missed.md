@@ -11,3 +11,6 @@
 **Cost.** Such a `close` waits for the round, as any other does.
 
 **Test.** `test_a_trainer_that_leaves_is_not_dismissed_before_its_gradient_is_judged` in `tests/protocol/test_session.py`.
+
+**Tried by a second tester.** A new link's stager knows of no verdict, and the run may close before an update comes. So a trainer could still be dismissed between the two, and `step` said "applied" with an older model.
+It now takes the run's final version first or, if it was closed, raises and names the version that has its gradient. The test is `test_a_step_that_is_dismissed_before_its_update_does_not_return_with_an_older_model` in `tests/system/test_leaving.py`.

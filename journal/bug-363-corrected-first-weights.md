@@ -13,3 +13,7 @@
 **What stays.** While the keepers go on running, a new trainer with the same model loads the first weights that the run has. It cannot be told from one that joins late, or was restarted, with random weights of its own. Stop the run and start it again.
 
 **Test.** `test_a_run_that_is_started_again_untrained_takes_corrected_first_weights` in `tests/system/test_corrected_model.py`.
+
+**Tried by a second tester.** A stager offered only its first waiting trainer's weights. If that one hung, the others on its node waited for ever, where they used to load the run's. A trainer that hangs when asked to save is now passed over, after `lost_after_s`.
+The test is in `tests/protocol/test_first_weights.py`. A change of leader, or a restart of a trainer or stager, during the swap led to no hang.
+What stays is shown by `tests/known/admitted/corrected_first_weights_are_ignored_while_the_keepers_run.py`.

@@ -11,3 +11,6 @@
 **Cost.** One more field in `Evaluated`; older runs are read as they are. A score is filed up to a round later. In those two rare cases the live figures may include a wrong score, and an overruled version may have none.
 
 **Test.** `test_an_outvoted_replica_does_not_score_the_version` in `tests/protocol/test_last_score.py`, and `test_a_score_with_another_digest_than_its_versions_is_left_out` in `tests/ledger/test_held_out.py`.
+
+**Tried by a second tester.** The wrong live figure is open, and `tests/known/admitted/wrong_score_of_a_cut_off_node_is_in_the_live_figures.py` shows it for a stager that missed the vote.
+Dropping every score whose digest is unknown would lose sound ones from the ledger, and the leader keeps no old digests to compare. No mend was tried.
