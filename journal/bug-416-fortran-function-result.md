@@ -71,3 +71,7 @@ With another allocator or under `dlopen`, a put makes up to 16 calls each of `mi
 
 **What is still left.** A place that something other than a field takes over: a fixed-size `matmul` whose field is returned from the procedure that made it, or is stored in a program compiled without `-fstack-reuse=none`;
 and, without `--wrap=free`, a result whose memory the allocator does not give out next. Each looks like a live array that the program has changed, and must be read at the put.
+
+**The digest, tried by a second tester.** It crashed a thread whose array had shrunk in place since a field that was never put: the heap's large arrays lie above a thread's stack, were taken to be on it, and were read at their old size.
+The stack's top is now asked for. It also refused a lasting field of an allocated array that was filled and then given a second field. An array on the heap cannot go unseen where the process's `free` is this library's,
+so it is now spared there. One on the stack or in static memory is still refused in that case, since it may be a `matmul`'s. `test_fortran_fields_may_share_an_allocated_array_in_any_thread` shows both.

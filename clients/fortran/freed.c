@@ -12,6 +12,8 @@
 
 #include <dlfcn.h>
 #include <errno.h>
+#include <link.h>
+#include <pthread.h>
 #include <stdatomic.h>
 #include <stdlib.h>
 #include <string.h>
@@ -77,8 +79,34 @@ static void notice(const void *data) {
     }
 }
 
+/* Large arrays of the heap lie above a thread's stack too, so its top is needed. */
 static bool is_on_stack(const void *data) {
-    return (uintptr_t)data > (uintptr_t)__builtin_frame_address(0);
+    static _Thread_local uintptr_t top;
+    if ((uintptr_t)data <= (uintptr_t)__builtin_frame_address(0)) return false;
+    if (!top) {
+        pthread_attr_t attributes;
+        void *bottom;
+        size_t bytes;
+        top = UINTPTR_MAX;
+        if (pthread_getattr_np(pthread_self(), &attributes)) return true;
+        if (!pthread_attr_getstack(&attributes, &bottom, &bytes)) top = (uintptr_t)bottom + bytes;
+        pthread_attr_destroy(&attributes);
+    }
+    return (uintptr_t)data < top;
+}
+
+static int has_address(struct dl_phdr_info *object, size_t size, void *data) {
+    (void)size;
+    for (const ElfW(Phdr) *part = object->dlpi_phdr; part < object->dlpi_phdr + object->dlpi_phnum; part++)
+        if (part->p_type == PT_LOAD && (uintptr_t)data - object->dlpi_addr - part->p_vaddr < part->p_memsz) return 1;
+    return 0;
+}
+
+static bool sees_every_free(void);
+
+/* Otherwise it is on the heap and has not been freed, so it is the program's own array, which may change as it likes. */
+static bool may_go_unseen(const void *data) {
+    return !sees_every_free() || is_on_stack(data) || dl_iterate_phdr(has_address, (void *)data);
 }
 
 /* Of as much as is cheap to read outside the deadline. */
@@ -98,7 +126,7 @@ static uint64_t digest_of(const char *data, size_t bytes) {
 void hr_watch_array(const void *data, size_t bytes, int64_t number) {
     for (size_t at = 0; at < WATCHED && at < watched; at++) {
         if (arrays[at] != data || (contents[at].bytes > bytes && !is_on_stack(data))) continue; /* it may be unmapped */
-        if (digest_of(data, contents[at].bytes) == contents[at].digest) continue;
+        if (digest_of(data, contents[at].bytes) == contents[at].digest || !may_go_unseen(data)) continue;
         arrays[at] = NULL;
         note_freed(data, numbers[at]);
     }
@@ -133,6 +161,8 @@ void free(void *data) { pass_on(data, &next_free, RTLD_NEXT); }
 
 static void own_free(void *data) __attribute__((alias("free"), nothrow));
 
+static bool sees_every_free(void) { return first_free == own_free; }
+
 /* Where calls may have passed us by, memory was surely freed if it is unmapped, or if the allocator gives it out again.
  * Allocators give out first what they got back last. */
 static void probe(const void *data, size_t bytes) {
@@ -143,7 +173,7 @@ static void probe(const void *data, size_t bytes) {
 }
 
 void hr_stop_watching(void) {
-    for (size_t at = 0; first_free != own_free && at < WATCHED && at < watched; at++)
+    for (size_t at = 0; !sees_every_free() && at < WATCHED && at < watched; at++)
         if (arrays[at] && contents[at].bytes) probe(arrays[at], contents[at].bytes);
     watched = 0;
 }

@@ -289,6 +289,19 @@ def test_a_fortran_result_whose_place_is_used_again_is_refused(world, clients):
     world.until(lambda: world.keeper.counts["offered"] == 6 * 8)
 
 
+def test_fortran_fields_may_share_an_allocated_array_in_any_thread(world, clients):
+    need("gfortran", "pkg-config")
+    program = world.directory / "shared"
+    run("gfortran", "-O2", "-fopenmp", HERE / "shared.f90", "-o", program, *clients.flags("headrace-fortran"))
+    assert finish(world, program, HEADRACE_RUN=str(world.directory), HEADRACE_NODE="node") == ""
+    world.until(lambda: world.keeper.counts["staged"] == 11)
+    puts = [row.put for row in world.keeper.of(Offered) if row.put.kind != "shrunk"]
+    assert {put.step: world.delivered(put) for put in puts} == {
+        step: {i: {"u": np.float32(step + 1).tobytes()} for i in range(4 if step % 2 else 1)}
+        for step in range(4)
+    }
+
+
 def test_no_sound_fortran_field_is_taken_for_a_freed_or_stale_one(world, clients):
     need("gfortran", "pkg-config")
     program = world.directory / "sound"
