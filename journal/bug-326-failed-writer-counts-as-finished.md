@@ -39,3 +39,9 @@ The exception is a writer that is the bridge's own ancestor: that one is likely 
 
 **What is left.** A writer on another node, and kernels before 6.15 once the parent has collected the status. From another node, all that a reader gets is SST's messages and the end of its connection, and those are the same for
 either status. To call every such ending a failure would fail every healthy run across nodes, which is one of the three things that the bridge is for.
+
+**Tried by a second tester.** Two things broke. Status called the run healthy for as long as the bridge waited, and blamed the simulation's pace. The leader knew that the stream had ended, so the verdict now says what is waited for,
+and names `exit_s` and `headrace stop`. And a writer with one stream after another, read by one bridge after another, hung for good: it waited for its second reader, and the first bridge for its exit.
+After the 10 s, a bridge now leaves once its writer listens on a new port that a contact file in the same directory names. The exit status is then left to that stream's bridge, and is missed if there is none.
+A next stream in another directory, or a writer that waits for the run in some other way, still needs `exit_s`, as status says.
+The tests are `test_status_says_that_a_writer_is_waited_for_and_a_stop_ends_that_well` and `test_a_writers_next_stream_may_have_its_bridge_after_the_first`.

@@ -49,6 +49,13 @@ bridge = subprocess.Popen(sys.argv[3:])
 import tests.bridge.adios_writer
 sys.exit(bridge.wait())
 """
+ONE_STREAM_AFTER_ANOTHER = """
+import io, runpy, sys
+parameters, *names = sys.argv[1:]
+for name in names:
+    sys.argv[1:], sys.stdin = [name, parameters], io.StringIO("\\n")
+    runpy.run_module("tests.bridge.adios_writer")
+"""
 
 
 def alone(rig, kinds=KINDS):
@@ -163,6 +170,15 @@ def test_a_writer_that_fails_long_after_its_close_has_not_finished(rig):
     assert "closed it, and then exited with 1" in bridge.stderr.read()
 
 
+def test_status_says_that_a_writer_is_waited_for_and_a_stop_ends_that_well(rig):
+    writer, run = rig.writer(), rig.launch(rig.bridge(KINDS))
+    writer.write()
+    print("diverge slowly", file=writer.process.stdin, flush=True)
+    until(lambda: "`exit_s`" in headrace.overview(rig.directory)["verdict"]["sentence"])
+    assert rig.start([*HEADRACE, "stop", rig.directory]).wait(PATIENCE_S) == 0
+    assert rig.finish(run).totals()["used"]
+
+
 def test_the_wait_for_a_writers_exit_can_be_bounded(rig):
     bridge, writer = behind_a_lingering_writer(rig, f"exit_s = 0.2\n{KINDS}")
     assert (bridge.wait(PATIENCE_S), writer.process.poll()) == (0, None)
@@ -174,6 +190,17 @@ def test_a_writer_that_started_its_bridge_may_wait_for_it(rig):
     bridge = ["sh", "-c", '"$@"; exit', "sh", sys.executable, "-c", HASTY, *options]
     program = [sys.executable, "-c", STARTS_ITS_BRIDGE, rig.root / "stream", json.dumps(LOOPBACK), *bridge]
     assert rig.start(program, stdin=subprocess.DEVNULL).wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("second", ["stream", "other"])
+def test_a_writers_next_stream_may_have_its_bridge_after_the_first(rig, second):
+    names = "stream", second
+    bridges = [[sys.executable, "-c", HASTY, *rig.bridge(KINDS, name)[len(HEADRACE) :]] for name in names]
+    paths = [rig.root / name for name in names]
+    writer = rig.start([sys.executable, "-c", ONE_STREAM_AFTER_ANOTHER, json.dumps(LOOPBACK), *paths])
+    run = rig.launch(["sh", "-c", " && ".join(map(shlex.join, bridges))])
+    assert writer.wait(PATIENCE_S) == 0
+    assert list(rig.finish(run).endings().values()) == ["finished"] * 2
 
 
 def test_the_contact_file_is_private_before_the_bridge_calls(rig):

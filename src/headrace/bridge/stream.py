@@ -39,6 +39,7 @@ REDIAL_S = 1.0
 # Preloading has the writer send a reader whole blocks unasked, and wait for one that is not listening.
 PARAMETERS = {"SpeculativePreloadMode": "OFF", "OpenTimeoutSecs": "1"}
 EXIT_S = 10.0  # by when most writers that have closed their stream are gone
+LOOK_S = 1.0  # between looks at one that is not
 COLOURS = re.compile(r"\x1b\[[\d;]*m")
 
 
@@ -184,7 +185,13 @@ class SstStream:
                 "set `exit_s` in the bridge's file to do without.",
                 self._name,
             )
-            self._writer.is_gone(limit_s - EXIT_S)
+            give_up_at = time.monotonic() + limit_s - EXIT_S
+            # A writer with a next stream may wait for that one's bridge, which may wait for this one to end.
+            while not self._writer.has_next_stream(self.contact.parent):
+                if (left_s := give_up_at - time.monotonic()) <= 0 or self._writer.is_gone(
+                    min(left_s, LOOK_S)
+                ):
+                    break
         return self._writer.exit_code()
 
     def _begin_step(self) -> Any:

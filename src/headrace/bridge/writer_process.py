@@ -5,8 +5,8 @@ just like a finished one, and only the writer's exit status tells them apart. Li
 a pidfd since 6.15. Before, it shows only until the writer's parent has collected it.
 """
 
+import base64
 import fcntl
-import math
 import os
 import select
 import struct
@@ -16,6 +16,7 @@ from pathlib import Path
 
 PIDFD_INFO = struct.Struct("Q52xi")  # what is asked for and given, and the exit status
 PIDFD_GET_INFO, PIDFD_INFO_EXIT = 0xC040FF0B, 8
+LISTENING = "0A"  # a state in /proc/net/tcp
 
 
 def sockets_of(pid: int | str) -> set[str]:
@@ -37,6 +38,7 @@ class WriterProcess:
                 pids = sorted(int(path.name) for path in Path("/proc").iterdir() if path.name.isdecimal())
                 self._pid = next((pid for pid in pids if theirs & sockets_of(pid)), 0)
                 self._pidfd = os.pidfd_open(self._pid)
+        self._first_ports = _ports_of(self._pid)
 
     def close(self) -> None:
         if self._pidfd >= 0:
@@ -44,8 +46,17 @@ class WriterProcess:
 
     def is_gone(self, patience_s: float) -> bool:
         """Waits that long for it to exit. One that is out of sight is not waited for."""
-        timeout_s = None if math.isinf(patience_s) else patience_s
-        return self._pidfd < 0 or bool(select.select([self._pidfd], [], [], timeout_s)[0])
+        return self._pidfd < 0 or bool(select.select([self._pidfd], [], [], patience_s)[0])
+
+    def has_next_stream(self, directory: Path) -> bool:
+        """Whether it has closed all its streams and opened another there. SST then listens on a new port."""
+        ports = [struct.pack("i", port) for port in _ports_of(self._pid) - self._first_ports]
+        for contact in filter(Path.is_file, directory.glob("*.sst")) if ports else ():
+            with suppress(OSError, ValueError):
+                address = base64.b64decode(contact.read_bytes().rpartition(b":")[2])
+                if any(port in address for port in ports):
+                    return True
+        return False
 
     def is_ancestor(self) -> bool:
         """Whether it started this process, through however many others."""
@@ -75,9 +86,19 @@ def _stat(pid: int) -> list[bytes]:
     return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
 
 
+def _tcp_table() -> list[list[str]]:
+    return [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+
+
+def _ports_of(pid: int) -> set[int]:
+    """Those on which it listens."""
+    own = sockets_of(pid)
+    rows = [row for row in _tcp_table() if row[3] == LISTENING and row[9] in own] if own else []
+    return {int(row[1].rpartition(":")[2], 16) for row in rows}
+
+
 def _other_ends(sockets: set[str]) -> Iterator[str]:
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    inodes = {(row[1], row[2]): row[9] for row in rows}  # by local and remote address
+    inodes = {(row[1], row[2]): row[9] for row in _tcp_table()}  # by local and remote address
     for (local, remote), inode in inodes.items():
         if inode in sockets and (remote, local) in inodes:
             yield inodes[remote, local]

@@ -354,6 +354,7 @@ def describe(
         "trainers": sum(status.active for status in rounds.statuses()),
         "feeders": len(admission.reports),
         "ranks": admission.open_ranks,
+        "bridges_awaiting_exit": commit_log.log_state.bridges_awaiting_exit,
         "groups": [[stager(member.id) for member in group] for group in rounds.layout.groups],
     }
 

@@ -111,6 +111,8 @@ FORGET_AFTER_SEGMENTS = 2000
 MAX_FEEDERS_AWAY = 1024  # the lost ones whose accounts are kept for longer, in case they return
 MAX_TRAINERS_REMEMBERED = 8192
 MAX_OUTAGES = 16
+# In place of the step that is due, and above any, once a stream has ended and once its bridge has too.
+STREAM_ENDED, BRIDGE_ENDED = 1 << 62, (1 << 62) + 1
 
 
 class Account(Struct, array_like=True, gc=False):
@@ -202,6 +204,11 @@ class LogState(Struct):
     def unaccounted(self) -> int:
         """Samples that processes still held when they signed off."""
         return sum(max(0, account.holding) for account in self.accounts.values() if account.signed_off)
+
+    @property
+    def bridges_awaiting_exit(self) -> int:
+        """They have seen their streams end, and stay for their writers' exit statuses."""
+        return sum(due == STREAM_ENDED for _, due in self.streams.values())
 
     def figures(self) -> dict[str, Any]:
         """The running totals, under the keys of `headrace.status`."""
@@ -374,7 +381,10 @@ class LogState(Struct):
             known, due = self.streams.get(rank, (stream, 0))
             due = due if known == stream else 0
             self._add({"skipped_steps": max(0, number - due)})
-            self.streams[rank] = stream, max(due, number + is_step)
+            self.streams[rank] = stream, max(due, number + 1 if is_step else STREAM_ENDED)
+        for rank in self.streams.keys() & {*batch.finished_ranks, *batch.failed_ranks}:
+            if self.streams[rank][1] == STREAM_ENDED:
+                self.streams[rank] = self.streams[rank][0], BRIDGE_ENDED
         if batch.opened_ranks or batch.finished_ranks:
             opened, finished = BitMap(batch.opened_ranks), BitMap(batch.finished_ranks)
             self.opened_ranks = (BitMap.deserialize(self.opened_ranks) | opened | finished).serialize()
