@@ -598,9 +598,40 @@ def test_a_dry_run_has_the_functions_value_and_none_of_its_effects(is_logging, t
         while not tmp_path.exists():
             pass
 
-    assert dry_run(factor, 5) == 0.05 and dry_run(factor, 0.5) == 0.5 and dry_run(waiting, 5) is None
+    assert dry_run(factor, [5, 0.5]) == [0.05, 0.5] and dry_run(waiting, [5]) == [None]
     assert (calls, losses, tensor, settings["phase"]) == (0, [], 0, 0)
     assert not [*tmp_path.iterdir()] and not capsys.readouterr().out
+
+
+def test_a_trainer_whose_schedule_reports_is_admitted_beside_one_whose_schedule_does_not():
+    def spec(rank):
+        loss, history = torch.ones(()), []
+
+        def show(step):
+            minutes, seconds = loss.tolist()
+            print(step, minutes, seconds)
+
+        def factor(step):
+            if rank == 0 and step >= 5:
+                history.append((float(loss), int(loss), divmod(loss, 60), math.log10(loss.item())))
+                print("%.3f at %d" % (loss, loss))  # noqa: UP031
+                show(step)
+            return 1 / (1 + step)
+
+        return scheduled(lambda o: schedules.LambdaLR(o, factor)).replica().spec
+
+    assert spec(0) == spec(1)
+
+
+def test_a_dry_run_neither_copies_nor_changes_a_large_array():
+    data = np.zeros(1 << 24)
+
+    def factor(step):
+        if step:
+            data[0] = step
+        return data.flags.owndata
+
+    assert dry_run(factor, [0, 1]) == [0, None] and data[0] == 0
 
 
 class LateRamp(schedules.LRScheduler):

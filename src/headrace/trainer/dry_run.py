@@ -3,13 +3,15 @@
 The copy has the function's code, and stand-ins for all that it names. Numbers and strings are themselves,
 containers are copies, and the user's other functions are run in the same way. A library's function is not
 called, unless it is known only to compute: it gives `_Unknown`, which takes any use and has no value.
+
+Trainers are refused if their results differ, and often only one of them reports. So a report must not raise.
 """
 
 import builtins
 import functools
 import inspect
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from types import CellType, FunctionType, MethodType, ModuleType
 from typing import Any
@@ -17,27 +19,34 @@ from typing import Any
 import numpy as np
 
 MOST_CALLS = 10_000  # or a function that waits for something would never return
+MOST_COPIED_BYTES = 1 << 26  # of an array
 PLAIN = (bool, int, float, complex, str, bytes, range, type(None), np.number, np.bool_)
 PURE_MODULES = ("math", "_bisect")
 PURE = [
     *(abs, all, any, bool, dict, divmod, enumerate, float, int, len, list, max, min, pow, range, reversed),
     *(round, set, sorted, str, sum, tuple, zip, np.clip, np.interp, np.searchsorted),
 ]
-OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "pow")
+OPERATORS = ("add", "sub", "mul", "truediv", "floordiv", "mod", "divmod", "pow")
 
 
-def dry_run(function: Any, argument: float) -> float | None:
-    """None if the result depends on something that was not called."""
-    with suppress(Exception):
-        result = _Copies().of(function)(argument)
-        return None if isinstance(result, _Unknown) else float(result)
-    return None
+def dry_run(function: Any, arguments: Iterable[float]) -> list[float | None]:
+    """None for a result that only something that was not called could give."""
+    copies = _Copies()  # one for all the calls, since the function may name a whole data set
+
+    def value(argument: float) -> float | None:
+        copies.calls = 0
+        with suppress(Exception):
+            result = copies.of(function)(argument)
+            return None if isinstance(result, _Unknown) else float(result)
+        return None
+
+    return [value(argument) for argument in arguments]
 
 
 class _Copies:
     def __init__(self) -> None:
         self._made: dict[int, tuple[Any, Any]] = {}  # each original is held, so that its id stays its own
-        self._calls = 0
+        self.calls = 0
 
     def of(self, value: Any) -> Any:
         if isinstance(value, PLAIN) or _is_pure(value):
@@ -48,8 +57,8 @@ class _Copies:
         return self._made[id(value)][1]
 
     def count_call(self) -> None:
-        self._calls += 1
-        if self._calls > MOST_CALLS:
+        self.calls += 1
+        if self.calls > MOST_CALLS:
             raise TimeoutError
 
     def _copy(self, value: Any) -> Any:
@@ -58,7 +67,8 @@ class _Copies:
         if type(value) is dict and value:
             return {self.of(key): self.of(each) for key, each in value.items()}
         if type(value) is np.ndarray and not value.dtype.hasobject:
-            return value.copy()
+            is_small = value.nbytes <= MOST_COPIED_BYTES
+            return value.copy() if is_small else np.broadcast_to(value, value.shape)  # which is read-only
         if isinstance(value, functools.partial):
             return functools.partial(
                 self.of(value.func), *map(self.of, value.args), **self._named(value.keywords)
@@ -88,7 +98,14 @@ class _Copies:
         defaults = tuple(map(self.of, function.__defaults__ or ()))
         copy = FunctionType(function.__code__, names, None, defaults, tuple(cells))
         copy.__kwdefaults__ = self._named(function.__kwdefaults__)
-        return copy
+
+        def call(*arguments: Any, **named: Any) -> Any:
+            self.count_call()
+            with suppress(Exception):  # as a progress bar's code does, among stand-ins
+                return copy(*arguments, **named)
+            return _Unknown(self)
+
+        return call
 
 
 class _Unknown:
@@ -117,6 +134,8 @@ class _Unknown:
 
     def __len__(self) -> int:
         return 1
+
+    __index__ = __len__  # also for `int`, `float`, `math` and "%.3f"
 
     def __iter__(self) -> Any:
         return iter(())

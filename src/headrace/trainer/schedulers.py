@@ -51,7 +51,7 @@ def function_values(scheduler: Any) -> list[list[str]]:
 def dry_values(scheduler: Any) -> list[list[str]]:
     """The rest of `function_values`, for those functions that may not be called ahead of time."""
     return [
-        ["" if (value := dry_run(function, place)) is None else f"{value:.6g}" for place in places[harmless:]]
+        ["" if value is None else f"{value:.6g}" for value in dry_run(function, places[harmless:])]
         for function, places, harmless in _functions(scheduler)
         if has_side_effects(function)
     ]
