@@ -206,6 +206,19 @@ def test_a_run_that_drew_from_four_lattices_goes_on_only_if_it_holds_out_stretch
         settle(run, 0)
 
 
+def test_a_keeper_that_refuses_an_older_run_leaves_it_fit_for_the_older_version(tmp_path, monkeypatch):
+    create_run(tmp_path, {"training": {"held_out_share": 0.1}})
+    keeper = tmp_path / "keeper-0"
+    Book().store(keeper)
+    monkeypatch.setattr("headrace.storage.identity.FORMAT", FORMAT - 1)
+    record_identity(Run.open(tmp_path), 0)
+    (keeper / "settled.json").write_bytes(
+        seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_by":"member"}')
+    )
+    assert "go on with that version" in command("keeper", tmp_path, "--index", 0).stderr
+    check_identity(Run.open(tmp_path), 0)
+
+
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):
     with free_keepers(3) as keepers, ExitStack() as exits:
         create_run(tmp_path, {"run": {"keepers": keepers}})

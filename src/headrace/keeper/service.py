@@ -14,7 +14,7 @@ from headrace.core.config import check_keeper_hosts
 from headrace.core.errors import INCOMPLETE, HeadraceError
 from headrace.core.host import Host
 from headrace.core.records import CommitPointer
-from headrace.core.run import Run, locked, node_name, settle
+from headrace.core.run import Run, check_settled, locked, node_name, settle
 from headrace.keeper.admission import FANOUT
 from headrace.keeper.compactor import CompactorProcess
 from headrace.keeper.keeper import Keeper
@@ -50,6 +50,7 @@ def run_keeper(run: Run, index: int, resume: bool, hold: Path | None = None) -> 
     with locked(run.keeper_lock(index), "stop the keeper that has it"):
         check_not_moved(run, index)
         check_identity(run, index)
+        check_settled(run)  # first, or an older run that is refused would be marked as of this format
         with suppress(OSError):
             unused_mark(run, index).unlink()
         record_identity(run, index)  # a keeper whose disk is full must still start
