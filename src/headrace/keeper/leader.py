@@ -169,12 +169,8 @@ class Leader:
         reopen: bool,
         held_open: Callable[[], bool],
         compactor: Compactor | None,
-        after_a_crash: bool,
     ) -> None:
-        """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it.
-
-        `after_a_crash` if this is the first term that this keeper's process has seen.
-        """
+        """With `reopen`, a closed run is opened again. While `held_open`, finished ranks do not end it."""
         self._host = host = LeaderHost(world)
         self._store, self._peers, self._blobs, self._repair = store, peers, blobs, repair
         self._config, self._reopen, self._held_open = config, reopen, held_open
@@ -187,8 +183,6 @@ class Leader:
         self._checkpoints = CheckpointSchedule(
             commit_log, membership, rounds, config, peers.copies, host.random, now
         )
-        if after_a_crash:
-            self._checkpoints.absences.suspect_a_crash()
         self._shutdown = Shutdown(
             commit_log, membership, rounds, self._checkpoints.absences, config, now.awake
         )
@@ -244,6 +238,7 @@ class Leader:
             hears_no_feeder=self._admission.hears_no_feeder and not self._shutdown.is_near(self._now()),
             is_uncalled=self._clock() - self._called_at > UNCALLED_S,
             feeder=self._admission.children.some_address(),
+            lacks_after=self._checkpoints.lacks_after,
         )
 
     def end(self) -> None:

@@ -233,6 +233,7 @@ class CheckpointSchedule:
         self._suspects: list[int] = []  # the donors that the last failure was put down to
         self._failed_calls: Counter[int] = Counter()  # by stager that answers by way of its relays
         self.is_cut_from_donors = False  # from all of them, so another keeper might do better
+        self.lacks_after: int | None = None  # see LeaderReach
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
@@ -545,7 +546,9 @@ class CheckpointSchedule:
         every_s = self._config.training.checkpoint_every_s
         self._due_at = max(attempt.asked_at + every_s, now.monotonic + min(TIDY_S, every_s / 2))
         used_since = self._commit_log.used_since(snapshot.file.number)
-        self._entered = Commit(snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules)
+        self._entered = Commit(
+            snapshot.file, snapshot.state, now.wall, used_since, attempt.overrules, snapshot.version < 0
+        )
         text = f"Committing version {snapshot.file.number}, from {snapshot.share.parts} shares"
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
@@ -585,8 +588,13 @@ class CheckpointSchedule:
             return [LookUpDigest(unknown)]
         best = None if donors else self._worth_salvaging(statuses)
         disputed, is_patient = self._rounds.first_disputed, self.absences.is_patient
+        at_hand = best[0] if best else self._newest_saved
+        is_lacking = not any(s.replicas for s in statuses) and self.absences.is_out_of_reach(
+            at_hand, now.awake
+        )
+        self.lacks_after = at_hand if is_lacking else None
         if (
-            self._awaited(best[0] if best else self._newest_saved)  # I20: it is only busy
+            self._awaited(at_hand)  # I20: it is only busy
             or (is_patient and any(s.lacks and s.catching_up for s in statuses))
             or (is_patient and disputed and is_any_computing(statuses, disputed))
         ):
@@ -650,7 +658,7 @@ class CheckpointSchedule:
         return NO_STATE_ANYWHERE_S if everyone_blank else 0.6 * self._config.run.lost_after_s
 
     def _worth_salvaging(self, statuses: list[Status]) -> tuple[int, Status] | None:
-        """The latest version that an active trainer still holds, if that is not saved, and its stager.
+        """The latest version that an active trainer or a stager still holds, if it is not saved, and where.
 
         One whose digest the leader lacks gets a single try, since its stager may not know that either.
         """
@@ -665,6 +673,10 @@ class CheckpointSchedule:
             if state in (0, self._digest_of(version) or state)
             if version not in self._salvaged or (self._digest_of(version) and self.absences.is_patient)
         ]
+        base = self._commit_log.version - 1
+        # I20: a deadline undoes only the step that is unconfirmed, if a stager has kept the version before.
+        if self._is_unconfirmed and self._newest_saved < base < doubtful_from and base not in self._salvaged:
+            held += [(base, status) for status in statuses if status.has_base and status.version > base]
         return max(held, key=lambda each: each[0], default=None)
 
     def _digest_of(self, version: int) -> int:
@@ -697,11 +709,29 @@ class CheckpointSchedule:
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self._awaited(self._newest_saved)
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
-            self.waiting_for = describe(awaited) if awaited else ""
+            self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
         return (
             [Notice(logging.INFO, f"Waiting for {self.waiting_for}")]
             if self.waiting_for and not before
             else []
+        )
+
+    def _describe_catching_up(self, outlook: Outlook, now: Instant) -> str:
+        """Empty unless the run stands still because even the foremost trainer has updates to apply."""
+        held = [
+            (each.version, status.stager)
+            for status in outlook.statuses
+            for each in status.computed
+            if each.is_active and not each.is_past
+        ]
+        version, stager = max(held, default=(-1, 0))
+        restored_at, _ = self._commit_log.log_state.restore
+        is_still = now.awake - self._rounds.decided_at > SHORT_OF_VOTES_S
+        if not (is_still and restored_at <= version < self._commit_log.version - 1):
+            return ""
+        return (
+            f"a trainer on {self._membership.seen[stager].member.name} to catch up from version {version} to "
+            f"{self._commit_log.version}: leave it running, as no other that answers is further"
         )
 
     def _begin_restore(self, now: Instant) -> list[ScheduleEffect]:
