@@ -29,3 +29,8 @@ If a copy raises on some trainers only, in a branch that only they take, they ar
 **What is left.** A value that passes through a library other than `math`, `bisect` and NumPy's elementary functions is unknown to the copy, since that call might be the side effect. Two such functions still pass for the same.
 
 **Test.** `test_a_function_with_side_effects_that_differs_only_later_is_another_schedule` and the one after it, in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester, again.** Of 19 usual ways for one trainer alone to report from its schedule, nine raised in the copy and got that trainer refused, among them a progress bar, `float(loss)` and `"%.3f" % loss`.
+A stand-in now converts to a number, and a function that fails inside the copy gives a stand-in. And all that the function named was copied for each call: 39 s for an array of 400 MB.
+It is now copied once, and an array over 64 MB is shown read-only. A statement of the schedule function's own that raises on some trainers only, such as a write past the end of a table, still gets them refused: move it into a function.
+The tests are `test_a_trainer_whose_schedule_reports_is_admitted_beside_one_whose_schedule_does_not` and the one after it.

@@ -27,3 +27,7 @@ With one element, it leaves the process exactly as a fault would, and that is ho
 
 **Test.** `test_a_scripts_first_change_to_the_weights_or_the_moments_is_refused`, and `test_a_flipped_bit_is_not_taken_for_the_scripts_change` in `tests/trainer/test_like_pytorch.py`.
 The test of the fifth change now changes one element, where it changed two.
+
+**Tried by a second tester.** A flipped bit was still reloaded under spectral norm, a clamp in a step hook, prefetching and `step_ahead`. There is one more cost.
+If the script has also written to the weights since the last version, and left them as they were, the flip is taken for its change and ends that trainer.
+That is so for a clamp in the loop that does not bite, and for weights that are swapped out and back. Such a clamp that bites once looks just the same, and must not be undone in silence.

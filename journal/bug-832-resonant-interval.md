@@ -14,3 +14,6 @@ A round interval runs through all ten values of some digit, which lie one in eac
 
 **Test.** `test_no_interval_holds_out_much_more_than_independent_draws_would` in `tests/core/test_holdout.py`, where the bound for the intervals that resonated is now 25%, and was 45%.
 For older runs, the test after it, and `test_a_run_that_drew_from_four_lattices_goes_on_only_if_it_holds_out_stretches`.
+
+**Tried by a second tester.** A keeper that was started by hand marked its directory as of the new format before it refused the older run. The older version, to which it sent the user, then refused the run too.
+`headrace move` left the same mark. Both now refuse first: `test_a_keeper_that_refuses_an_older_run_leaves_it_fit_for_the_older_version` in `tests/system/test_identity.py`.

@@ -32,7 +32,7 @@ class Offer:
     process: Process
     offered: Offered
     tampered: bool
-    is_outdated: bool  # the trainer had seen a later version committed, so it could not have counted
+    is_outdated: bool = False  # the trainer had seen a later version committed, so it could not count
     outcome: Stepped | None = None  # None if the process died in the call
 
     @property

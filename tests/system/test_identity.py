@@ -216,7 +216,9 @@ def test_a_keeper_that_refuses_an_older_run_leaves_it_fit_for_the_older_version(
         seal_json(b'{"seed":0,"held_out_share":0.1,"held_out_by":"member"}')
     )
     assert "go on with that version" in command("keeper", tmp_path, "--index", 0).stderr
-    check_identity(Run.open(tmp_path), 0)
+    with pytest.raises(headrace.HeadraceError, match="go on with that version"):
+        move_keepers(run := Run.open(tmp_path), run.config.run.keepers)
+    check_identity(run, 0)
 
 
 def test_status_says_for_whom_the_keepers_wait_and_how_to_go_on(tmp_path):

@@ -15,7 +15,7 @@ import tomlkit
 
 from headrace.core.config import RunSettings, check_keeper_hosts, parse_config
 from headrace.core.errors import HeadraceError
-from headrace.core.run import Run, locked
+from headrace.core.run import Run, check_settled, locked
 from headrace.launch.rundir import free_keepers
 from headrace.storage.disk import replace_durably
 from headrace.storage.etcd.move import check_can_move, move_members, moving_mark
@@ -86,6 +86,7 @@ def move_keepers(run: Run, keepers: Sequence[str], patience_s: float = 0) -> Non
         check_keeper_count(run)
         if begun := has_begun(run):
             check_directories(run)
+            check_settled(run)  # a run that cannot go on here must stay fit for its own version
             note_begun(run)
             check_can_move(run)
         if begun and len(keepers) != count:
