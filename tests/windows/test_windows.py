@@ -142,6 +142,12 @@ def put_with_no_room(bench):
     bench.put(5, "k", **state(5))
 
 
+def put_with_no_slot_in_two_spells(bench):
+    bench.rank.writer.tally(5, 8)
+    bench.put(5, "other", x=np.ones((1, 1)))
+    bench.rank.writer.tally(6, 8)
+
+
 def rewind_and_come_back(bench):
     for step in range(3, 9):
         bench.put(step, "k", **state(step))
@@ -157,6 +163,7 @@ def rewind_and_come_back(bench):
         (rewind_and_come_back, "no_target"),
         (lambda bench: setattr(bench.source, "hung_up", True), "no_target"),
         (put_with_no_room, "target_dropped"),
+        (put_with_no_slot_in_two_spells, "target_dropped"),
         (lambda bench: bench.source.steer(1.0, stopped=True), "run_ended"),
     ],
 )

@@ -105,7 +105,9 @@ class Windows:
         self._step = step
 
     def skip(self, tally: TallyEntry) -> None:
-        if tally.incarnation == self._incarnation:
+        # The header's tally is read before the entries, which may have a later one.
+        if tally.incarnation == self._incarnation and tally.last_step + 1 >= self._tallied.stop:
+            self.give_up(before=tally.first_step)  # some may have waited for the last tally's last step
             self._tallied = range(tally.first_step, tally.last_step + 1)
             self.give_up(before=tally.last_step)
 
