@@ -16,3 +16,14 @@ An older run of such a script, or with such a setting, gets one more entry in `L
 **Test.** `test_a_rate_that_is_set_before_the_loop_is_the_scripts_setting` in `tests/system/test_script_changes_last.py`, and
 `test_a_rate_that_is_set_before_the_loop_takes_effect_on_a_resume`, `test_a_schedule_that_is_restored_before_the_loop_is_no_other_setting` and
 `test_a_resume_takes_a_setting_that_is_an_enum_or_a_dictionary` in `tests/trainer/test_habits.py`.
+
+**Tried by a second tester.** The fix broke scripts that make their `Trainer` and then load a checkpoint of their own. Unless both the optimizer and a PyTorch scheduler were loaded,
+the rate that the run had come to was taken for the script's first: a restarted trainer was refused, and a resume silently went on at a wrong rate.
+That befell the optimizer or the scheduler loaded alone, a scheduler of the user's, a rate that a step hook moves, and an optimizer that counts in its groups.
+Now PyTorch's load hooks show what was only loaded (`trainer/loads.py`), and that is no new setting where something moves it.
+A new run that begins from another's checkpoint in that way has the constructor's settings in its ledger, as it had before the fix.
+Test: `test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_schedule` in `tests/trainer/test_habits.py`.
+
+**Still open, and new with the fix.** A script that sets a scheduled rate after making its `Trainer`, and on a resume then loads a checkpoint over it, goes on from the constructor's rate
+(`tests/known/training/rate_set_before_a_checkpoint_is_loaded_is_forgotten.py`). The settings would have to be taken, with their trial steps, in the middle of the script's load. That was not tried.
+The fix stays, since the old bug needed only the first of those two habits.

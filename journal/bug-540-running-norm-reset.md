@@ -12,3 +12,6 @@ any change of the count was taken for a forward pass, in a batch norm too, and n
 **Cost.** No format changes. If only some trainers reset, the others' batches in that one version count towards the extremes only where they beat the old ones.
 
 **Test.** `test_a_reset_of_running_statistics_takes_effect` in `tests/system/test_script_changes_last.py`.
+
+**Tried by a second tester.** If a trainer found the old extreme again after a reset, as a minimum of 0, it sent nothing, and the version took a peer's lesser one.
+Now a trainer whose count has fallen sends all its extremes. Test: `test_an_old_extreme_that_is_found_again_after_a_reset_is_sent` in `tests/trainer/test_habits.py`.

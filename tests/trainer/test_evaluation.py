@@ -100,3 +100,33 @@ def test_buffers_that_are_not_persistent_are_put_back_too(model):
 
     assert len(sit(model, evaluate)) == 1
     assert [layer.scale.tolist() for layer in model] == [[1, 1]] * 3 and model[2].length == 2
+
+
+@pytest.mark.parametrize("how", ["in place", "with a new attribute", "by its parent"])
+def test_a_cache_that_an_evaluation_fills_is_not_left_empty_and_marked_as_full(model, how):
+    layer, keeper = model[0], model if how == "by its parent" else model[0]
+    layer.register_buffer("cache", torch.zeros(2) if how == "in place" else None, persistent=False)
+    if how != "with a new attribute":
+        keeper.is_full = False
+
+    def cached():
+        if not getattr(keeper, "is_full", False):
+            layer.cache, keeper.is_full = layer.cache.fill_(1) if how == "in place" else torch.ones(2), True
+        return layer.cache
+
+    assert len(sit(model, lambda x: cached().sum())) == 1
+    assert not getattr(keeper, "is_full", False) and cached().tolist() == [1, 1]
+
+
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+def test_a_constant_buffer_is_not_written_to(model, tmp_path):
+    np.save(tmp_path / "grid.npy", [1.0, np.nan])
+    grid = torch.from_numpy(np.load(tmp_path / "grid.npy", mmap_mode="r"))
+    for number, each in enumerate([grid, torch.ones(2).to(torch.float8_e5m2)]):
+        model.register_buffer(f"constant{number}", each, persistent=False)
+
+    def evaluate(x):
+        model.last_input = x
+        return 0.0
+
+    assert len(sit(model, evaluate)) == 1 and model.last_input is X

@@ -1,5 +1,6 @@
 """A replica's part in everyday habits: a moving average, running statistics, and other hyperparameters."""
 
+import copy
 import json
 import warnings
 from enum import Enum
@@ -263,3 +264,73 @@ def test_a_constant_channel_is_not_scaled_by_the_rounding_of_its_mean():
     assert norm.eval()(x + 0.01)[0].item() == pytest.approx(0.01)
     norm.variance.fill_(4)  # as a script may, which knows better
     assert norm(x + 0.01)[0].item() == pytest.approx(0.005)
+
+
+class Harmonic:
+    def __init__(self, optimizer):
+        self.optimizer, self.steps = optimizer, 0
+
+    def step(self):
+        self.steps += 1
+        self.optimizer.param_groups[0]["lr"] = 0.1 / (1 + self.steps)
+
+    def state_dict(self):
+        return {"steps": self.steps}
+
+    def load_state_dict(self, state):
+        self.steps = state["steps"]
+
+
+def halving_in_a_hook(optimizer):
+    optimizer.register_step_post_hook(
+        lambda own, *_: own.param_groups[0].update(lr=own.param_groups[0]["lr"] / 2)
+    )
+
+
+HALVING = partial(schedules.ExponentialLR, gamma=0.5)
+
+
+@pytest.mark.parametrize("step_ahead", [False, True])
+@pytest.mark.parametrize(
+    ("schedule", "loaded"),
+    [(HALVING, [0]), (HALVING, [1]), (HALVING, [0, 1]), (Harmonic, [0, 1]), (halving_in_a_hook, [0])],
+)
+def test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_schedule(
+    schedule, loaded, step_ahead
+):
+    step_ahead &= schedule is not halving_in_a_hook
+    (optimizer, peer), (own, restarted) = (build(schedule=schedule, step_ahead=step_ahead) for _ in range(2))
+    for version in (1, 2):
+        update(peer, version)
+    for part in loaded:
+        state = copy.deepcopy((optimizer, peer._scheduler)[part].state_dict())
+        (own, restarted._scheduler)[part].load_state_dict(state)
+    update(peer, 3)
+    for _ in range(2):  # a loop may be begun again before it has a version
+        restarted.start()
+    assert restarted.spec == peer.spec
+    restarted.load(peer.save())
+    for replica in (peer, restarted):
+        update(replica, 4)
+    assert restarted.digest() == peer.digest()
+    for replica in (peer, restarted):
+        replica.close()
+
+
+def test_a_rate_that_is_set_after_loading_a_checkpoint_is_still_a_setting():
+    optimizer, replica = build(schedule=HALVING)
+    optimizer.load_state_dict(optimizer.state_dict())
+    optimizer.param_groups[0]["lr"] = 0.01
+    replica.start()
+    assert json.loads(replica.spec.hyperparameters)["lr"] == [0.01, 0.3]
+
+
+def test_an_old_extreme_that_is_found_again_after_a_reset_is_sent():
+    """Or the version would take a peer's minimum of 0.3."""
+    model = nn.ModuleList([norm := RunningNorm(1), nn.Linear(1, 1)])
+    norm(torch.tensor([[0.0], [1], [2]]))
+    replica = TorchReplica(model, optim.SGD(model.parameters(), 0.1))
+    assert replica.new_records() == ()
+    norm.load_state_dict(RunningNorm(1).state_dict())
+    norm(torch.tensor([[0.0], [1]]))
+    assert replica.new_records() == ((0, 0), (1, 1))

@@ -309,8 +309,11 @@ class Extreme(Buffer):
     that the script has set back, which the version takes unless a trainer has sent a more extreme one.
     """
 
-    def __init__(self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int) -> None:
+    def __init__(
+        self, name: str, module: nn.Module, key: str, tensor: Tensor, sign: int, place: int, count: Count
+    ) -> None:
         super().__init__(name, module, key, tensor, narrow=False)
+        self._counted = count
         self.elements, self._sign, self._places = 0, sign, range(place, place + tensor.numel())
         if self._places.stop > MOST_MAXIMA:
             raise HeadraceError(
@@ -325,7 +328,10 @@ class Extreme(Buffer):
 
     def records(self) -> list[tuple[int, float]]:
         now, before = self._sign * self._wide(self.current), self._sign * self._wide(self.settled)
-        return [(self._places[at], float(now[at])) for at in np.flatnonzero((now > before) | (now < before))]
+        is_sent = (now > before) | (now < before)
+        if float(self._counted.current) < float(self._counted.settled):
+            is_sent |= now == before  # found again after a reset, so a peer's lesser one must not win
+        return [(self._places[at], float(now[at])) for at in np.flatnonzero(is_sent)]
 
     def _as_change(self, value: Tensor) -> tuple[bytes, Tensor] | None:
         """It is infinite again after a reset."""
@@ -377,11 +383,11 @@ def persistent_buffers(model: nn.Module, narrow: bool) -> list[Buffer]:
             ):
                 continue
             name = f"{prefix}.{key}".lstrip(".")
-            if key in signs:
-                buffers.append(Extreme(name, module, key, tensor, signs[key], extremes))
-                extremes += tensor.numel()
-            elif signs and key == "count":
+            if signs and key == "count":
                 buffers.append(count := Count(name, module, key, tensor, narrow))
+            elif key in signs:
+                buffers.append(Extreme(name, module, key, tensor, signs[key], extremes, count))
+                extremes += tensor.numel()
             elif signs and key in ("mean", "variance"):
                 buffers.append(Moment(name, module, key, tensor, narrow, count))
             else:

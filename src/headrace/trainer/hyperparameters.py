@@ -84,18 +84,27 @@ class Hyperparameters:
         """Since they were last noted."""
         return snapshot.digest(_copy_of_settings(optimizer, scheduler)) != self.last_seen
 
-    def are_outdated(self, optimizer: Optimizer, scheduler: Any) -> bool:
+    def are_outdated(self, optimizer: Optimizer, scheduler: Any, is_only_loaded: bool) -> bool:
         """Before the loop: whether the script has given other settings since these were taken.
 
         A schedule that has only gone on, as by loading a checkpoint, is still the same. A trainer that
-        restarts in that way must be admitted beside its peers.
+        restarts in that way must be admitted beside its peers, and a resume must not take the rate that
+        the run had come to for its first.
         """
         if not self.have_changed(optimizer, scheduler):
             return False
-        if not isinstance(scheduler, LRScheduler) or _position(scheduler.state_dict()) <= self._position:
-            return True
         groups = optimizer.param_groups
         now = [{k: v for k, v in group.items() if _is_setting(k, v)} for group in groups]
+        if is_only_loaded:
+            if scheduler is not None or any(optimizing.step_hook_tables(optimizer)):
+                return False
+            if not optimizing.steps_each_alone(optimizer):  # it may keep running values in its groups
+                chosen = [[[*map(group.get, SCHEDULED)] for group in each] for each in (now, self._groups)]
+                return snapshot.digest(chosen[0]) != snapshot.digest(chosen[1])
+        if not isinstance(scheduler, LRScheduler) or _position(scheduler.state_dict()) <= self._position:
+            return True
+        if snapshot.digest(now) == snapshot.digest(self._groups):  # the scheduler alone was loaded
+            return False
         fixed = [
             [{k: v for k, v in group.items() if k not in CYCLED} for group in each]
             for each in (now, self._groups)
@@ -203,6 +212,10 @@ class Hyperparameters:
             counts = {k: n for k, n in theirs.items() if type(n) is int and type(ours.get(k)) is int}
             behind = [n - ours[k] for k, n in counts.items() if abs(n - self.scheduler_steps) <= 1]
         return min(steps, max(0, *behind)) if behind else steps
+
+
+def digest_of_groups(optimizer: Optimizer) -> int:
+    return snapshot.digest(_copy_of_settings(optimizer, None))
 
 
 def _still_held(before: dict[str, Any], optimizer: Optimizer, scheduler: Any) -> list[str]:

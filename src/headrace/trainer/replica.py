@@ -43,6 +43,7 @@ from headrace.trainer.cuda.gpu import device_of
 from headrace.trainer.gradients import as_real
 from headrace.trainer.hyperparameters import Hyperparameters
 from headrace.trainer.interfaces import GradientSink
+from headrace.trainer.loads import Loads
 from headrace.trainer.passes import PassWatch
 from headrace.trainer.progress import applying
 from headrace.trainer.saving import ShareCopy
@@ -164,7 +165,7 @@ class TorchReplica:
             self._structure,
             self._hyperparameters.description,
         )
-        self._strides = self._present_strides()
+        self._strides, self._loads = self._present_strides(), Loads(optimizer)
         self._gradients.release_copy()
         _return_freed_memory()
 
@@ -337,6 +338,7 @@ class TorchReplica:
 
     def close(self) -> None:
         self._stream.close()
+        self._loads.close()
         self.passes.switch(False)
         if self._ahead:
             self._ahead.close()
@@ -476,7 +478,8 @@ class TorchReplica:
             self._ahead.void()
         self._settle()
         self.discard()
-        if self._hyperparameters.are_outdated(self._optimizer, self._scheduler):
+        is_only_loaded = self._loads.are_the_only_change(self._optimizer)
+        if self._hyperparameters.are_outdated(self._optimizer, self._scheduler, is_only_loaded):
             before = self._hyperparameters
             try:
                 fingerprint = self._take_settings()
@@ -485,6 +488,8 @@ class TorchReplica:
                 raise
             description = self._hyperparameters.description
             self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
+            self._loads.close()
+            self._loads = Loads(self._optimizer)
             self._gradients.release_copy()
 
     def save(self) -> bytes:

@@ -1,0 +1,41 @@
+"""Tells settings that a script has loaded with its optimizer's checkpoint from those that it has set."""
+
+from contextlib import suppress
+from typing import Any
+
+from torch.optim import Optimizer
+from torch.utils.hooks import RemovableHandle
+
+from headrace.trainer import optimizing
+from headrace.trainer.hyperparameters import digest_of_groups
+
+
+class Loads:
+    """From now on. It sees nothing of an optimizer that lacks PyTorch's hooks, unless that wraps one."""
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self._left: dict[int, int] = {}  # by the id of each optimizer: its settings after the last load
+        self._has_loaded = self._was_set = False
+        self._handles: list[RemovableHandle] = []
+        for part in optimizing.optimizers_in(optimizer):
+            with suppress(AttributeError):
+                self._handles.append(part.register_load_state_dict_pre_hook(self._before))
+                self._handles.append(part.register_load_state_dict_post_hook(self._after))
+                self._left[id(part)] = digest_of_groups(part)
+
+    def are_the_only_change(self, optimizer: Optimizer) -> bool:
+        is_set = self._was_set or any(map(self._is_set, optimizing.optimizers_in(optimizer)))
+        return self._has_loaded and not is_set
+
+    def close(self) -> None:
+        for handle in self._handles:
+            handle.remove()
+
+    def _is_set(self, part: Optimizer) -> bool:
+        return id(part) in self._left and self._left[id(part)] != digest_of_groups(part)
+
+    def _before(self, part: Optimizer, _: Any) -> None:
+        self._was_set = self._was_set or self._is_set(part)
+
+    def _after(self, part: Optimizer) -> None:
+        self._left[id(part)], self._has_loaded = digest_of_groups(part), True
