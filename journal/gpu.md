@@ -16,7 +16,7 @@ One run of `python -m benchmarks gpu` there, fetching ahead, gave:
 | 75,000 | 35 ms | 48 ms |
 | 101 M | 237 ms | 281 ms |
 
-Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
+The trainer has had many fixes since then, and none of them has run on a GPU. Several GPUs and a real interconnect are untried. CI has no GPU: it runs the same code on a CPU, and skips pinning, the side stream and the whole runs on CUDA.
 
 ## The digest
 
