@@ -1,15 +1,17 @@
 """The live counts of lost samples, in whatever order the leader hears of things."""
 
+from contextlib import ExitStack
 from itertools import permutations
 from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import Stored
+from headrace.core.messages import Block, Stored, Taken
 from headrace.core.records import Correction, EventBatch, Handoff, Joined, Lost, PartialSum, PassedOn
 from headrace.protocol.commit_log import CommitLog
 from headrace.protocol.log_state import FORGET_AFTER_SEGMENTS, LogState
 from headrace.protocol.losses import MOST_WAYS_IN_A_VERSION, with_unfiled_ways
+from headrace.ring.reader import RingReader
 from tests.protocol.script import story
 
 FEEDER, HEIR, STAGER = 1, 2, 3
@@ -148,9 +150,9 @@ def test_status_has_the_ledgers_losses_when_only_the_last_holder_was_heard(homes
     assert live.figures()["samples"]["dropped"]["lost"] == checks.ledger.totals()["dropped"]["lost"] > 0
 
 
-def only_from(heard):
+def only_from(*heard):
     take = CommitLog._take_batches
-    return lambda log, writer, *rest: take(log, writer, *rest) if writer == heard else None
+    return lambda log, writer, *rest: take(log, writer, *rest) if writer in heard else None
 
 
 def test_a_restore_rolls_back_only_what_a_slow_commit_left_out():
@@ -193,3 +195,54 @@ def test_a_version_takes_only_the_ways_with_no_durable_count_and_not_too_many():
     kept = with_unfiled_ways(partials, {FEEDER: 3, STAGER: 5})
     assert kept[0].passed_on == ways[5:] and len(kept) == 100
     assert sum(len(partial.passed_on) for partial in kept) <= MOST_WAYS_IN_A_VERSION
+
+
+def lost_by_status_and_ledger(run):
+    run.wait(4.0)
+    run.stop(drain=False)
+    checks, live = run.close_and_audit(), LogState()
+    for entry in (entry for segment in checks.segments for entry in segment.entries):
+        live.enter(entry)
+    return [each["dropped"].get("lost", 0) for each in (live.figures()["samples"], checks.ledger.totals())]
+
+
+def test_the_ledger_names_the_samples_that_a_stager_counted_and_was_passing_on():
+    with story(lost_after_s=1.0) as run:
+        stagers = [f"stager-{n}" for n in range(3)]
+        with patch.object(CommitLog, "_take_batches", only_from(*map(run.stager_id, stagers))):
+            run.wait(0.3)
+            passing = run.hold(Block, sender="stager")
+            run.wait(0.6)
+            assert passing.caught
+            run.kill("feeder-0", "rank-0")
+            run.restart(*stagers)
+            passing.release()
+            run.wait(0.1)
+        shown, true = lost_by_status_and_ledger(run)
+    assert shown == true > 0
+
+
+@pytest.mark.parametrize("first_count", ["confirmed", "filed", "never filed"])
+def test_puts_are_counted_once_if_an_heir_sends_them_and_dies_unheard(first_count):
+    with story(homes=(0,), lost_after_s=1.0) as run, ExitStack() as faults:
+        unheard = patch.object(CommitLog, "_take_batches", only_from(run.stager_id("stager-0")))
+        greeting = run.hold(Taken, to="feeder")  # so that puts wait in the ring
+        run.break_links("feeder-0")
+        if first_count == "filed":
+            faults.enter_context(patch.object(RingReader, "mark_recorded"))
+        elif first_count == "never filed":
+            faults.enter_context(unheard)
+        run.wait(0.9)
+        if first_count != "never filed":
+            faults.enter_context(unheard)
+        before = len(run.seen(Block))
+        run.restart("feeder-0")
+        greeting.release()
+        run.wait(0.9)
+        assert len(run.seen(Block)) > before
+        run.kill("feeder-0", "rank-0")
+        run.restart("stager-0")
+        run.wait(0.1)
+        faults.close()
+        shown, true = lost_by_status_and_ledger(run)
+    assert shown == true > 0

@@ -12,10 +12,12 @@ from headrace.core.records import (
     NOT_BLOCKED,
     Batches,
     Correction,
+    Doubted,
     Dropped,
     Evaluated,
     EventBatch,
     Handoff,
+    Held,
     PassedOn,
     Put,
     RankClosed,
@@ -51,6 +53,7 @@ class EventBuffer:
         self.durable = 0  # every event batch up to this one is in the ledger
         self.signed_off = False
         self._rows: list[Row] = []
+        self._passing: dict[Span, int] = {}  # with the hop
         self._puts: dict[tuple[int, int], Put] = {}
         self._unexcused = NOT_BLOCKED  # the longest of their blocks
         self._unasked: set[int] = set()
@@ -80,6 +83,16 @@ class EventBuffer:
         self._rows.append(Dropped(span, reason))
         self.counts[f"dropped/{reason}"] += len(span)
         self.counts[f"dropped_bytes/{reason}"] += nbytes
+
+    def note_passing(self, span: Span, hop: int) -> None:
+        """For a block that is sent on as it is taken. No event batch may count samples that no row has named,
+        so it gets a Held row, unless its answer has brought a row before the batch closes."""
+        self._passing[span] = hop
+
+    def note_passed(self, row: Held | Doubted) -> None:
+        """Writes the row that a stager's answer, or a broken link, has brought."""
+        self._passing.pop(row.span, None)
+        self._rows.append(row)
 
     def note_sent(self, receiver: int, link: int, samples: int, taken: bool) -> None:
         """Call it beside the Held or Doubted row."""
@@ -162,6 +175,8 @@ class EventBuffer:
         return self._handoffs.setdefault((sender, receiver, link, offered_in), new)
 
     def _close_batch(self) -> EventBatch:
+        self._rows[:0] = [Held(span, hop, self.writer) for span, hop in self._passing.items()]
+        self._passing.clear()
         # A rank that finished and opened again in one event batch is open.
         finished: dict[int, bool] = {}
         failed: set[int] = set()

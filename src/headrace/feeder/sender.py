@@ -214,6 +214,7 @@ class Sender(Receiver):
             direct,
             outgoing.put.chance,
             outgoing.put.offered_in,
+            outgoing.put.counted_in,
             sent_at=self._host.now(),
         )
         lane.link.send(block, *outgoing.parts)

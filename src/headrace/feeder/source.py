@@ -15,6 +15,7 @@ from headrace.core.config import Config
 from headrace.core.event_buffer import EventBuffer
 from headrace.core.leader_clock import LeaderClock
 from headrace.core.records import (
+    Batches,
     Doubted,
     Dropped,
     Held,
@@ -279,7 +280,7 @@ class RingSource:
         self.demand.note(
             put.incarnation, put.step, entry.put_at, entry.nbytes, (kind, self._drops.weight(put.rank, kind))
         )
-        self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
+        counted_in = self._write_offer(place, entry, put, [chunk for _, chunk in chunks])
 
         unsent = self._claim(put, chunks, whole=recipe is not None)
         here = sum(chunk.entry.hi - chunk.sent for chunk in unsent)
@@ -295,9 +296,9 @@ class RingSource:
 
         self._held_puts += 1
         if recipe:
-            self._take_whole(place, entry, put, recipe, unsent, on_gone)
+            self._take_whole(place, entry, put, recipe, unsent, counted_in, on_gone)
         elif unsent:
-            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, on_gone)
+            held = HeldPut(event_buffer, reader, put, schema, entry, unsent, counted_in, on_gone)
             if self._holdout.leaks(put):
                 held.drop_unsent(Reason.HELD_OUT_OVERLAP)
             else:
@@ -305,8 +306,11 @@ class RingSource:
         else:
             on_gone(True)
 
-    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> None:
-        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts."""
+    def _write_offer(self, place: Place, entry: PutEntry, put: PutId, chunks: list[ChunkEntry]) -> Batches:
+        """With what was dropped before the feeder had it. An heir repeats the rows, but not the counts.
+
+        Returns the event batches that count the put, as HeldPut takes them.
+        """
         reader, event_buffer = self.reader, self._event_buffer
         intact = chunks[-1].hi if chunks else 0
         event_buffer.write(Offered(put, entry.nbytes, entry.keep_share, entry.blocked_ms, entry.excused_ms))
@@ -322,14 +326,17 @@ class RingSource:
                 event_buffer.write(Dropped(Span(put, lo, hi), reason))
                 counts[f"dropped/{reason}"] = hi - lo
                 counts[f"dropped_bytes/{reason}"] = dropped_bytes * (hi - lo) // (put.count - intact)
+        counted_in: Batches = ()
         if not reader.is_recorded(place):
             event_buffer.counts.update(counts)
             event_buffer.note_put(put.rank, put.step, put.count, intact, entry.blocked_ms, unexcused_ms)
             if earlier := reader.counted_in(place):  # only the leader knows whether one was filed
                 undone = {key: -n for key, n in (counts | {"holding": intact}).items()}
                 event_buffer.correct(earlier[0][0], undone, earlier)
-            reader.mark_counted_in(place, event_buffer.writer, event_buffer.open_batch)
+            counted_in = (event_buffer.writer, event_buffer.open_batch), *earlier
+            reader.mark_counted_in(place, *counted_in[0])
         self._once_durable.append((event_buffer.open_batch, partial(reader.mark_recorded, place)))
+        return counted_in
 
     def _take_whole(
         self,
@@ -338,6 +345,7 @@ class RingSource:
         put: PutId,
         recipe: Recipe,
         unsent: list[HeldChunk],
+        counted_in: Batches,
         on_gone: Callable[[bool], None],
     ) -> None:
         reader = self.reader
@@ -354,9 +362,10 @@ class RingSource:
 
         copy = WholeCopy(put, entry.box, recipe, data, entry.put_at, on_unused)
         if unsent:
-            self._windows.add(
-                copy, HeldPut(self._event_buffer, reader, put, recipe.schema, entry, unsent, copy.finish)
+            held = HeldPut(
+                self._event_buffer, reader, put, recipe.schema, entry, unsent, counted_in, copy.finish
             )
+            self._windows.add(copy, held)
         else:
             self._windows.add(copy, None)
             copy.finish(staged=True)

@@ -167,7 +167,7 @@ class Outlet(Receiver):
         for _ in range(min(message.blocks - max(self._answered, 0), len(self.unanswered))):
             span, hop, nbytes = self.unanswered.popleft()
             self._unanswered_bytes -= nbytes
-            self._view.event_buffer.write(Held(span, hop, self._peer))
+            self._view.event_buffer.note_passed(Held(span, hop, self._peer))
             self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=True)
         self._answered, self.waiting_since = message.blocks, self._view.clock()
         self._window, self._credit = message.window, message.credit
@@ -182,7 +182,7 @@ class Outlet(Receiver):
             self._link, self.waiting_since = None, self._view.clock()
         while self.unanswered:
             span, hop, _ = self.unanswered.popleft()
-            self._view.event_buffer.write(Doubted(span, hop, self._peer))
+            self._view.event_buffer.note_passed(Doubted(span, hop, self._peer))
             self._view.event_buffer.note_sent(self._peer, self._number, len(span), taken=False)
 
 
@@ -307,6 +307,7 @@ class Shuffler:
             block = arrival.block
             onward = replace(block, hop=2, age_s=view.host.now() - arrival.born, direct=False, offered_in=0)
             onward.counted_in = arrival.inlet.counted_in(block)
+            view.event_buffer.note_passing(block.span, block.hop)
             self._outlets[peer].send(onward, arrival.columns.data)
             arrival.inlet.take(block)
 

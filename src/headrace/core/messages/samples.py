@@ -68,7 +68,8 @@ class Block(Cargo):
     chance: Chance = 1.0  # that each sample had of being kept so far
     offered_in: Natural = 0  # from a feeder: its event batch that counts the put, which may never be filed
     # From a stager: that event batch, and those that count the block's arrival at each stager so far. Empty
-    # once one of them is known to be filed.
+    # once one of them is known to be filed. A feeder gives it in place of `offered_in` for an inherited put,
+    # which earlier feeders have counted too.
     counted_in: Batches = ()
     deaths: Annotated[tuple[Death, ...], Meta(max_length=MOST_DEATHS_NOTED)] = ()  # in a handover
     sent_at: Amount | None = None  # by the sender's clock, when the block was `age_s` old
