@@ -280,11 +280,31 @@ def test_copies_that_a_move_left_behind_are_moved_again_only_on_request(run, mon
     assert len(moves) == 4
 
 
+def test_an_edit_of_run_toml_does_not_make_a_move_of_old_copies_pass_for_a_repeat(run, monkeypatch):
+    monkeypatch.setattr("headrace.launch.move.move_keepers", lambda *_: None)
+    for keeper in range(3):
+        Book().store(run.keeper_directory(keeper))
+        identity.record_identity(run, keeper)
+        unused_mark(run, keeper).touch()
+    keepers, settings = run.config.run.keepers, run.directory / "run.toml"
+    command("move", run.directory, "--keepers", ",".join(keepers))
+    settings.write_text(settings.read_text().replace(keepers[0], "127.0.0.9:7400"))
+    with pytest.raises(HeadraceError, match="may be old copies"):
+        command("move", run.directory, "--keepers", ",".join(["127.0.0.9:7400", *keepers[1:]]))
+
+
 def test_the_loss_in_status_is_not_that_of_an_undone_version(run):
     book = Book().update(loss=0.5).commit().update(loss=9.0).restore(1).turn(Phase.CLOSED)
     for keeper in range(3):
         book.store(run.keeper_directory(keeper))
     assert headrace.status(run.directory, exact=True)["loss"] == 0.5
+
+
+def test_nor_are_the_loops_own_metrics(run):
+    book = Book().update(metrics=(("error", 0.5),)).commit().update(metrics=(("error", 9.0),)).restore(1)
+    for keeper in range(3):
+        book.store(run.keeper_directory(keeper))
+    assert headrace.status(run.directory, exact=True)["metrics"] == {"error": 0.5}
 
 
 def test_a_later_headraces_run_is_refused_before_anything_is_read_or_started(run, monkeypatch):

@@ -25,6 +25,7 @@ from headrace.storage.identity import (
     BEGUN_FILE,
     check_directories,
     check_keeper_count,
+    has_other_keepers,
     record_identity,
     unused_mark,
     was_founded,
@@ -58,9 +59,9 @@ def check_not_left_behind(run: Run, keepers: Sequence[str]) -> None:
     That move itself may be made again, and must be if it was cut short.
     """
     everyone = range(len(run.config.run.keepers))
-    if tuple(keepers) == run.config.run.keepers or any(
-        moving_mark(run, index).exists() for index in everyone
-    ):
+    was_edited = any(has_other_keepers(run, index) for index in everyone)
+    is_repeated = tuple(keepers) == run.config.run.keepers and not was_edited
+    if is_repeated or any(moving_mark(run, index).exists() for index in everyone):
         return
     begun = [index for index in everyone if startup_state_on_disk(run, index).has_history]
     unused = [index for index in begun if unused_mark(run, index).exists()]

@@ -110,19 +110,16 @@ def _status_of_pointer(pointer: CommitPointer) -> dict[str, Any]:
 
 
 def _status_of_ledger(ledger: Ledger) -> dict[str, Any]:
-    kept = Survivors(
-        ledger.summary, ledger.summary.latest
-    )  # up to the version that is shown, even after a crash
-    losses = [
-        each.loss for each in ledger.history.decisions if each.restores is None and each.version in kept
-    ]
+    # Up to the version that is shown, even after a crash.
+    kept = Survivors(ledger.summary, ledger.summary.latest)
+    updates = [each for each in ledger.history.decisions if each.restores is None and each.version in kept]
     metrics: dict[str, float] = {}
-    for decision in ledger.history.decisions:
+    for decision in updates:
         keep_latest(metrics, decision.metrics)
     scores = [score for score in ledger.held_out_losses() if score.survives]
     return {
         "exact": True,
-        "loss": losses[-1] if losses else None,
+        "loss": updates[-1].loss if updates else None,
         "metrics": metrics,
         "held_out_loss": scores[-1].loss if scores else None,
         "held_out_version": scores[-1].version if scores else -1,

@@ -118,6 +118,12 @@ def is_superseded(pointer: CommitPointer, mark: HighWaterMark) -> bool:
     return was_resumed or mark.committed > _committed(pointer)
 
 
+def has_other_keepers(run: Run, index: int) -> bool:
+    """Whether that directory was written for other addresses than run.toml has now."""
+    known = _identity_in(run, index)
+    return known is not None and known.keepers != run.config.run.keepers
+
+
 def unused_mark(run: Run, index: int) -> Path:
     """`headrace move` leaves it, and a keeper removes it. So it stays in the copy that was only gathered."""
     return run.keeper_directory(index) / "unused"
