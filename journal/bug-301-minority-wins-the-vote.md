@@ -52,6 +52,10 @@ Two replicas that go wrong in the very same way, while the rest are out of reach
 **Tried by a second tester.** Nothing broke. In 103 drawn stories with no wrong step, one to three trainers joined, left, paused and died, while leaders and stagers were restarted. None had a restore, and every leave and close ended.
 Where a commit, a leave or a close took long, it took at most a few seconds more than before this change.
 
+**A won vote that became a tie.** Simulator seed 3250041 showed it. The votes were counted afresh from each status, so a backer that died or was reloaded lost its vote while the dissenters' were still told.
+Three against two became a tie, and all training since the commit was undone. The leader now remembers by how many the record won, for as long as a dissent is told. The model does not cover this, and a new leader counts afresh.
+The test is `test_a_late_vote_that_the_record_has_won_is_no_tie_once_a_backer_has_gone`.
+
 ## After bug 226
 
 [Its fix](bug-226-late-majority-loses-its-training.md) makes a late vote cheaper: two sound replicas now lose only what was built on the wrong step, and a tie waits for a third. It does not open a way to the rest.

@@ -19,12 +19,12 @@ The books of a broken link are kept for 2,000 segments.
 **Test.** `tests/protocol/test_losses.py`, in every order of arrival, and `live_counts` in `tests/simulator/checks.py`, on every seed. `tests/watch/test_page.py` kills at full speed again, and holds the live count to the ledger's.
 
 **Tried by a second tester.** After the check from outside's runs, the leader's totals were held against the ledger's. Nothing stayed in flight, and `lost` was exact wherever no sample was `open`.
-Otherwise it can also be too high by samples that the ledger calls `open` (by 1 in seed 90005), where a stager's count of an arrival was filed, but no row that names the sample. That is left as it is.
+Otherwise it can also be too high by samples that the ledger calls `open` (by 1 in seed 90005), where a stager's count of an arrival was filed, but no row that names the sample. That is fixed below.
 
 **When a feeder and the stagers die together.** Most of what was missed had been passed on by a stager whose own count of it was never filed. The next stager's count was filed, and was taken out of a holding that never had it.
 A block between stagers now names the event batches that have counted it so far, and the receiver reports that as `PassedOn`. If none of those is ever filed, the samples are added as offered.
 Held to exact equality, 1 of the simulator's first 160 seeds now differs. It costs about 25 bytes a block, up to 32 more entries in an event batch, and as many in etcd until the feeder's batch is filed.
-The tests are the last two in `tests/protocol/test_losses.py`.
+The tests are in `tests/protocol/test_losses.py`.
 
 Two cases are left, in which the live `lost` is too low and the ledger is right. Samples can be *used* before any count of them is filed (seed 117): their way would have to go into etcd with every version.
 And a stager reports no more than 32 ways in an event batch, since at the target's size there would be one for each block, more than a leader can read.
@@ -39,9 +39,12 @@ It costs about 30 bytes a way, for at most 32 ways in a partial sum and 256 in a
 One way round them was built and not kept: a feeder sends no sample until its offer is durable, so that no way need be told. The counts were exact in all of 35 seeds.
 But every sample then waits in its ring for a segment to be filed, and a node sends nothing while its relay is paused or no keeper leads. That turns a pause into dropped samples, to mend a figure that the ledger has right.
 
-**The count can also be too high,** which the simulator's check of the live counts fails. This is not fixed, and no fix has been tried.
+**The count could also be too high,** in about one of the simulator's seeds in 400. There were two causes, and both are fixed.
 
-| Seeds | `status`, and the ledger | Why, as far as the books show |
+| Seeds at 0fea7dd1 | Cause | Fix |
 |---|---|---|
-| 250517 | 127, 24 | A feeder's heir sends on the puts that it inherited, and dies before its corrections are filed. They are counted as offered again. An inherited put's block would have to name the predecessor's event batch too. |
-| 250021, 250499, 250586 | 2 to 5 too many | In the two that were looked into, the ledger has samples as `open`, as in seed 90005 above. |
+| 250517 (127 against 24) | A feeder's heir sent on the puts that it inherited, and died before its corrections were filed. The stagers' counts added them as offered, though the predecessor's had too. | An inherited put's block names every event batch that counts the put, as one between stagers does, and none if a count is durable. |
+| 250021, 250499, 250586, 1250199, 2250199, 2250817, 2750741, 2750865 (1 to 5 over) | A stager counted a block as it passed it on, but wrote a row only once it was answered. If all died in between, the samples were lost by the counts and `open` in the ledger. | A block that is unanswered when its event batch closes gets a `Held` row in it. So the ledger has those samples as lost, which they are. |
+
+With just this change on that commit, the nine seeds run as before, and the two counts are equal in each. It costs a row for each block that is between stagers as a batch closes, and no change of form.
+The tests are the last two in `tests/protocol/test_losses.py`.

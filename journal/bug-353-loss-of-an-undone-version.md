@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_the_loss_in_status_is_not_that_of_an_undone_version` in `tests/ledger/test_reading.py`.
+
+**Tried by a second tester.** The loop's own `metrics` were still those of the undone version, and now follow the same rule (`test_nor_are_the_loops_own_metrics`). The live `status` keeps each one's last value until it is given again.

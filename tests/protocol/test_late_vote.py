@@ -190,6 +190,26 @@ def test_a_late_tie_that_the_third_replica_ends_in_favour_of_the_record_undoes_n
         run.close_and_audit()
 
 
+def test_a_late_vote_that_the_record_has_won_is_no_tie_once_a_backer_has_gone():
+    with story(lost_after_s=1.0) as run:
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        heal(run, "node-2")
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
+        heal(run, "node-1")
+        run.spoil_next_update("trainer-1")
+        run.withhold_batches("trainer-1")  # so that its stager goes on telling of its dissent
+        run.next(Outvoted)
+        run.wait(0.5)
+        run.kill("trainer-2")
+        run.wait(5)
+        assert run.restores == []
+        run.kill("trainer-1")  # the drain would wait for it to ask for a batch
+        run.close_and_audit()
+
+
 def test_a_dissenter_that_is_reported_twice_has_one_vote():
     """Between two of its messages, its stager has both the state that it holds and the one given up."""
     with story() as run:

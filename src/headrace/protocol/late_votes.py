@@ -33,6 +33,8 @@ class LateVotes:
         self._unchecked = BitMap(range(saved + 1, version))
         self.disputed: set[int] = set()  # they stay so if the dissenters die
         self.agreed = -1  # the latest that two replicas have voted for
+        # By version: the backers that have outvoted its dissenters. They may die or be reloaded first.
+        self._won_by: dict[int, int] = {}
 
     @property
     def is_open(self) -> bool:
@@ -53,11 +55,16 @@ class LateVotes:
 
     def count(self, statuses: list[Status], record: Record) -> None:
         self.disputed = self.find_disputes(statuses, record)
+        won = set(self.dissents(statuses, record)) - self.disputed
+        self._won_by = {version: self._most_backers(version, statuses, record) for version in won}
 
     def find_disputes(self, statuses: list[Status], record: Record) -> set[int]:
         """The versions that as many replicas got otherwise as got the digest on record."""
         dissents = Counter(self.disputed) | Counter(self.dissents(statuses, record))
-        return {v for v, count in dissents.items() if count >= _backers(statuses, v, v, record)}
+        return {v for v, count in dissents.items() if count >= self._most_backers(v, statuses, record)}
+
+    def _most_backers(self, version: int, statuses: list[Status], record: Record) -> int:
+        return max(self._won_by.get(version, 0), _backers(statuses, version, version, record))
 
     def dissents(self, statuses: list[Status], record: Record) -> list[int]:
         """For each replica that got an unchecked version otherwise than the record, that version."""
