@@ -23,6 +23,7 @@ def test_a_node_with_no_pairs_drops_the_steps_that_are_another_nodes_held_out_ta
         paired.declare("pairs", tile=(4,), halo=1, ghosts=1, target_after=1)
         plain.declare("plain", tile=(4,), halo=1, ghosts=1, origin=(4,))
         paired.put(held_out[0], "pairs", u=cells)
+        until(lambda: headrace.status(tmp_path).get("live"), "for a keeper, before which there is no ledger")
 
         def gives_way():
             plain.put(next(targets), "plain", u=cells)
