@@ -8,6 +8,8 @@
 
 **Fix.** The leader reads the digest from the ledger, as it does an old verdict (`keeper/old_versions.py`), and restores nothing meanwhile. `status` names the wait, which ends as that for a trainer does.
 
+Seed 3250666 was the same bug. Seed 2250615 was [another](bug-235-new-leader-takes-two-votes-for-one.md).
+
 **Cost.** Such a recovery takes longer by one read of each segment since that version.
 
 **Test.** `test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager` in `tests/protocol/test_busy_trainer.py`, and seed 1250105 in `tests/simulator/test_seeds.py`.

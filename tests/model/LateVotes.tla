@@ -103,7 +103,7 @@ Restore ==
     /\ unchecked' = {} /\ history' = history \cup {"restore"} \cup IF majority THEN {"lost majority"} ELSE {}
     /\ UNCHANGED <<commit, replica>>
 
-\* A new leader does not know how the votes before its term went.
+\* The record says which votes two replicas settled, so a new leader changes nothing. But an older run's does not.
 TakeOver ==
     /\ unchecked' = IF Bug = "trusts_an_earlier_term" THEN {} ELSE Saved + 1..version
     /\ UNCHANGED <<version, record, restored, commit, replica, history>>

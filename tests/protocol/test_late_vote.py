@@ -269,6 +269,34 @@ def test_a_slow_replica_that_two_have_outvoted_undoes_nothing():
         assert run.restores == []
 
 
+@pytest.mark.parametrize("on_record", ["with the next version", "in a segment", "by itself"])
+def test_nor_does_it_after_a_change_of_leader(on_record):
+    """(I20) Seed 2250615. One of the two is dead by then, so only the record says that there were two."""
+    with story() as run:
+        if on_record == "by itself":  # as for a joiner, while no version follows
+            for trainer in "trainer-0", "trainer-1":
+                run.withhold_batches(trainer)
+            run.wait(1)
+            swap = run.catch_decision()
+            run.pause("trainer-2")
+            swap.release()
+            joiner = run.add_trainer(0)
+            run.until("its digest is on record", lambda: run.pointer.state)
+            run.kill(joiner)
+        else:
+            run.pause("trainer-2")
+            run.train(3)
+            run.wait(3 * (on_record == "in a segment"))
+        run.restart(run.leader, "stager-1")
+        run.kill("trainer-1")
+        run.wait(3)
+        run.resume("trainer-2")
+        run.spoil_next_update("trainer-2")
+        run.train(1, within_s=15)
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version), 15)
+        assert run.restores == []
+
+
 def test_short_rounds_do_not_outrun_the_restore():
     """A restore is called off if another version is decided while its checkpoint is being read."""
     with story(homes=(0, 1), compute_s=0.002, step_s=0.02, lost_after_s=0.5) as run:

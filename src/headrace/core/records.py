@@ -394,6 +394,7 @@ class Version(Record):
     decision: Decision
     partials: list[PartialSum]
     time: float
+    is_base_agreed: bool = False  # two replicas or more voted for its `base_state`
 
 
 class FileRef(Struct, frozen=True, array_like=True):
@@ -492,6 +493,7 @@ class CommitPointer(Struct, frozen=True):
     attendance: bytes = b""  # while the run is closed: see protocol/log_state.py
     others: int = 0  # the checksum of etcd's other keys: see protocol/swap.py
     run: int = 0  # its id, if it has one
+    is_agreed: bool = False  # two replicas or more voted for `state`, which is not committed yet
 
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""

@@ -407,8 +407,8 @@ class Leader:
                 case HeartbeatBegan():
                     self._on_heartbeat()
                     announce = True
-                case Propose(decision, partials, state):
-                    version = Version(decision, partials, self._host.wall())
+                case Propose(decision, partials, state, is_base_agreed):
+                    version = Version(decision, partials, self._host.wall(), is_base_agreed)
                     self.writer.submit(
                         Decide(version, state), partial(self._step_rounds_and_announce, VersionDecided())
                     )

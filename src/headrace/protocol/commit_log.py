@@ -211,10 +211,11 @@ class CommitLog:
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
-            case SetStop(patience_s, deadline, train_on, undo_at):
+            case SetStop(patience_s, deadline, train_on, undo_at, drains):
                 self._stop_in = log_state.segments + 1
                 log_state.stop_patience_s, log_state.stop_deadline = patience_s, deadline
                 log_state.stop_train_on, log_state.stop_undo_at = train_on, undo_at
+                log_state.stop_drains = drains
             case BeginTrainingOn():
                 log_state.training_on_from = wall, self.version
             case CutTrainingOn():
@@ -372,10 +373,10 @@ class CommitLog:
         for change in self._in_swap:
             match change:
                 case Decide(version, state):
-                    pointer = replace(pointer, decision=version.decision, state=state)
+                    pointer = replace(pointer, decision=version.decision, state=state, is_agreed=False)
                     puts[_version_key(version)] = msgpack.encode(self._proposed)
-                case RecordDigest(version, state):
-                    pointer = _with_state(pointer, version, state)
+                case RecordDigest(version, state, is_agreed):
+                    pointer = _with_state(pointer, version, state, is_agreed)
                 case NameArchive(archive):
                     pointer = replace(pointer, archive=archive)
                 case _Filing():
@@ -432,9 +433,9 @@ def _with_pointer(state: PublishedState, pointer: CommitPointer) -> PublishedSta
     return PublishedState(pointer, state.layout, state.event_batches)
 
 
-def _with_state(pointer: CommitPointer, version: int, state: int) -> CommitPointer:
+def _with_state(pointer: CommitPointer, version: int, state: int, is_agreed: bool = False) -> CommitPointer:
     is_latest = pointer.decision and pointer.decision.version == version
-    return replace(pointer, state=state) if is_latest else pointer
+    return replace(pointer, state=state, is_agreed=is_agreed) if is_latest else pointer
 
 
 def _with_segment(pointer: CommitPointer, filing: _Filing) -> CommitPointer:

@@ -51,6 +51,7 @@ class SetStop:
     deadline: float | None  # a time of day
     train_on: TrainOn | None
     undo_at: float | None  # the time of day from which no busy trainer is waited for
+    drains: bool
 
 
 @dataclass(slots=True)
@@ -99,6 +100,7 @@ class RecordDigest:
 
     version: int
     state: int
+    is_agreed: bool = False  # see CommitPointer
 
 
 @dataclass(slots=True, eq=False)

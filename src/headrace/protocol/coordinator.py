@@ -166,7 +166,7 @@ class Coordinator:
         self._summing_since = 0.0
         self._wake_at = float("inf")
         self._well_attended = -1  # the latest version that half of the replicas or more had a gradient in
-        self.late_votes = LateVotes(self._saved, self.version)
+        self.late_votes = LateVotes(self._saved, self.version, commit_log.log_state.agreed)
         self._open()
 
     @property
@@ -212,6 +212,11 @@ class Coordinator:
         """The latest version that a restore would not undo."""
         commit, (restored_at, _) = self._commit_log.pointer.commit, self._commit_log.log_state.restore
         return max(commit.file.number if commit else 0, restored_at)
+
+    @property
+    def _is_agreed(self) -> bool:
+        """Whether two replicas or more settled the current version's digest, under any leader."""
+        return self.round.vote.backers >= 2 or self._commit_log.pointer.is_agreed
 
     def digest_of(self, version: int) -> int:
         """As the vote has settled it, or 0."""
@@ -324,7 +329,8 @@ class Coordinator:
                     self.phase = CoordinatorPhase.UPDATING
                     if 2 * sum(len(partial.contributions) for partial in partials) >= self._count_replicas():
                         self._well_attended = decision.version
-                    effects.append(Propose(*self._annotated(decision, partials)))
+                    decision, partials = self._annotated(decision, partials)
+                    effects.append(Propose(decision, partials, is_base_agreed=self._is_agreed))
         return effects
 
     def _annotated(self, decision: Decision, partials: list[PartialSum]) -> tuple[Decision, list[PartialSum]]:
@@ -391,7 +397,7 @@ class Coordinator:
         is_settled = self.round.vote.state or self._commit_log.pointer.state
         if is_settled and not self._is_vote_noted and self.round.base == self.version:
             self._is_vote_noted = True
-            self.late_votes.note_vote(self.version, self.round.vote.backers)
+            self.late_votes.note_vote(self.version, self._is_agreed)
 
     def _count_late_votes(self) -> None:
         self._note_vote()
@@ -445,7 +451,7 @@ class Coordinator:
             return []
         self._digest_sent = True
         self._note_vote()
-        return [RecordDigest(self.version, state)]
+        return [RecordDigest(self.version, state, self._is_agreed)]
 
     # Failures and routes.
 

@@ -14,7 +14,7 @@ A dispute ends in one of three ways.
                         so that only what was built on the wrong step is undone.
     a tie               nobody can say which is right, so the run goes back to the latest commit
 
-A leader does not know how the votes before its term went, and takes them all for votes of one.
+A digest goes on record with whether two replicas voted for it, as they may be dead by the next leader's term.
 """
 
 from collections import Counter
@@ -29,8 +29,9 @@ Record = Callable[[int], int]  # a version's digest, or 0 if that is not known
 
 
 class LateVotes:
-    def __init__(self, saved: int, version: int) -> None:
-        self._unchecked = BitMap(range(saved + 1, version))
+    def __init__(self, saved: int, version: int, agreed: bytes) -> None:
+        """`agreed` is the log state's."""
+        self._unchecked = BitMap(range(saved + 1, version)) - BitMap.deserialize(agreed)
         self.disputed: set[int] = set()  # they stay so if the dissenters die
         self.agreed = -1  # the latest that two replicas have voted for
 
@@ -38,12 +39,11 @@ class LateVotes:
     def is_open(self) -> bool:
         return bool(self._unchecked)
 
-    def note_vote(self, version: int, backers: int) -> None:
-        """`backers` is 0 for a digest that was on record already."""
-        if backers < 2:
-            self._unchecked.add(version)
-        else:
+    def note_vote(self, version: int, is_agreed: bool) -> None:
+        if is_agreed:
             self.agreed = version
+        else:
+            self._unchecked.add(version)
 
     def settle(self, saved: int) -> None:
         """The versions up to this one have been committed or undone."""

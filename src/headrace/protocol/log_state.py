@@ -186,6 +186,8 @@ class LogState(Struct):
     last_sighting_at: LeaderTime = (0, 0.0)  # see rank_order.py
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
     doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
+    stop_drains: bool = True  # no stop has asked to do without
+    agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
 
     @property
     def closed(self) -> bool:
@@ -298,6 +300,7 @@ class LogState(Struct):
                     (first, _), *rest = self.uncommitted
                     self.uncommitted = [(first, used_since - sum(n for _, n in rest)), *rest]
                 self.lost_nodes = {node: held for node, held in self.lost_nodes.items() if held > file.number}
+                self.agreed = _packed(BitMap.deserialize(self.agreed) - BitMap(range(file.number + 1)))
                 if entry.overrules:
                     self.overruling = file.number, entry.state
             case PhaseChange(phase):
@@ -307,7 +310,7 @@ class LogState(Struct):
                     self.opened_ranks = self.finished_ranks = self.doubled_ranks = BitMap().serialize()
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
-                    self.outages, self.doubted_load = [], 0.0
+                    self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
                     # Training on that was cut is still owed, until there are samples for it again.
                     self.is_set_back, self.is_training_on_cut = self.is_training_on_cut, False
 
@@ -483,6 +486,8 @@ class LogState(Struct):
             self.lost_nodes = {}
             self.scores = {v: score for v, score in self.scores.items() if v <= version.decision.restores}
             return
+        if version.is_base_agreed:
+            self.agreed = _packed(BitMap.deserialize(self.agreed) | BitMap([number - 1]))
         keep_latest(self.metrics, version.decision.metrics)
         counts: Counter[str] = Counter()
         used: dict[int, list[int]] = {}
@@ -513,3 +518,8 @@ class LogState(Struct):
         for key, count in counts.items():
             if count and key != "holding":
                 self.counts[key] = self.counts.get(key, 0) + count
+
+
+def _packed(versions: BitMap) -> bytes:
+    versions.run_optimize()
+    return versions.serialize()

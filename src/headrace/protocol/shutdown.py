@@ -109,7 +109,6 @@ class Shutdown:
         self._findable_from: float | None = 0.0  # `served_s` at the stop, once a heartbeat has told it
         self._awaited_at = now  # when the run last stood still only because its trainers were busy
         self._empty_heartbeats = 0  # in a row, at which no stager had an unseen sample
-        self._drain = True  # no stop has asked to do without
         self._enough_after: tuple[int, int] | None = None  # the latest restore, when training on was complete
 
     @property
@@ -174,6 +173,7 @@ class Shutdown:
             log_state.stop_deadline,
             log_state.stop_train_on,
             log_state.stop_undo_at,
+            log_state.stop_drains,
         )
         before = replace(terms)
         undo_in_s = 0.0 if request.patience_s == 0 else request.deadline_s
@@ -189,7 +189,7 @@ class Shutdown:
             terms.patience_s is None or request.patience_s < terms.patience_s
         ):
             terms.patience_s, self._asked_at, self._findable_from = request.patience_s, now.awake, None
-        self._drain &= request.drain
+        terms.drains &= request.drain
         if self.phase is ShutdownPhase.RUNNING:
             self._asked_at, self._findable_from = now.awake, None
             return [terms, *self._enter(Phase.DRAINING, now)]
@@ -219,7 +219,7 @@ class Shutdown:
             self._awaited_at = now.awake
         if self._enough_after not in (None, self._log_state.restore):  # undone before it could be committed
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
-        if self._is_out_of_patience(now) or not self._drain:
+        if self._is_out_of_patience(now) or not self._log_state.stop_drains:
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
             if self._has_trained_enough(now):
