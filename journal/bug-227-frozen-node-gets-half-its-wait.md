@@ -21,3 +21,5 @@
 **Cost.** A crashed run that is resumed on other nodes trains again after 60 s, and not 30. A lower `wait_for_node_s` shortens that.
 
 **Test.** `test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted`. The test before it used to demand a restore within the second half of the wait, which was this bug. It now demands one in the same 4 s after the whole wait.
+
+**Tried by a second tester.** The replaced test is as strict. The Slurm test of a requeue on other nodes took 182 and 195 s of its 300 s on two overloaded cores. Of that, 60 s are this wait and 30 s are Slurm's own, and load lengthens neither.

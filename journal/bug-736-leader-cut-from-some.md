@@ -39,6 +39,9 @@ With `lost_after_s` at 2 s any short deadline did, and it was enough that the le
 **Fix.** A leader that hears no replica of the current version, while a node that may hold more has been silent for 1.5 s, says which version it has at hand (`LeaderReach.lacks_after`). A stager that asks to join says which its trainers hold.
 A standby takes over if one with a later version keeps calling it. Each tries once in two minutes, as for feeders, so a node that no keeper can call is still given up.
 
-**Cost.** Protocol 6: one more field in `LeaderReach` and in `StagerJoin`. Each takeover starts `wait_for_node_s` afresh. If that is over two minutes, and the node can call the keepers but none can call it, they take turns until it can be called or is ended, or a stop's deadline passes.
+**Cost.** Protocol 6: one more field in `LeaderReach` and in `StagerJoin`. Each takeover starts `wait_for_node_s` afresh.
 
 **Test.** `test_a_leader_that_hears_only_a_newcomer_makes_way_for_one_that_reaches_the_replica` and `test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing`.
+
+**Tried by a second tester.** With `wait_for_node_s` near two minutes or more, and a node that could call the keepers but not be called, they took turns for ever, where the node used to be given up.
+A keeper now tries again only after two minutes *and* that wait (`test_a_node_that_no_keeper_can_call_is_given_up_however_long_the_wait_for_it`).

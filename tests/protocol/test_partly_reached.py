@@ -6,6 +6,7 @@ import pytest
 
 from headrace.core.messages import Heartbeat, Hello
 from headrace.core.records import Phase
+from headrace.protocol import election
 from tests.protocol.script import KEEPERS, story
 
 
@@ -102,6 +103,23 @@ def test_keepers_do_not_take_turns_for_a_node_whose_trainers_hold_nothing():
         run.lose_every_replica()
         run.until("the run goes back", lambda: run.restores, 12)
         assert run.pointer.term == term
+
+
+def test_a_node_that_no_keeper_can_call_is_given_up_however_long_the_wait_for_it(monkeypatch):
+    """Each takeover starts that wait afresh, so no keeper may try again before it has run out."""
+    monkeypatch.setattr(election, "UNFIT_S", 10.0)
+    with story(homes=(0,), stagers=2, lost_after_s=2.0, waits={"wait_for_node_s": 15.0}, step_s=1.0) as run:
+        run.wait(2.5)
+        term, network = run.pointer.term, run.site.network
+        dial = network.dial
+        network.dial = lambda process, to, receiver: dial(
+            process, "nowhere:1" if to.startswith("node-0:") and process.machine != "node-0" else to, receiver
+        )
+        run.break_links("stager-0")
+        run.add_trainer(stager=1)
+        run.site.truth.undo_from = run.now + 15
+        run.until("the run goes back", lambda: run.restores, 40)
+        assert run.pointer.term <= term + 2
 
 
 def test_a_leader_that_is_heard_and_hears_no_keeper_is_replaced():

@@ -85,7 +85,14 @@ class Keeper(Receiver):
         self._blobs = BlobStore(host, disk, self._peers)
         self._repair = CheckpointRepair(host, disk, self._peers, self._blobs)
         self._ledger = LedgerRepair(host, disk, self._peers, self._blobs, config.ledger)
-        self._election = Election(self._peers.machine, resume, self._peers.clock(), high_water, config.run.id)
+        self._election = Election(
+            self._peers.machine,
+            resume,
+            self._peers.clock(),
+            high_water,
+            config.run.id,
+            config.training.wait_for_node_s,
+        )
         self._knocker = Knocker(host.dial, self._peers, self._step)
         self.leader: Leader | None = None
         self.incomplete = False  # the run is over, and our copy of it could not be made whole

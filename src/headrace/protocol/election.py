@@ -140,13 +140,21 @@ class ElectionPhase(Enum):
 
 
 class Election:
-    def __init__(self, peers: Peers, resume: bool, now: float, high_water: int = 0, run_id: int = 0) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        resume: bool,
+        now: float,
+        high_water: int = 0,
+        run_id: int = 0,
+        wait_for_node_s: float = 0.0,
+    ) -> None:
         """`peers` is only read, and `now` is by its clock. With `resume`, a closed run is opened again.
 
         `high_water` is a serial that the commit pointer is known to have reached.
         """
         self._peers, self._told_to_resume, self._high_water = peers, resume, high_water
-        self._run_id = run_id
+        self._run_id, self._wait_for_node_s = run_id, wait_for_node_s
         self.phase = ElectionPhase.STANDING_BY
         self.error = ""  # why no keeper may lead until somebody steps in
         # What was known when the last read began.
@@ -281,6 +289,8 @@ class Election:
         if reach.hears_no_feeder and is_fit and now - self._feeder_asked_at < JOINING_S:
             return True
         is_holder_calling = self._holder_asked_at > max(self._holding_since + JOINING_S, now - JOINING_S)
+        # Each takeover starts the wait for that node afresh, so the last one's must have time to run out.
+        is_fit = now - self._unfit_at > UNFIT_S + self._wait_for_node_s
         # I20: a leader that hears other trainers would undo what only that node holds.
         if reach.lacks_after is not None and is_fit and is_holder_calling:
             return True
