@@ -44,7 +44,9 @@ class Leader:
         self.now, self.silent, self.proposed = 0.0, set[int](), []
         members = tuple(Member(n, f"node-{n}", "", "") for n in range(1, stagers + 1))
         commit_log = SimpleNamespace(
-            pointer=SimpleNamespace(term=1, decision=Decision(0), state=recorded_state, commit=None),
+            pointer=SimpleNamespace(
+                term=1, decision=Decision(0), state=recorded_state, is_agreed=False, commit=None
+            ),
             published=SimpleNamespace(layout=Layout(1, (members,), ModelSpec(elements, "float32", 0))),
             log_state=LogState(),
             congested=False,
