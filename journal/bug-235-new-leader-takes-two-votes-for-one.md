@@ -13,3 +13,5 @@ A new leader leaves their votes closed, as the old one did.
 **Cost.** Format 5 and protocol 6: one more field each in `Version`, `CommitPointer` and the log state. Versions that an older format left uncommitted still count as votes of one.
 
 **Test.** `test_nor_does_it_after_a_change_of_leader` in `tests/protocol/test_late_vote.py`. The seed's timing has changed since, and it no longer draws this.
+
+**What is left,** from reading only. If one replica settles a vote, and a second confirms it late and then dies, a third that dissents still makes a tie.
