@@ -190,6 +190,26 @@ def test_a_late_tie_that_the_third_replica_ends_in_favour_of_the_record_undoes_n
         run.close_and_audit()
 
 
+def test_a_late_vote_that_the_record_has_won_is_no_tie_once_a_backer_has_gone():
+    with story(lost_after_s=1.0) as run:
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        heal(run, "node-2")
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
+        heal(run, "node-1")
+        run.spoil_next_update("trainer-1")
+        run.withhold_batches("trainer-1")  # so that its stager goes on telling of its dissent
+        run.next(Outvoted)
+        run.wait(0.5)
+        run.kill("trainer-2")
+        run.wait(5)
+        assert run.restores == []
+        run.kill("trainer-1")  # the drain would wait for it to ask for a batch
+        run.close_and_audit()
+
+
 def test_a_dissenter_that_is_reported_twice_has_one_vote():
     """Between two of its messages, its stager has both the state that it holds and the one given up."""
     with story() as run:
@@ -266,6 +286,34 @@ def test_a_slow_replica_that_two_have_outvoted_undoes_nothing():
         run.kill("trainer-1")
         run.spoil_next_update("trainer-2")
         run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
+        assert run.restores == []
+
+
+@pytest.mark.parametrize("on_record", ["with the next version", "in a segment", "by itself"])
+def test_nor_does_it_after_a_change_of_leader(on_record):
+    """(I20) Seed 2250615. One of the two is dead by then, so only the record says that there were two."""
+    with story() as run:
+        if on_record == "by itself":  # as for a joiner, while no version follows
+            for trainer in "trainer-0", "trainer-1":
+                run.withhold_batches(trainer)
+            run.wait(1)
+            swap = run.catch_decision()
+            run.pause("trainer-2")
+            swap.release()
+            joiner = run.add_trainer(0)
+            run.until("its digest is on record", lambda: run.pointer.state)
+            run.kill(joiner)
+        else:
+            run.pause("trainer-2")
+            run.train(3)
+            run.wait(3 * (on_record == "in a segment"))
+        run.restart(run.leader, "stager-1")
+        run.kill("trainer-1")
+        run.wait(3)
+        run.resume("trainer-2")
+        run.spoil_next_update("trainer-2")
+        run.train(1, within_s=15)
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version), 15)
         assert run.restores == []
 
 

@@ -14,7 +14,7 @@ A dispute ends in one of three ways.
                         so that only what was built on the wrong step is undone.
     a tie               nobody can say which is right, so the run goes back to the latest commit
 
-A leader does not know how the votes before its term went, and takes them all for votes of one.
+A digest goes on record with whether two replicas voted for it, as they may be dead by the next leader's term.
 """
 
 from collections import Counter
@@ -29,21 +29,23 @@ Record = Callable[[int], int]  # a version's digest, or 0 if that is not known
 
 
 class LateVotes:
-    def __init__(self, saved: int, version: int) -> None:
-        self._unchecked = BitMap(range(saved + 1, version))
+    def __init__(self, saved: int, version: int, agreed: bytes) -> None:
+        """`agreed` is the log state's."""
+        self._unchecked = BitMap(range(saved + 1, version)) - BitMap.deserialize(agreed)
         self.disputed: set[int] = set()  # they stay so if the dissenters die
         self.agreed = -1  # the latest that two replicas have voted for
+        # By version: the backers that have outvoted its dissenters. They may die or be reloaded first.
+        self._won_by: dict[int, int] = {}
 
     @property
     def is_open(self) -> bool:
         return bool(self._unchecked)
 
-    def note_vote(self, version: int, backers: int) -> None:
-        """`backers` is 0 for a digest that was on record already."""
-        if backers < 2:
-            self._unchecked.add(version)
-        else:
+    def note_vote(self, version: int, is_agreed: bool) -> None:
+        if is_agreed:
             self.agreed = version
+        else:
+            self._unchecked.add(version)
 
     def settle(self, saved: int) -> None:
         """The versions up to this one have been committed or undone."""
@@ -53,11 +55,16 @@ class LateVotes:
 
     def count(self, statuses: list[Status], record: Record) -> None:
         self.disputed = self.find_disputes(statuses, record)
+        won = set(self.dissents(statuses, record)) - self.disputed
+        self._won_by = {version: self._most_backers(version, statuses, record) for version in won}
 
     def find_disputes(self, statuses: list[Status], record: Record) -> set[int]:
         """The versions that as many replicas got otherwise as got the digest on record."""
         dissents = Counter(self.disputed) | Counter(self.dissents(statuses, record))
-        return {v for v, count in dissents.items() if count >= _backers(statuses, v, v, record)}
+        return {v for v, count in dissents.items() if count >= self._most_backers(v, statuses, record)}
+
+    def _most_backers(self, version: int, statuses: list[Status], record: Record) -> int:
+        return max(self._won_by.get(version, 0), _backers(statuses, version, version, record))
 
     def dissents(self, statuses: list[Status], record: Record) -> list[int]:
         """For each replica that got an unchecked version otherwise than the record, that version."""
