@@ -10,6 +10,8 @@ It said that etcd keeps failing, and advised a new run.
 **Fix.** If the log names no hindrance, the keeper tries to write 64 kB beside it. If there is no room, etcd has not rejected its data, and is started again until there is.
 Both launches now go on once the disk is freed, and exit with 0.
 
+That first left a lone keeper waiting in silence, which four cases of [the sweep of damaged disks](disk-sweep.md) found. `status` now asks for room.
+
 **Cost.** Real damage on a full disk is reported only once there is room.
 
-**Test.** `test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_data` in `tests/etcd/test_cold_start.py`.
+**Test.** `test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_data` in `tests/etcd/test_cold_start.py`, and `test_a_lone_keeper_whose_etcd_has_no_room_says_so` in `tests/benchmarks/test_disks.py`.

@@ -1,5 +1,7 @@
 """A quick part of the sweep of damaged disks, one case at a time so that it needs no namespaces."""
 
+import subprocess
+
 import pytest
 
 from benchmarks.disks import originals, trial
@@ -40,6 +42,15 @@ def test_a_lone_keeper_resumes_or_refuses_and_the_sweep_sees_one_that_goes_back(
         (runs["closed"].directory / "reached-0.json").unlink()
         result = perform("1:closed:directory:old:1:0", runs, tmp_path)
         assert result["outcome"] == "violation" and "went on from" in result["said"], result
+
+
+def test_a_lone_keeper_whose_etcd_has_no_room_says_so(tmp_path):
+    if subprocess.run(["unshare", "--mount", "mount", "-t", "tmpfs", "trial", tmp_path]).returncode:
+        pytest.skip("a full disk needs the right to mount")
+    with free_keepers(1) as keepers:
+        runs = originals.train(tmp_path / "original", keepers, ends=("closed",))
+        result = perform("1:closed:etcd-database:full:0:0", runs, tmp_path)
+    assert result["outcome"] == "refused" and "make room" in result["said"], result
 
 
 def test_the_whole_sweep_has_hundreds_of_cases_and_names_each():

@@ -81,7 +81,7 @@ def _serve(run: Run, index: int, resume: bool, hold: Path | None) -> None:
         lambda: hold is not None and os.path.exists(hold),
         compactor,
         mend_store=member.replace_member,
-        store_waiting=lambda: member.waiting,
+        store_waiting=lambda: member.waiting or member.trouble,
         high_water=high_water(run),
         by_hand=hold is None,  # a launcher always names one
     )

@@ -101,6 +101,8 @@ def own_copy() -> Path:
 
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
 PROBE_BYTES = 1 << 16
+NO_SPACE = "no space left"
+LACK_SHOWN_S = 10.0  # several restarts
 NOT_THE_DATAS_FAULT = (
     b"address already in use",
     b"no space left",
@@ -198,7 +200,7 @@ class EtcdProcess:
         """What it lacked, if its last words say, or if its disk is too full to have taken them."""
         said = self.log_path.read_bytes()[self._log_start :][-16384:]
         named = next((reason.decode() for reason in NOT_THE_DATAS_FAULT if reason in said), "")
-        return named or ("no space left" if _is_full(self.log_path.parent) else "")
+        return named or (NO_SPACE if _is_full(self.log_path.parent) else "")
 
     def kill(self) -> None:
         """All that etcd has acknowledged is synced, and a polite stop waits seconds for absent peers."""
@@ -261,6 +263,7 @@ class EtcdSupervisor:
         self._log: LogPosition | None = None
         self._running = self._rejected = self._current = self._owner = self._hopeless = False
         self._has_history, self._rejections = was_founded(run), 0
+        self._lacked_room_at = float("-inf")
         self._gone: frozenset[int] = frozenset()
         self._timeout_s, self._give_way_after_s = MIN_TIMEOUT_S, GIVE_WAY_AFTER_S
         self._complained_at = -COMPLAIN_EVERY_S
@@ -336,6 +339,13 @@ class EtcdSupervisor:
         if not self._running:
             log.warning("Going on without keepers %s, as the operator says", sorted(keepers))
             self._gone |= keepers
+
+    @property
+    def trouble(self) -> str:
+        """For `status`, while etcd keeps ending for lack of room."""
+        if time.monotonic() - self._lacked_room_at > LACK_SHOWN_S:
+            return ""
+        return f"Keeper {self._index}'s etcd cannot write: make room on the disk of {self._data}."
 
     def _await_turn(self, roll_call: RollCall) -> list[str] | None:
         """Returns the peer URLs of the live cluster to join, or None to start without one."""
@@ -423,6 +433,8 @@ class EtcdSupervisor:
             self._rejected = child.rejected_its_data() or self._damaged.is_set()
             self._rejections = self._rejections + 1 if self._rejected and not joining else 0
             why = child.hindrance() or f"status {child.process.returncode}"
+            if why == NO_SPACE:
+                self._lacked_room_at = time.monotonic()
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
 
