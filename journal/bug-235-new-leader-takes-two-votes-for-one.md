@@ -14,4 +14,8 @@ A new leader leaves their votes closed, as the old one did.
 
 **Test.** `test_nor_does_it_after_a_change_of_leader` in `tests/protocol/test_late_vote.py`. The seed's timing has changed since, and it no longer draws this.
 
-**What is left,** from reading only. If one replica settles a vote, and a second confirms it late and then dies, a third that dissents still makes a tie.
+**What is left.** If one replica settles a vote, and a second confirms it late and then dies, a third that dissents still makes a tie.
+So does a late vote that was won, if a backer dies and the leader changes while the dissent is still told. The run then goes back to its last commit, as it did before this fix. No mend has been tried.
+`tests/known/admitted/late_second_vote_is_forgotten_when_its_replica_dies.py` shows the first, and with `leader` the second.
+
+**Tried by a second tester.** Only those two cases broke. Two real runs of format 4 with three keepers, one closed and one killed outright, were audited, exported, resumed, and audited and exported again.
