@@ -1379,3 +1379,40 @@ That tester also read the core, and found six bugs that were not known. Each rep
 | V7, H4 | An outvoted replica's held-out loss is pooled into that of the sound version |
 | O4 | In a run that has never trained, corrected first weights of the same shape are replaced by the mistaken ones |
 | [Training's rules](../docs/reference/training.md#batches-and-steps) | A loop's end overwrites undone training and does not raise, if any commit has followed the restore |
+
+## After the fourth round's last fixes, at commit a0000168
+
+A tester who wrote none of the code ran the 20 seeds 5001 to 5020, once each and three at a time, on four cores of a crowded machine (a load of about 30 to 110 on 32 cores).
+They made 3,777 versions, and put 97 promises to the test.
+
+| Seed | Deck | Faults | Violations |
+|---|---|---|---|
+| 5001 | default | kill_etcd, all_leave, cut_some_paths, everything_and_disk, disk_damage, in closing: last version (disks: empty) | none |
+| 5002 | disks | late_keeper, disk_and_late_keeper, damaged_note, in closing: closing (disks: empty; mark.json: cut) | none |
+| 5003 | clients | paused_and_newcomers, busy_and_newcomers x2, in closing: draining | none |
+| 5004 | default | in_restore, twin_rank, cloned_disk, everything, slow_saves, in closing: closing (disks: cloned) | none |
+| 5005 | default | lossy, twin_rank, disk_damage, kill_etcd, pause, cut_node, kill_for_long x2, damaged_etcd_disk, unwritable, busy at the end, in closing: last version (disks: etcd: log) | none |
+| 5006 | default | busy_and_newcomers, checkpoint_put_back, storm x2, leave_and_join x2, kill_two, terminate, in_commit x2, all_of_a_kind x3, pause, cut_stagers, partition x3, kill_etcd, cut_node, lossy, own_doing, kill x2, cut_some_paths, in closing: closing | G9 |
+| 5007 | disks | damaged_note, damaged_etcd_disk x2, disk_and_late_keeper (disks: identity.json: cut; etcd: database; etcd: log; old) | none |
+| 5008 | clients | busy_and_newcomers x3, all_leave, busy_beside_others x2, paused_and_newcomers, in closing: closing | none |
+| 5009 | default | cut_node, cut_some_paths x2, busy_beside_others, in_transfer, leave_and_join, kill, in_commit, all_leave, all_of_a_kind, pause_many | none |
+| 5010 | default | none | none |
+| 5011 | default | unwritable, in_transfer, pause_many, busy_beside_others, cannot_be_called x2, all_of_a_kind, read_live, damaged_note, paused_and_newcomers, pause, leave_and_join, lossy, terminate, kill_for_long, busy at the end, in closing: closing (disks: mark.json: empty) | none |
+| 5012 | disks | cloned_disk, damaged_etcd_disk (disks: cloned; etcd: gone) | none |
+| 5013 | clients | all_leave x3, rewinds_in_outage, twin_rank, closed_in_backward | none |
+| 5014 | default | partition, paused_and_newcomers, disk, damaged_etcd_disk, through a close and a resume, in closing: closing (disks: old; etcd: database) | none |
+| 5015 | default | kill x2, in_transfer, late_keeper, terminate, all_leave, disk_and_late_keeper (disks: old) | none |
+| 5016 | default | partition, leave_and_join, damaged_etcd_disk, through a close and a resume, in closing: closing (disks: etcd: torn) | none |
+| 5017 | disks | damaged_note x2, late_keeper, read_while_paused, majority_away, in closing: draining (disks: head.json: digit; identity.json: empty) | none |
+| 5018 | clients | wrong_step, busy_and_newcomers x2, all_leave x2, rewinds_in_outage, busy_beside_others, slow_saves, twin_rank, closed_in_backward, in closing: last version | none |
+| 5019 | default | busy_and_newcomers, all_of_a_kind, damaged_etcd_disk, partition, in_restore, kill_for_long, in closing: closing (disks: etcd: database) | none |
+| 5020 | default | none | none |
+
+In seed 5006 the check is at fault: it asked for gradients from a trainer that it had told to leave, and had not started again.
+
+- In a storm, `leave_and_join` sent the trainer SIGTERM. Its stager was then interrupted, all keepers were killed, and it was paused for 2 s. `close` returned after 12.8 s, and the process exited with 0 after 18.2 s.
+- `come_back` in `faults.py` waits 15 s for the exit, after a sleep of up to 4 s, and then marks the trainer as due even if it still runs. The supervisor clears that mark when a trainer exits with 0.
+- The three trainers that were running went on contributing until the close.
+- Exits were slow in the other seeds too, 3 to 22 s after `close`. Trainers that were sampled in later seeds spent most of that time waiting for a core. A process that had only imported PyTorch took 1.4 s to exit.
+
+The check was not changed, and the seed was not run again. It can fail in this way until `come_back` restarts a trainer however late that exits.
