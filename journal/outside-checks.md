@@ -1416,3 +1416,22 @@ In seed 5006 the check is at fault: it asked for gradients from a trainer that i
 - Exits were slow in the other seeds too, 3 to 22 s after `close`. Trainers that were sampled in later seeds spent most of that time waiting for a core. A process that had only imported PyTorch took 1.4 s to exit.
 
 The check was not changed, and the seed was not run again. It can fail in this way until `come_back` restarts a trainer however late that exits.
+
+## The whole check, at commit 71b68f3d
+
+`python -m benchmarks check` ran whole, with seed 113856, on a machine that the tests were using too. **It ended with `passed: false`.** No part was incomplete.
+
+| Part | Result |
+|---|---|
+| The soak, 14 chaos runs, and the tests of the adapters and of hostile input | No violation. Six chaos runs missed a target for speed. |
+| 508 cases of damaged disks | In four, a lone keeper on a full disk waited without saying why. That came from [239's fix](bug-239-full-disk-passes-for-damage.md), and is mended: those four now pass. |
+| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. Its scenario passes without it, so it may have become needless. |
+| 5,000 seeds of the simulator | Two failed. |
+
+- **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
+- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, so this is probably the wait that [405](bug-405-held-out-pairs.md) costs. That was not proved.
+
+At 0fea7dd1, 5,000 other seeds had 16 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
+
+**The tests on an overloaded machine.** With a load of 120 on 32 cores, six tests failed. Two ran out of time, and etcd wrote one entry more than a test allows. A trainer was interrupted again and again without making a step,
+and a drain did not end within a stop's 30 s. In the sixth, a rank's last puts were in no record after its feeder was killed, most likely by [816](bug-816-rank-ends-before-its-feeder.md). None of those tests was changed.

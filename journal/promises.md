@@ -5,6 +5,9 @@ The list was made from the README, `docs/` and `headrace.h`, by somebody who rea
 
 ## The present state
 
+The README's [known issues](../README.md#known-issues) are what is open now, and [outside-checks.md](outside-checks.md#the-whole-check-at-commit-71b68f3d) ends with the latest checks.
+The rest of this section is from before those bugs were listed, and much of it has since been fixed.
+
 In [the fifteenth round](outside-checks.md#the-fifteenth-round-the-check-as-one-command), at 2a7bfb3, **every promise held on real processes, and one simulated seed of 1,500 [dropped samples under a light load](outside-checks.md#seed-3122400-failed).**
 That check ran at 0.3 of its scale, on one machine. Earlier:
 
