@@ -1431,7 +1431,7 @@ The check was not changed, and the seed was not run again. It can fail in this w
 - **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
 - **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, so this is probably the wait that [405](bug-405-held-out-pairs.md) costs. That was not proved.
 
-At 0fea7dd1, 5,000 other seeds had 16 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
+At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
 
 **The tests on an overloaded machine.** With a load of 120 on 32 cores, six tests failed. Two ran out of time, and etcd wrote one entry more than a test allows. A trainer was interrupted again and again without making a step,
 and a drain did not end within a stop's 30 s. In the sixth, a rank's last puts were in no record after its feeder was killed, most likely by [816](bug-816-rank-ends-before-its-feeder.md). None of those tests was changed.
