@@ -33,3 +33,14 @@ Commit d71185c has the later fixes on the rank's side, to the rounds and to the 
 | `layered.toml` | MB/s | 46.9 (46.6 to 46.9) | 45.7 (45.4 to 47.0) |
 
 The ranges overlap, but two of the three layered runs were about 3% slower than any before. Much of so short a window lies within the time in which [an overload is not shed yet](bug-801-light-load-is-shed.md).
+
+Commit 2af1b75 has the fixes of protocol 6 and format 5. It ran against ef7119d in the same way.
+
+| `goodput --no-peer` | Figure | Before: median (range) | After |
+|---|---|---|---|
+| `default.toml` | MB/s | 674 (590 to 677) | 651 (648 to 652) |
+| | Longest block, ms | 125 (124 to 393) | 117 (96 to 123) |
+| `layered.toml` | MB/s | 48.6 (48.5 to 48.7) | 46.7 (46.7 to 46.9) |
+| | Longest block, ms | 7 (6 to 14) | 32 (22 to 37) |
+
+The layered workload is about 4% slower, and its ranges do not overlap. Its longest block is some 25 ms longer. Neither was traced to one fix. The promises held in all runs.
