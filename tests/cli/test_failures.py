@@ -10,10 +10,11 @@ import pytest
 
 import headrace
 from headrace.core.metrics import SinceOpened
-from headrace.core.records import Decision, Version
+from headrace.core.records import Decision, Phase, Version
 from headrace.core.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
+from headrace.ledger.close_detector import phase_on_disk
 from headrace.watch.overview import Watcher
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_mistakes import launch
@@ -65,6 +66,24 @@ def test_with_no_trainer_left_the_simulation_finishes_before_the_launcher_gives_
             run.wait(PATIENCE_S)
         assert run.exit_codes()["rank-0"] == 0
     assert headrace.overview(run.directory)["succeeded"] is False
+
+
+@pytest.mark.parametrize("passes", [False, True])
+def test_an_error_of_the_keepers_ends_no_simulation(tmp_path, caplog, monkeypatch, passes):
+    programs = {"simulation": simulation(then=awaiting(tmp_path / "go")), "training": training(batch=8)}
+    if not passes:  # or the run could close before the error is looked at again
+        programs["training"] = training(batch=8, step="trainer.step(loss); time.sleep(300)")
+    with ThreadPoolExecutor() as pool, headrace.LocalRun(tmp_path / "run", **programs) as run:
+        until(run._launch.has_trained)
+        monkeypatch.setattr(run, "status", lambda: {"error": "etcd keeps failing."})
+        waiting = pool.submit(run.wait, PATIENCE_S)
+        until(lambda: waiting.done() or "left to finish" in caplog.text)
+        assert not waiting.done()
+        if passes:
+            monkeypatch.undo()
+        (tmp_path / "go").touch()
+        assert str(waiting.exception()) == ("None" if passes else "etcd keeps failing.")
+        assert run.exit_codes()["rank-0"] == 0
 
 
 @pytest.mark.parametrize("death", ["kill -ABRT $$", "exit 255", "kill -KILL $$"])
@@ -159,6 +178,26 @@ def test_a_launch_after_a_crash_must_apply_a_gradient_of_its_own(tmp_path):
         until(lambda: run.status().get("committed", 0) > 0)
     result = launch(tmp_path, simulation(), training(step="trainer.skip()"))
     assert result.returncode == 1 and "no gradient was applied since the run resumed" in result.stdout
+
+
+def test_a_launch_after_a_crash_that_left_the_drain_only_in_etcd_runs_its_own_simulation(tmp_path):
+    head = tmp_path / "run" / "keeper-0" / "head.json"
+    with headrace.LocalRun(tmp_path / "run", simulation=simulation(then=awaiting(tmp_path / "go"))) as run:
+        until(lambda: run.status().get("samples", {}).get("offered"))
+        before_the_drain = head.read_bytes()
+        (tmp_path / "go").touch()
+        until(lambda: phase_on_disk(run.opened) is Phase.DRAINING)
+    head.write_bytes(before_the_drain)
+    assert phase_on_disk(run.opened) is Phase.RUNNING
+
+    setting_up = shell(f"until [ -e {tmp_path}/ready ]; do sleep 0.05; done", simulation())
+    with headrace.LocalRun(tmp_path / "run", simulation=setting_up, training=training()) as run:
+        until(lambda: run.closed or run.status().get("live"))
+        assert run.status()["phase"] == "running"
+        (tmp_path / "ready").touch()
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == 0
+    assert headrace.overview(run.directory)["succeeded"]
 
 
 @pytest.mark.parametrize(("checkpoint", "updated"), [(10, False), (11, True)])

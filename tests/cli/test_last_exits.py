@@ -200,6 +200,14 @@ def test_a_stop_ends_a_simulation_that_had_finished_only_in_an_earlier_launch(tm
         assert run.exit_codes()["rank-0"] == -signal.SIGKILL
 
 
+def test_so_it_does_one_that_has_not_begun_though_no_ranks_are_declared(tmp_path):
+    setting_up = [sys.executable, "-c", "while True: pass"]
+    with headrace.LocalRun(tmp_path, simulation=setting_up, settings={"simulation": {"ranks": 0}}) as run:
+        headrace.stop(tmp_path, 0)
+        run.wait(PATIENCE_S)
+        assert run.exit_codes()["rank-0"] == -signal.SIGKILL
+
+
 def test_a_mistake_fails_the_run_though_its_rank_has_been_started_again(tmp_path, monkeypatch):
     monkeypatch.setattr("headrace.launch.mistakes.SETTLED_S", PATIENCE_S)
     waiting = f"until [ -e {tmp_path}/go ]; do sleep 0.05; done"

@@ -228,6 +228,14 @@ def test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_
     assert not child.rejected_its_data() and child.hindrance() == "no space left"
 
 
+def test_nor_has_one_whose_disk_takes_no_writes(tmp_path, monkeypatch):
+    child = object.__new__(process.EtcdProcess)
+    child.process, child.log_path, child._log_start = subprocess.Popen(["false"]), tmp_path / "etcd.log", 0
+    child.log_path.touch()
+    monkeypatch.setattr("tempfile.TemporaryFile", lambda dir: os.fdopen(os.open(dir / "etcd.log", 0), "wb"))
+    assert not child.rejected_its_data() and child.hindrance() == "a disk that takes no writes"
+
+
 def test_a_backup_that_is_copied_over_the_files_in_place_is_not_taken_for_current(trio):
     """Without -a, cp keeps every inode and gives the old note a new time."""
     own, backup = trio.run.keeper_directory(2), trio.run.directory / "backup"

@@ -32,13 +32,12 @@ def follow(
                 return
             # What is on disk may be the end of an earlier run, and the launcher restarts keepers by itself.
             if seen := watcher.look_live():
-                if seen["error"]:
-                    break
+                run.heed_error(seen["error"] or "")
                 show(seen)
                 yield seen
                 warn_at = time.monotonic() + NO_KEEPER_S
-            elif ask(watcher.run, Ask(), REFRESH_S).error:  # no keeper can ever take charge
-                break
+            elif error := ask(watcher.run, Ask(), REFRESH_S).error:  # no keeper can take charge
+                run.heed_error(error)
             elif time.monotonic() > warn_at:
                 warn_at = time.monotonic() + WARN_EVERY_S
                 console.print(no_keeper(watcher.run), style="red")

@@ -23,7 +23,14 @@ from headrace.core.run import Run, check_settled
 from headrace.launch.children import ChildFactory, command_of, hold_stream
 from headrace.launch.members import MemberQueue, check_ensemble
 from headrace.launch.mistakes import shared_mistake
-from headrace.launch.policy import HANDOVER_S, STOP_PATIENCE_S, Launch, dead_end, unheard_ranks
+from headrace.launch.policy import (
+    HANDOVER_S,
+    LEFT_TO_FINISH,
+    STOP_PATIENCE_S,
+    Launch,
+    dead_end,
+    unheard_ranks,
+)
 from headrace.launch.reaper import reap
 from headrace.launch.rundir import (
     Settings,
@@ -139,7 +146,7 @@ class LocalRun:
         self._recording = threading.Lock()  # both the user's thread and the follower note exits
         self._only_closes = False  # it is the first part of another launch: see _finish_earlier_close
         self._gave_up, self._has_given_up = "", threading.Event()  # why; and whether it has done closing
-        self._interrupted = self._unheard = ""
+        self._interrupted = self._unheard = self._error = ""
         self._mistake = ""  # for which the run was ended. Its program may have been started again by then.
 
     def __enter__(self) -> Self:
@@ -149,6 +156,12 @@ class LocalRun:
                 check_not_live(Run.open(self.directory))
         if not self._only_closes:
             forget_stop(self.directory)
+        while not self._start():
+            self._leaving.clear()
+        return self
+
+    def _start(self) -> bool:
+        """False, with nothing left running, if the run turns out to be ending: that must come first."""
         if self._ranks and (self.directory / "run.toml").exists():
             self._finish_earlier_close(Run.open(self.directory))
         with contextlib.ExitStack() as exits:
@@ -164,6 +177,7 @@ class LocalRun:
             exits.callback(launch.leave)
             if (to_reopen := launch.earlier_close) and is_stop_asked(self.directory):
                 raise HeadraceError("The run was stopped as it was being resumed: launch it again to go on.")
+            has_crashed = launch.phase is Phase.RUNNING
             self._queue = MemberQueue(opened, self._members) if self._members else None
             hold_stream(self.directory, bool(self._ranks))
             exits.callback(hold_stream, self.directory, False)
@@ -179,7 +193,9 @@ class LocalRun:
                 *(self._trainer(i, i * self._stagers // self._trainers, i) for i in range(self._trainers)),
             )
             if self._ranks:
-                self._await_roles(opened, to_reopen)
+                self._await_roles(opened, to_reopen, has_crashed)
+                if has_crashed and launch.phase is not Phase.RUNNING and not is_stop_asked(self.directory):
+                    return False
                 if self._queue is not None:
                     self._tend_members(opened, self._queue)
                 else:
@@ -193,7 +209,7 @@ class LocalRun:
             # A thread that is still reading the ledger when Python exits can abort the process.
             joining.callback(follower.join)
             self._exits = exits.pop_all()
-        return self
+        return True
 
     def __exit__(self, kind: object = None, error: object = None, traceback: object = None) -> None:
         programs = self._all("rank") + self._all("trainer")
@@ -306,12 +322,19 @@ class LocalRun:
                     f"The run has not closed in {timeout_s} s: see {self.directory / 'logs'}."
                 )
             if time.monotonic() > asked + 2:
-                status, asked = self.status(), time.monotonic()
-                if status.get("error"):
-                    raise HeadraceError(status["error"])
+                self.heed_error(self.status().get("error") or "")
+                asked = time.monotonic()
             time.sleep(0.05)
         reap(self._supervisor, self.opened, self.exits.after_segment)
         self._finish()
+
+    def heed_error(self, error: str) -> None:
+        """Raise the error in a status, if it has one, unless the simulation is left to finish first."""
+        if error and not (self._is_simulating() and self._launch.has_trained()):
+            raise HeadraceError(error)
+        if error and error != self._error:
+            log.error("%s %s", error, LEFT_TO_FINISH)
+        self._error = error
 
     def status(self) -> dict[str, Any]:
         """As `headrace.status`, but empty while there is nothing to tell."""
@@ -364,12 +387,17 @@ class LocalRun:
             )
         self._keepers = len(config.run.keepers)
 
-    def _await_roles(self, run: Run, to_reopen: FileRef | None) -> None:
+    def _await_roles(self, run: Run, to_reopen: FileRef | None, has_crashed: bool) -> None:
         """A rank waits for nobody, so one that exits before its feeder listens loses its samples.
 
         And until a closed run is open again, `status` and `stop` would take the old close for this one's.
+        After a crash, only a leader can say that the run is still open.
         """
         give_up_at = time.monotonic() + ROLES_START_S
+        while has_crashed and not self._launch.has_had_leader() and time.monotonic() < give_up_at:
+            if self._dead_end() or ask(run, Ask(), 0.5).error:
+                break
+            time.sleep(0.02)
         while to_reopen and last_close(run) == to_reopen and time.monotonic() < give_up_at:
             if self._dead_end():
                 return
@@ -439,7 +467,7 @@ class LocalRun:
                     queue.note_failed()
                 else:
                     queue.note_finished(member)
-            if queue and not self._dead_end():
+            if queue and not self._dead_end() and not self._error:
                 self._await_feeders(run, time.monotonic() + ROLES_START_S)  # one may be restarting
                 member = queue.take()
                 self._slots[slot] = member, self._ranks_in(slot, member)
@@ -458,6 +486,9 @@ class LocalRun:
 
     def _keeper_finished(self) -> bool:
         return any(keeper.finished for keeper in self._all("keeper"))
+
+    def _is_simulating(self) -> bool:
+        return not all(rank.done for rank in self._all("rank"))
 
     def _dead_end(self) -> str:
         counts = {role: len(self._all(role)) for role in ("keeper", "stager", "feeder", "trainer")}
@@ -512,7 +543,7 @@ class LocalRun:
         while not self._leaving.wait(TICK_S if self._queue else 0.25) and not self._keeper_finished():
             with self._recording:
                 self._note_exits()
-            why, is_simulating = self._dead_end(), not all(rank.done for rank in self._all("rank"))
+            why, is_simulating = self._dead_end(), self._is_simulating()
             if self._launch.gives_up(why, is_simulating) and self._launch.phase is not Phase.CLOSED:
                 return self._give_up(why)
             failing = {child.name: child for child in self._supervisor.failing()}

@@ -2,8 +2,8 @@
 
 1. A process that fails is started again (supervisor.py). One that keeps failing stops no other.
 2. A run is at a *dead end* when it can train no more: all its trainers, stagers or feeders keep failing, or
-   most of its keepers. No more of the simulation is started then, but what is running is left to finish,
-   since its results are the user's whatever becomes of the model.
+   most of its keepers, or its keepers report an error. No more of the simulation is started then, but what
+   is running is left to finish, since its results are the user's whatever becomes of the model.
 3. The launcher gives up when that has ended. Only a launch that has never trained gives up at once.
 4. It commits before it gives up.
 
@@ -35,6 +35,7 @@ log = logging.getLogger(__name__)
 HANDOVER_S = 3.0  # for feeders to report the last ranks' ends, before the launcher steps in
 STOP_PATIENCE_S = 30.0  # how long draining may go without a new version before the rest is dropped
 ABANDON_S = 2.0  # how long a run with nothing to commit may take to close
+LEFT_TO_FINISH = "The simulation is left to finish; `headrace stop`, or ending this launch, ends it sooner."
 
 
 def dead_end(failing: Collection[str], counts: Mapping[str, int]) -> str:
@@ -101,6 +102,11 @@ class Launch:
     def phase(self) -> Phase | None:
         return phase_since(self.run, self.earlier_close)
 
+    def has_had_leader(self) -> bool:
+        """Until then, the disks show what a crash left there, which may be a phase behind etcd."""
+        pointer = latest_pointer(self.run)
+        return pointer is not None and pointer.term > self._after_term
+
     def has_trained(self) -> bool:
         """Whether this launch has made an update. Ask often, since a restore hides those before it."""
         if not self._has_trained and (pointer := latest_pointer(self.run)) and pointer.decision:
@@ -115,7 +121,7 @@ class Launch:
     def gives_up(self, dead_end: str, is_simulating: bool) -> bool:
         goes_on = self.has_trained() and is_simulating
         if dead_end and goes_on and dead_end != self._told_of:
-            log.error("%s. The simulation is left to finish; `headrace stop` ends it sooner.", dead_end)
+            log.error("%s. %s", dead_end.rstrip("."), LEFT_TO_FINISH)
         self._told_of = dead_end
         return bool(dead_end) and not goes_on
 

@@ -74,8 +74,9 @@ def reap(supervisor: Supervisor, run: Run, after_segment: int = 0) -> None:
         return
     attendance = _attendance(Source(run, await_keepers(run)).pointer)
     simulations = [child for child in supervisor.at_work() if "HEADRACE_RANKS" in child.env]
-    if attendance and after_segment and simulations and (summary := _summary(run)):
-        attendance = _without_earlier_launches(attendance, summary, after_segment)
+    if attendance and simulations and (summary := _summary(run)):
+        if after_segment:
+            attendance = _without_earlier_launches(attendance, summary, after_segment)
         for child in _still_setting_up(simulations, summary, after_segment, run.config.simulation):
             supervisor.end(child)
     measured: dict[str, tuple[float, float]] = {}  # by name: when, and its processor time by then
@@ -152,8 +153,14 @@ def _without_earlier_launches(
 def _still_setting_up(
     simulations: list[Child], summary: Summary, after_segment: int, settings: SimulationSettings
 ) -> list[Child]:
-    """Those that opened Producers only in an earlier launch. The attendance may have them as finished."""
+    """Those that opened Producers only in an earlier launch, or all if none has opened one in this.
+
+    The attendance may have them as finished, or not at all. Beside ranks that put, one that never has is not
+    setting up: it may be writing the simulation's own output.
+    """
     ever, now = summary.latest_lives(), lives_since(summary, lambda rank: after_segment)
+    if not now:
+        return simulations
     return [c for c in simulations if _plays_any(c, ever, settings) and not _plays_any(c, now, settings)]
 
 

@@ -29,6 +29,7 @@ from headrace.trainer.progress import applying, decision_being_applied
 LONGEST_LIST = 8  # in a description
 CYCLED = ("lr", "betas", "momentum")  # what PyTorch's schedulers move
 SCHEDULED = (*CYCLED, "weight_decay")  # what schedulers commonly move
+FORMER_NAMES = {"Schedules": "_Schedules"}  # of our own schedulers: a saved digest has the class's name in it
 
 
 class Hyperparameters:
@@ -51,9 +52,9 @@ class Hyperparameters:
             "scheduler": snapshot.digest([type(scheduler).__name__, schedule, *functions, *dry]),
         }
         # As an older Headrace noted it. A replay would cost its run the cuts that a plateau has made.
-        self._older = [
-            snapshot.digest([type(scheduler).__name__, schedule, *each]) for each in ([], functions)
-        ]
+        name = type(scheduler).__name__
+        self._older = [snapshot.digest([name, schedule, *each]) for each in ([], functions)]
+        self._older.append(snapshot.digest([FORMER_NAMES.get(name, name), schedule]))
         self.description = _describe(self._groups, scheduler, schedule, others)
         self._in_force = self.own
         self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved

@@ -168,7 +168,7 @@ def run_job(directory: Path, options: Options) -> None:
             note_unseen_close(run)
         elif not (allocation.requeues and has_run(run, allocation)):  # if it has, another job ran meanwhile
             forget_stop(run.directory)
-            if phase_on_disk(run) not in (None, Phase.RUNNING):
+            if phase_on_disk(run) is not None:  # one that the disks call running may be draining in etcd
                 (run.directory / PAUSE_FILE).touch()
         while True:
             launch = Launch(run := Run.open(directory), allocation.id)
@@ -555,12 +555,11 @@ class SlurmJob:
             self._pause_mark.unlink(missing_ok=True)
         nodes, placement = self._nodes, self._placement
         nodes.look()
-        if status.get("error"):
-            raise HeadraceError(status["error"])
         self._note_exits()
-        self._dead_end = dead_end(nodes.failed, placement.count_processes(self._options.trainers_per_node))
+        failing = dead_end(nodes.failed, placement.count_processes(self._options.trainers_per_node))
+        self._dead_end = status.get("error") or (failing and f"{failing}: fix what their logs say.")
         if self._launch.gives_up(self._dead_end, is_simulating=bool(self._simulations)):
-            raise HeadraceError(f"{self._dead_end}: fix what their logs say.")
+            raise HeadraceError(self._dead_end)
         if nodes.code is not None and not self._closed:
             raise Interrupted(f"Headrace's step has ended early.\n{nodes.child.tail()}")
         feeders = len(set(placement.feeders).intersection(self._allocation.nodes))

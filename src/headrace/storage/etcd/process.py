@@ -101,7 +101,8 @@ def own_copy() -> Path:
 
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
 PROBE_BYTES = 1 << 16
-NO_SPACE = "no space left"
+NO_SPACE, NO_WRITES = "no space left", "a disk that takes no writes"
+REMEDIES = {NO_SPACE: "make room on", NO_WRITES: "check"}
 LACK_SHOWN_S = 10.0  # several restarts
 NOT_THE_DATAS_FAULT = (
     b"address already in use",
@@ -197,10 +198,10 @@ class EtcdProcess:
         return not self.hindrance()
 
     def hindrance(self) -> str:
-        """What it lacked, if its last words say, or if its disk is too full to have taken them."""
+        """What it lacked, if its last words say, or if its disk cannot have taken them."""
         said = self.log_path.read_bytes()[self._log_start :][-16384:]
         named = next((reason.decode() for reason in NOT_THE_DATAS_FAULT if reason in said), "")
-        return named or (NO_SPACE if _is_full(self.log_path.parent) else "")
+        return named or _why_unwritable(self.log_path.parent)
 
     def kill(self) -> None:
         """All that etcd has acknowledged is synced, and a polite stop waits seconds for absent peers."""
@@ -208,14 +209,14 @@ class EtcdProcess:
         self.process.wait()
 
 
-def _is_full(directory: Path) -> bool:
-    """It writes, since a count of free blocks does not show a quota."""
+def _why_unwritable(directory: Path) -> str:
+    """Nothing if it is not. It writes, since a count of free blocks does not show a quota."""
     try:
         with tempfile.TemporaryFile(dir=directory) as probe:
             probe.write(os.urandom(PROBE_BYTES))
     except OSError as error:
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
-    return False
+        return NO_SPACE if error.errno in (errno.ENOSPC, errno.EDQUOT) else NO_WRITES
+    return ""
 
 
 @contextlib.contextmanager
@@ -263,7 +264,7 @@ class EtcdSupervisor:
         self._log: LogPosition | None = None
         self._running = self._rejected = self._current = self._owner = self._hopeless = False
         self._has_history, self._rejections = was_founded(run), 0
-        self._lacked_room_at = float("-inf")
+        self._unwritable_at, self._remedy = float("-inf"), ""
         self._gone: frozenset[int] = frozenset()
         self._timeout_s, self._give_way_after_s = MIN_TIMEOUT_S, GIVE_WAY_AFTER_S
         self._complained_at = -COMPLAIN_EVERY_S
@@ -342,10 +343,10 @@ class EtcdSupervisor:
 
     @property
     def trouble(self) -> str:
-        """For `status`, while etcd keeps ending for lack of room."""
-        if time.monotonic() - self._lacked_room_at > LACK_SHOWN_S:
+        """For `status`, while etcd keeps ending because it cannot write."""
+        if time.monotonic() - self._unwritable_at > LACK_SHOWN_S:
             return ""
-        return f"Keeper {self._index}'s etcd cannot write: make room on the disk of {self._data}."
+        return f"Keeper {self._index}'s etcd cannot write: {self._remedy} the disk of {self._data}."
 
     def _await_turn(self, roll_call: RollCall) -> list[str] | None:
         """Returns the peer URLs of the live cluster to join, or None to start without one."""
@@ -433,8 +434,8 @@ class EtcdSupervisor:
             self._rejected = child.rejected_its_data() or self._damaged.is_set()
             self._rejections = self._rejections + 1 if self._rejected and not joining else 0
             why = child.hindrance() or f"status {child.process.returncode}"
-            if why == NO_SPACE:
-                self._lacked_room_at = time.monotonic()
+            if why in REMEDIES:
+                self._remedy, self._unwritable_at = REMEDIES[why], time.monotonic()
             log.warning("etcd ended with %s; see %s", why, child.log_path)
             child.trim_log()
 

@@ -156,6 +156,7 @@ class LightningStrategy(SingleDeviceStrategy):
                 "optimizer.step(closure=optimizer_closure), or else optimizer_closure() before the step."
             )
         loss, self._batch = self._loss if returned is None else returned, None
+        epoch = lightning.current_epoch
         if 0 <= lightning.max_steps <= trainer.version:  # the others got there while this batch was fetched
             trainer._put_back([batch])
         elif loss is None:
@@ -169,6 +170,7 @@ class LightningStrategy(SingleDeviceStrategy):
             if trainer.step(loss, batch, metrics=self._metrics(logged)).applied:
                 self._reported = logged
         count_steps(lightning, trainer.version - 1)  # Lightning is about to add one
+        count_epochs(lightning, trainer.version - 1, at_least=epoch)  # the step's rest belongs to its epoch
         return returned
 
     def save_checkpoint(self, checkpoint: dict[str, Any], *arguments: Any, **options: Any) -> None:
@@ -281,7 +283,9 @@ class LightningStrategy(SingleDeviceStrategy):
                 "The weights or the optimizer changed with no step that the trainers share: in "
                 "optimizer_step, call step on the optimizer that it is given, not on the one inside that."
             )
+        epoch = self._module.trainer.current_epoch
         trainer.skip(batch)
+        count_epochs(self._module.trainer, trainer.version - 1, at_least=epoch)
 
     def _optimizing(self) -> list[Any]:
         return [*self.optimizers, *(config.scheduler for config in self.lr_scheduler_configs)]
@@ -333,10 +337,7 @@ class LightningStrategy(SingleDeviceStrategy):
         assert self.trainer is not None
         lightning = self._module.trainer
         count_steps(lightning, version)
-        if how == "update":  # what is left of this step still belongs to its epoch
-            count_epochs(lightning, version - 1, at_least=lightning.current_epoch)
-        else:
-            count_epochs(lightning, version)
+        count_epochs(lightning, version)  # for step hooks: another update may follow within this call
         self._main_id = self.trainer._decision.main or self._main_id
         if self.trainer.is_main != self.is_global_zero:
             self._set_main(self.trainer.is_main)
