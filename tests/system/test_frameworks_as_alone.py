@@ -1,7 +1,6 @@
 """Lightning and Accelerate scripts do here what they do alone. The trainer is in the test's own process."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -17,7 +16,6 @@ from torch.utils.data import DataLoader
 import headrace
 from headrace import HeadraceError
 from headrace.core.run import Run
-from headrace.trainer.frameworks import lightning as strategy
 from tests.system.rig import until
 from tests.system.test_lightning_options import QUIET, Module
 from tests.system.test_script_takes_effect import BATCHES, after_each_batch, site  # noqa: F401
@@ -76,6 +74,15 @@ def test_a_step_that_cannot_be_shared_is_refused(run):
             run.fitter().fit(Stepping(), headrace.Loader(4))
 
 
+def test_a_step_with_arguments_of_its_own_is_refused(run):
+    class Scaling(Module):
+        def optimizer_step(self, epoch, index, optimizer, closure):
+            optimizer.step(closure=closure, scale=0.1)
+
+    with pytest.raises(HeadraceError, match="cannot be given scale"):
+        run.fitter().fit(Scaling(), headrace.Loader(4))
+
+
 def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
     class ByCounters(Module):
         def training_step(self, batch):
@@ -116,41 +123,21 @@ def test_the_epoch_never_goes_back_though_batches_are_passed_over(run):
     assert epochs[-1] == 3
 
 
-def test_a_trainer_that_catches_up_clips_each_version_in_its_own_epoch(run):
-    def overtake():
-        other = run.trainer(peer := Module(), 1.0)
-        for batch in other.batches(4):
-            peer.layer(batch["x"]).mean().backward()
-            if other.step(1.0).applied and other.version == 5:
-                return
+def test_each_update_leaves_the_epoch_as_the_next_needs_it_though_no_batch_comes_between(run):
+    """As when a trainer catches up. Its step hooks would otherwise part it from the others."""
 
-    class Overtaken(Module):
-        def training_step(self, batch):
-            if self.global_step == 0:
-                with ThreadPoolExecutor() as pool:  # on this thread, the other would close this one
-                    pool.submit(overtake).result()
-            return super().training_step(batch)
+    def on_version(version, how):
+        after_updates.append((version, fitter.current_epoch))
 
-        def configure_gradient_clipping(self, *_):
+    class Noting(Module):
+        def on_train_batch_end(self, *_):
             self.moves.append((self.global_step, self.current_epoch))
 
-    run.fitter(limit_train_batches=2, max_steps=5).fit(module := Overtaken(), headrace.Loader(4))
-    assert sorted(set(module.moves)) == [(step, step // 2) for step in range(5)]
-
-
-def test_a_plateau_keeps_its_cuts_in_a_run_from_before_its_wrapper_was_renamed(run, monkeypatch):
-    def fit(steps):
-        def plateau(_, optimizer):
-            scheduler = schedules.ReduceLROnPlateau(optimizer, patience=0, min_lr=0.01)
-            return [{"scheduler": scheduler, "monitor": "level", "interval": "step"}]
-
-        (fitter := run.fitter(max_steps=steps)).fit(Module(plateau), headrace.Loader(4))
-        return fitter.optimizers[0].param_groups[0]["lr"]
-
-    with monkeypatch.context() as older:
-        older.setattr(strategy, "Schedules", type("_Schedules", (strategy.Schedules,), {}))
-        assert fit(4) == pytest.approx(0.01)
-    assert fit(5) == pytest.approx(0.01)
+    after_updates, strategy = [], headrace.LightningStrategy(**run.options, on_version=on_version)
+    fitter = L.Trainer(strategy=strategy, limit_train_batches=2, max_steps=6, **QUIET)
+    fitter.fit(module := Noting(), headrace.Loader(4))
+    assert sorted(set(after_updates)) == [(version, version // 2) for version in range(7)]
+    assert module.moves == alone(Noting(), limit_train_batches=2, max_steps=6).moves
 
 
 class Validated(Module):

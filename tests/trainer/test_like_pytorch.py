@@ -16,6 +16,7 @@ from headrace import HeadraceError, ProgressLR, RunningNorm
 from headrace.core.records import Commit
 from headrace.ledger.ledger import parts_of
 from headrace.trainer.dry_run import dry_run
+from headrace.trainer.frameworks.lightning_schedules import Schedules
 from headrace.trainer.replica import TorchReplica
 from headrace.trainer.scaling import Scaling
 
@@ -522,6 +523,21 @@ def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatc
     for script, each in ((first, replica), (resumed, later)):
         script.train([2], each)
     assert settings_of(resumed) == settings_of(first) and resumed.scheduler.progress == 0.5
+
+
+def test_so_does_one_from_before_lightnings_schedules_were_renamed(monkeypatch):
+    def named(name):
+        return scheduled(lambda o: type(name, (ProgressLR,), {})(o, lambda done: 1 - done, steps=10))
+
+    first, resumed = named("_Schedules"), named(Schedules.__name__)
+    with monkeypatch.context() as older:
+        older.setattr("headrace.trainer.schedulers.function_values", lambda _: [])
+        replica = first.replica()
+    first.scheduler.progress = 0.5
+    first.train(range(2), replica)
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([2], later)
+    assert resumed.scheduler.progress == 0.5
 
 
 @pytest.mark.parametrize("step_ahead", [False, True])

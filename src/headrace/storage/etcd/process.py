@@ -102,7 +102,7 @@ def own_copy() -> Path:
 MAX_LOG_BYTES = 1 << 20  # in each of etcd.log and etcd.log.1
 PROBE_BYTES = 1 << 16
 NO_SPACE, NO_WRITES = "no space left", "a disk that takes no writes"
-REMEDIES = {NO_SPACE: "make room on", NO_WRITES: "check"}
+REMEDIES = {NO_SPACE: "make room on", "disk quota exceeded": "make room on", NO_WRITES: "check"}
 LACK_SHOWN_S = 10.0  # several restarts
 NOT_THE_DATAS_FAULT = (
     b"address already in use",

@@ -149,6 +149,11 @@ class LightningStrategy(SingleDeviceStrategy):
                 "Another optimizer or scheduler cannot take over during a fit: configure one scheduler for "
                 "all phases, such as a SequentialLR, or stop the run and start it again with other settings."
             )
+        if kwargs:
+            raise HeadraceError(
+                f"optimizer.step cannot be given {min(kwargs)}, since every trainer takes every step, also "
+                "those of others: have the optimizer work it out, or make it a setting of its groups."
+            )
         returned = closure()
         if returned is None and not self._has_computed:
             raise HeadraceError(
