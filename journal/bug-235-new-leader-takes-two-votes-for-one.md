@@ -14,8 +14,18 @@ A new leader leaves their votes closed, as the old one did.
 
 **Test.** `test_nor_does_it_after_a_change_of_leader` in `tests/protocol/test_late_vote.py`. The seed's timing has changed since, and it no longer draws this.
 
-**What is left.** If one replica settles a vote, and a second confirms it late and then dies, a third that dissents still makes a tie.
-So does a late vote that was won, if a backer dies and the leader changes while the dissent is still told. The run then goes back to its last commit, as it did before this fix. No mend has been tried.
-`tests/known/admitted/late_second_vote_is_forgotten_when_its_replica_dies.py` shows the first, and with `leader` the second.
+**Tried by a second tester.** Two real runs of format 4 with three keepers, one closed and one killed outright, were audited, exported, resumed, and audited and exported again. Two cases broke, both with a late second vote.
 
-**Tried by a second tester.** Only those two cases broke. Two real runs of format 4 with three keepers, one closed and one killed outright, were audited, exported, resumed, and audited and exported again.
+## A late second vote was forgotten too
+
+**How it showed.** One replica settled a vote, and a second confirmed it late and then died. A third that dissented made a tie. So did a late vote that had been won, if a backer died and the leader changed while the dissent was still told.
+
+**Cause.** A late vote was counted only while a status told of it. That a vote had been won was only in the leader's memory.
+
+**Fix.** The log state keeps what each replica has computed of the versions whose vote is open (`LateVoter`), until they are committed. Those replicas count for the record together with the living, each once.
+This replaces the memory of votes that were won. The vote stays open, so a larger majority can still overrule two.
+
+**Cost.** One more field in the log state, with at most 256 entries of about 30 bytes. While such a vote is open, a replica's progress has a segment filed even if nothing else is new.
+A late vote is durable with the next segment. One whose replica and leader both die before that is not counted, like one that no leader ever heard.
+
+**Test.** `test_a_late_vote_for_the_record_outlives_its_replica_and_the_leader`, in the same file, and `forgets_a_late_vote` in the model.

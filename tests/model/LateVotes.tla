@@ -15,11 +15,12 @@ VARIABLES version,    \* the latest that is decided
           restored,   \* the latest version that restores a checkpoint, or 0
           commit,     \* the latest, and whether it overrules the record
           unchecked,  \* in the leader's memory
+          seconded,   \* in the log state: the unchecked versions that two replicas have been heard to back
           replica,    \* `loaded` is the last version that it took without computing it
           history     \* for the invariants: whether there has been a "misstep", "restore", "lone commit"
                       \* or "lost majority"
 
-vars == <<version, record, restored, commit, unchecked, replica, history>>
+vars == <<version, record, restored, commit, unchecked, seconded, replica, history>>
 
 Guard(name, condition) == Bug = name \/ condition
 Max(set) == CHOOSE a \in set : \A b \in set : a >= b
@@ -31,7 +32,7 @@ IsOverruled == commit.overrules /\ restored < commit.version
 Init ==
     /\ version = 0 /\ record = [v \in 0..MaxVersion |-> IF v = 0 THEN "right" ELSE "unknown"]
     /\ restored = 0 /\ commit = [version |-> 0, state |-> "right", overrules |-> FALSE]
-    /\ unchecked = {} /\ history = {}
+    /\ unchecked = {} /\ seconded = {} /\ history = {}
     /\ replica = [r \in Replicas |-> [version |-> 0, state |-> "right", loaded |-> 0]]
 
 Apply(r) ==
@@ -81,8 +82,14 @@ Commit(r) ==
 
 Dissents(v) == {r \in Replicas : /\ replica[r].version = v /\ ~IsOnRecord(r)
                                  /\ Guard("disputes_an_unknown_digest", record[v] # "unknown")}
-IsDisputed(v) == Dissents(v) # {} /\ Cardinality(Dissents(v)) >= Cardinality(Backers(v, v))
-HasMajority(v) == Cardinality(Dissents(v)) > Max({1, Cardinality(Backers(v, v))})
+Backing(v) == Max({Cardinality(Backers(v, v)), IF v \in seconded /\ Bug # "forgets_a_late_vote" THEN 2 ELSE 0})
+IsDisputed(v) == Dissents(v) # {} /\ Cardinality(Dissents(v)) >= Backing(v)
+HasMajority(v) == Cardinality(Dissents(v)) > Max({1, Backing(v)})
+
+\* A backer that loads a snapshot is gone from the statuses, just as a dead one is.
+Remember ==
+    /\ seconded' = {v \in unchecked : v \in seconded \/ Cardinality(Backers(v, v)) >= 2}
+    /\ UNCHANGED <<version, record, restored, commit, unchecked, replica, history>>
 
 \* The replicas that dissent all have one state, as there are only two.
 Overrule(r) ==
@@ -95,12 +102,13 @@ Overrule(r) ==
     /\ UNCHANGED <<version, record, restored, replica>>
 
 Restore ==
-    LET majority == ~IsOverruled /\ \E v \in unchecked : v > Saved /\ HasMajority(v) IN
+    LET majority == ~IsOverruled /\ \E v \in unchecked : v > Saved /\ HasMajority(v)
+        upheld == ~IsOverruled /\ \A v \in unchecked : IsDisputed(v) => v \in seconded /\ Cardinality(Dissents(v)) < 2 IN
     /\ version < MaxVersion
     /\ IsOverruled \/ \E v \in unchecked : IsDisputed(v)
     /\ Guard("takes_a_majority_for_a_tie", ~majority)
     /\ version' = version + 1 /\ restored' = version + 1 /\ record' = [record EXCEPT ![version + 1] = commit.state]
-    /\ unchecked' = {} /\ history' = history \cup {"restore"} \cup IF majority THEN {"lost majority"} ELSE {}
+    /\ unchecked' = {} /\ history' = history \cup {"restore"} \cup IF majority \/ upheld THEN {"lost majority"} ELSE {}
     /\ UNCHANGED <<commit, replica>>
 
 \* The record says which votes two replicas settled, so a new leader changes nothing. But an older run's does not.
@@ -108,7 +116,8 @@ TakeOver ==
     /\ unchecked' = IF Bug = "trusts_an_earlier_term" THEN {} ELSE Saved + 1..version
     /\ UNCHANGED <<version, record, restored, commit, replica, history>>
 
-Next == Decide \/ Restore \/ TakeOver \/ \E r \in Replicas : Apply(r) \/ Load(r) \/ Vote(r) \/ Commit(r) \/ Overrule(r)
+Step == Decide \/ Restore \/ TakeOver \/ \E r \in Replicas : Apply(r) \/ Load(r) \/ Vote(r) \/ Commit(r) \/ Overrule(r)
+Next == Remember \/ (Step /\ seconded' = seconded \cap unchecked')
 
 -----------------------------------------------------------------------------
 

@@ -121,6 +121,7 @@ BUGS = {
     "overrules_in_a_tie": (late_votes(2, 2), "I3_CheckedCommitsAreRight"),
     "goes_on_after_an_overruling": (late_votes(3, 2), "I3_CheckedCommitsAreRight"),
     "takes_a_majority_for_a_tie": (late_votes(3, 2), "I20_MajorityIsKept"),
+    "forgets_a_late_vote": (late_votes(3, 2), "I20_MajorityIsKept"),
     "disputes_an_unknown_digest": (late_votes(2, 2), "P4_NoNeedlessRestore"),
 }
 

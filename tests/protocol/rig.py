@@ -53,6 +53,7 @@ class Leader:
             is_overruled=False,
             is_starting_afresh=False,
             version=0,
+            digest_on_record=lambda version: recorded_state,
         )
         self._membership = SimpleNamespace(
             seen={member.id: SimpleNamespace(status=None, member=member) for member in members},

@@ -210,6 +210,36 @@ def test_a_late_vote_that_the_record_has_won_is_no_tie_once_a_backer_has_gone():
         run.close_and_audit()
 
 
+@pytest.mark.parametrize("dies", ["trainer-0", "trainer-2"])
+@pytest.mark.parametrize("leader", ["stays", "changes before the dissent", "changes after it"])
+def test_a_late_vote_for_the_record_outlives_its_replica_and_the_leader(dies, leader):
+    """(I20) Two against one are no tie, whichever of the two is dead by then."""
+    with story(lost_after_s=1.0) as run:
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        run.train(2)
+        heal(run, "node-2")
+        run.until("it is back", lambda: "trainer-2" in run.contributors(run.version))
+        if leader != "changes after it":
+            run.kill(dies)
+            run.wait(1)
+        if leader == "changes before the dissent":
+            run.restart(run.leader)
+            run.train(1, within_s=15)
+        heal(run, "node-1")
+        run.spoil_next_update("trainer-1")
+        run.withhold_batches("trainer-1")  # so that its stager goes on telling of its dissent
+        run.next(Outvoted)
+        if leader == "changes after it":
+            run.wait(0.5)
+            run.kill(dies)
+            run.restart(run.leader)
+        run.wait(6)
+        run.train(2)
+        assert run.restores == []
+
+
 def test_a_dissenter_that_is_reported_twice_has_one_vote():
     """Between two of its messages, its stager has both the state that it holds and the one given up."""
     with story() as run:

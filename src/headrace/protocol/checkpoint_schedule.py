@@ -46,7 +46,6 @@ from headrace.protocol.coordinator import Coordinator, ProposeRestore, Restored
 from headrace.protocol.effects import Instant, Notice, RecordState
 from headrace.protocol.late_votes import (
     can_catch_up,
-    find_majority,
     is_any_absent,
     is_any_behind,
     is_any_computing,
@@ -355,7 +354,9 @@ class CheckpointSchedule:
     def _majority(self) -> int:
         """The digest that overrules the first disputed version's, or 0."""
         rounds, version = self._rounds, self._rounds.first_disputed
-        return 0 if version is None else find_majority(rounds.last_statuses(), version, rounds.digest_of)
+        if version is None:
+            return 0
+        return rounds.late_votes.find_majority(rounds.last_statuses(), version, rounds.digest_of)
 
     def _overrulers(self, statuses: list[Status]) -> list[Status]:
         """The stagers that have an active trainer with that state."""

@@ -57,6 +57,7 @@ from headrace.protocol.commit_log_events import (
     Resign,
     SegmentStored,
     SetKeepRate,
+    SetLateVoters,
     SetLayout,
     SetStop,
     StoreSegment,
@@ -130,8 +131,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
-        # The segments that take the latest layout and terms of a stop. These are filed even with no entries.
-        self._layout_in = self._stop_in = 0
+        # The segments that take the latest layout, terms of a stop and late votes, even with no entries.
+        self._layout_in = self._stop_in = self._voters_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -186,6 +187,10 @@ class CommitLog:
         segment = self.published.pointer.segment if self.published else None
         return self._stop_in > (segment.number if segment else 0)
 
+    def digest_on_record(self, version: int) -> int:
+        """0 if there is none yet, or it is from long before this term."""
+        return self.pointer.state if version == self.version else self.states.get(version, 0)
+
     def used_since(self, version: int) -> int | None:
         """See Commit."""
         later = max(0, self.version - version)
@@ -209,6 +214,9 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
+            case SetLateVoters(voters):
+                log_state.late_voters = voters
+                self._voters_in = log_state.segments + 1 if voters else 0
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
@@ -283,9 +291,8 @@ class CommitLog:
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        is_changed = (
-            max(self._layout_in, self._stop_in) > self.log_state.segments and not self.log_state.closed
-        )
+        changed_in = max(self._layout_in, self._stop_in, self._voters_in)
+        is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:
             return []

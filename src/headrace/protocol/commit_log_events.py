@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from headrace.core.layout import Layout
 from headrace.core.records import ArchiveRef, CommitPointer, Entry, EventBatch, FileRef, TrainOn, Version
 from headrace.protocol.effects import FileReceipts, Then
+from headrace.protocol.late_votes import LateVoter
 from headrace.protocol.peers import Learn, PointerCopied
 from headrace.protocol.rank_order import ClockReadings
 from headrace.protocol.swap import CompareAndSwap, SwapEnded
@@ -35,6 +36,11 @@ class NoteLostNode:
     """Its stager has been declared dead, but its trainers may live, and hold the latest version."""
 
     name: str
+
+
+@dataclass(slots=True)
+class SetLateVoters:
+    voters: list[LateVoter]
 
 
 @dataclass(slots=True)
@@ -74,6 +80,7 @@ Write = (
     | BatchesArrived
     | SetLayout
     | NoteLostNode
+    | SetLateVoters
     | SetKeepRate
     | SetStop
     | BeginTrainingOn

@@ -24,7 +24,7 @@ from headrace.core.messages import Absent, Plan, Status
 from headrace.core.records import Decision, PartialSum
 from headrace.protocol.annotation import annotate
 from headrace.protocol.commit_log import CommitLog
-from headrace.protocol.commit_log_events import RecordDigest
+from headrace.protocol.commit_log_events import RecordDigest, SetLateVoters
 from headrace.protocol.effects import Broadcast, FileReceipts, Notice, Propose, RecordState, Soon, Then, Wake
 from headrace.protocol.late_votes import LateVotes
 from headrace.protocol.membership import AdoptLayout, Membership, Quarantine
@@ -135,7 +135,7 @@ class TraceMark:
 
 CoordinatorEffect = (
     Wake | Broadcast | Propose | RecordDigest | FileReceipts | AdoptLayout | OrphanSettled | Restored
-    | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
+    | SetLateVoters | TracePhase | TraceMark | Notice | Then[CoordinatorEvent] | Soon[CoordinatorEvent]
 )  # fmt: skip
 
 
@@ -166,7 +166,8 @@ class Coordinator:
         self._summing_since = 0.0
         self._wake_at = float("inf")
         self._well_attended = -1  # the latest version that half of the replicas or more had a gradient in
-        self.late_votes = LateVotes(self._saved, self.version, commit_log.log_state.agreed)
+        log_state = commit_log.log_state
+        self.late_votes = LateVotes(self._saved, self.version, log_state.agreed, log_state.late_voters)
         self._open()
 
     @property
@@ -357,8 +358,11 @@ class Coordinator:
         return effects
 
     def _survey(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
-        commit_log, membership = self._commit_log, self._membership
         self._count_late_votes()
+        return self._survey_round(frozen, now) + self._remember_late_votes()
+
+    def _survey_round(self, frozen: bool, now: float) -> list[CoordinatorEffect]:
+        commit_log, membership = self._commit_log, self._membership
         if frozen:  # I16: no update is decided once the run has begun to close
             return []
         if self.deciding or self.routes is None:
@@ -407,6 +411,12 @@ class Coordinator:
         statuses = self.last_statuses()
         if len(statuses) == len(self._membership.members):  # the others may be the ones that agree
             self.late_votes.count(statuses, self.digest_of)
+
+    def _remember_late_votes(self) -> list[CoordinatorEffect]:
+        if self.late_votes.is_open:
+            self.late_votes.remember(self.last_statuses(), self.version, self._commit_log.digest_on_record)
+        voters = self.late_votes.voters
+        return [] if voters == self._commit_log.log_state.late_voters else [SetLateVoters(voters)]
 
     def _electorate(self, now: float) -> tuple[list[Status], Missing]:
         """Each member's last status, however old, and how many more replicas than they show have a vote."""

@@ -15,27 +15,45 @@ A dispute ends in one of three ways.
     a tie               nobody can say which is right, so the run goes back to the latest commit
 
 A digest goes on record with whether two replicas voted for it, as they may be dead by the next leader's term.
+For the same reason the log state keeps what each replica has computed of the versions whose vote is open:
+a vote for the record stands, though its replica dies or is reloaded.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
+from msgspec import Struct
+from msgspec.structs import replace
 from pyroaring import BitMap
 
 from headrace.core.messages import Status
 from headrace.core.messages.rounds import Computed
 
 Record = Callable[[int], int]  # a version's digest, or 0 if that is not known
+MOST_VOTERS = 256  # that are remembered; the living count besides
+
+
+class LateVoter(Struct, frozen=True, array_like=True):
+    """The versions that one replica computed between two loads, as far as a leader has heard."""
+
+    trainer: int
+    loaded: int  # the one before them
+    version: int  # the last of them
+    state: int  # its digest
+    is_upheld: bool = False  # that digest is the one on record, which a later leader may not know
 
 
 class LateVotes:
-    def __init__(self, saved: int, version: int, agreed: bytes) -> None:
-        """`agreed` is the log state's."""
+    def __init__(self, saved: int, version: int, agreed: bytes, voters: Iterable[LateVoter]) -> None:
+        """The last two are the log state's."""
         self._unchecked = BitMap(range(saved + 1, version)) - BitMap.deserialize(agreed)
         self.disputed: set[int] = set()  # they stay so if the dissenters die
         self.agreed = -1  # the latest that two replicas have voted for
-        # By version: the backers that have outvoted its dissenters. They may die or be reloaded first.
-        self._won_by: dict[int, int] = {}
+        self._voters = {(each.trainer, each.loaded): each for each in voters}
+
+    @property
+    def voters(self) -> list[LateVoter]:
+        return list(self._voters.values())
 
     @property
     def is_open(self) -> bool:
@@ -52,19 +70,49 @@ class LateVotes:
         if self._unchecked and self._unchecked.min() <= saved:
             self._unchecked.remove_range(0, saved + 1)
         self.disputed = {version for version in self.disputed if version > saved}
+        self._voters = {key: each for key, each in self._voters.items() if each.version > saved}
+
+    def remember(self, statuses: list[Status], latest: int, durable: Record) -> None:
+        """`durable` leaves out a digest that the next leader could still settle otherwise."""
+        voters, unchecked = self._voters, self._unchecked
+        for each in (each for each in _computed(statuses) if max(0, each.loaded) < each.version <= latest):
+            known = voters.get(key := (each.trainer, each.loaded))
+            is_news = each.version > known.version if known else len(voters) < MOST_VOTERS
+            if is_news and unchecked.rank(each.version) > unchecked.rank(max(0, each.loaded)):
+                voters[key] = LateVoter(each.trainer, each.loaded, each.version, each.state)
+        for key, voter in voters.items():
+            if not voter.is_upheld and durable(voter.version) == voter.state != 0:
+                voters[key] = replace(voter, is_upheld=True)
 
     def count(self, statuses: list[Status], record: Record) -> None:
         self.disputed = self.find_disputes(statuses, record)
-        won = set(self.dissents(statuses, record)) - self.disputed
-        self._won_by = {version: self._most_backers(version, statuses, record) for version in won}
 
     def find_disputes(self, statuses: list[Status], record: Record) -> set[int]:
         """The versions that as many replicas got otherwise as got the digest on record."""
         dissents = Counter(self.disputed) | Counter(self.dissents(statuses, record))
-        return {v for v, count in dissents.items() if count >= self._most_backers(v, statuses, record)}
+        return {v for v, count in dissents.items() if count >= self._count_backers(v, statuses, record)}
 
-    def _most_backers(self, version: int, statuses: list[Status], record: Record) -> int:
-        return max(self._won_by.get(version, 0), _backers(statuses, version, version, record))
+    def find_majority(self, statuses: list[Status], version: int, record: Record) -> int:
+        """The digest that overrules the record of a disputed version, or 0."""
+        voters = (each for each in _computed(statuses) if each.loaded < each.version == version)
+        votes = Counter({each.trainer: each.state for each in voters}.values())
+        votes[record(version)] = max(1, self._count_backers(version, statuses, record))
+        (state, count), *rival = votes.most_common(2)
+        if rival and rival[0][1] == count:  # I3: neither side of a late tie overrules the other
+            return 0
+        return 0 if state == record(version) else state
+
+    def _count_backers(self, version: int, statuses: list[Status], record: Record) -> int:
+        backers = _backers(_computed(statuses), version, version, record)
+        # I20: a vote for the record stands, though its replica has died or been reloaded.
+        backers.update(self._remembered_backers(version, record))
+        return len(backers)
+
+    def _remembered_backers(self, version: int, record: Record) -> set[int]:
+        upheld = {
+            each.trainer for each in self.voters if each.is_upheld and each.loaded < each.version == version
+        }
+        return upheld | _backers(self.voters, version, version, record)
 
     def dissents(self, statuses: list[Status], record: Record) -> list[int]:
         """For each replica that got an unchecked version otherwise than the record, that version."""
@@ -81,18 +129,7 @@ class LateVotes:
         if not (self._unchecked and self._unchecked.min() <= version):
             return None
         first, last = self._unchecked.min(), self._unchecked[self._unchecked.rank(version) - 1]
-        return last if _backers(statuses, first, last, record) < 2 else None
-
-
-def find_majority(statuses: list[Status], version: int, record: Record) -> int:
-    """The digest that overrules the record of a disputed version, or 0."""
-    voters = (each for each in _computed(statuses) if each.loaded < each.version == version)
-    votes = Counter({each.trainer: each.state for each in voters}.values())
-    votes[record(version)] = max(1, _backers(statuses, version, version, record))
-    (state, count), *rival = votes.most_common(2)
-    if rival and rival[0][1] == count:  # I3: neither side of a late tie overrules the other
-        return 0
-    return 0 if state == record(version) else state
+        return last if len(_backers(_computed(statuses), first, last, record)) < 2 else None
 
 
 def is_any_computing(statuses: list[Status], version: int) -> bool:
@@ -128,7 +165,7 @@ def _computed(statuses: list[Status]) -> Iterator[Computed]:
     return (each for status in statuses for each in status.computed)
 
 
-def _backers(statuses: list[Status], first: int, last: int, record: Record) -> int:
+def _backers(replicas: Iterable[Computed | LateVoter], first: int, last: int, record: Record) -> set[int]:
     """The replicas that have computed all of these versions, and got the digests on record."""
-    voters = (each for each in _computed(statuses) if each.loaded < first <= last <= each.version)
-    return len({each.trainer for each in voters if each.version > last or each.state == record(last)})
+    voters = (each for each in replicas if each.loaded < first <= last <= each.version)
+    return {each.trainer for each in voters if each.version > last or each.state == record(last)}

@@ -39,6 +39,7 @@ from headrace.core.records import (
     Version,
     inflate,
 )
+from headrace.protocol.late_votes import LateVoter
 from headrace.protocol.losses import LOST, Balance, LinkId
 
 # Attendance: which ranks have ended and which trainers have trained, for launchers that wait for their
@@ -190,6 +191,7 @@ class LogState(Struct):
     doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
     stop_drains: bool = True  # no stop has asked to do without
     agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
+    late_voters: list[LateVoter] = field(default_factory=list)  # on the other uncommitted versions
 
     @property
     def closed(self) -> bool:
