@@ -8,9 +8,19 @@
 
 **Fix.** Unless the trainer knows of a commit with no restore after its own version, it asks the ledger whether that version survives, before it loads anything.
 
-**Cost.** Such an end opens the ledger, and raises if it can read none. A trainer that wakes while the run is still open is reloaded, as after any restore.
+**Cost.** Such an end opens the ledger, and raises if it can read none. A trainer that wakes while the run may yet train is reloaded, as after any restore.
 
 **Test.** `test_a_loop_does_not_load_a_later_commit_over_training_that_was_undone` in `tests/system/test_leaving.py`.
 
-**Tried by a second tester.** One case is open. A trainer that wakes between a deadline's restore and the close is reloaded, and its loop ends with no error: `tests/known/admitted/trainer_that_wakes_just_before_the_close_is_reloaded.py`.
-Its stager cannot tell that restore from one after which the run trains on, where the reload is needed. That would take a new field in the assignment, and was not tried.
+## A trainer that woke just before the close
+
+**How it showed.** A second tester woke a trainer between a deadline's restore and the close. It was reloaded, and its loop ended with no error.
+
+**Cause.** Its stager could not tell that restore from one after which the run trains on, where the reload is needed.
+
+**Fix.** The assignment says when the version is saved and the run will not train again (`is_final`). A trainer that holds an undone version is then sent no snapshot, so it meets the close as if it had woken after it.
+No vote is needed on a saved version, so nothing waits for that trainer.
+
+**Cost.** One more field in `Assignment`. Whatever the reason for a restore at the run's end, a loop that holds what it undid now always raises. Before, that depended on whether the reload or the close came first.
+
+**Test.** `tests/protocol/test_undone_at_the_end.py`.

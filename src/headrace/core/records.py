@@ -502,6 +502,13 @@ class CommitPointer(Struct, frozen=True):
         return self.run == run_id or not (self.run and run_id)
 
     @property
+    def is_saved(self) -> bool:
+        """The latest version is the commit's, or restores it."""
+        if self.decision is None or self.commit is None:
+            return False
+        return self.commit.file.number in (self.decision.version, self.decision.restores)
+
+    @property
     def first_segment(self) -> int:
         """The number of the oldest that keepers must still have."""
         return self.archive.keep_from if self.archive else 1

@@ -484,6 +484,7 @@ class Leader:
             self._broadcaster.broadcast(
                 shutdown.last_samples,
                 bool(shutdown.train_on),
+                shutdown.trains_no_more(self._now()),
                 checkpoints.error,
                 checkpoints.model_may_change,
                 checkpoints.weights_may_change,

@@ -262,7 +262,7 @@ class CheckpointSchedule:
         # I16: a run does not close on a checkpoint that is gone while a trainer can save it again.
         if pointer.commit.file == self._missing and self._can_save_again:
             return False
-        return pointer.commit.file.number in (pointer.decision.version, pointer.decision.restores)
+        return pointer.is_saved
 
     @property
     def is_missing(self) -> bool:

@@ -107,6 +107,7 @@ class TrainerSession:
         self.sent = attach.version  # what it will hold once it has read its messages
         self.furthest = attach.furthest  # the latest version that it has ever held
         self._loaded = attach.loaded
+        self._undone_by = 0  # the latest restore that it has seen undo its version
         # What it computed before it was last reloaded: until a gradient counts, and so the leader has heard.
         self._given_up: Computed | None = None
         # What it has not answered yet: an update's vector, or None for a Load or a Keep.
@@ -184,6 +185,19 @@ class TrainerSession:
     def _holding(self, is_active: bool = False, is_past: bool = False) -> Computed:
         return Computed(self.trainer, self._loaded, self.version, self.state, is_active, is_past)
 
+    def keeps_undone_training(self, run: RunFacts) -> bool:
+        """A snapshot would destroy what may be the only copy, for a run that has no more use for it.
+
+        So it is left as it is until the close, at which its loop raises: see trainer/ending.py.
+        """
+        is_undone = self.version >= 0 and self.sent < self._find_undoing(run)
+        return is_undone and run.assignment is not None and run.assignment.is_final
+
+    def _find_undoing(self, run: RunFacts) -> int:
+        """An assignment names only the latest restore, whose checkpoint may be past what an earlier undid."""
+        restored_at, checkpoint = run.assignment.restore if run.assignment else (0, 0)
+        return restored_at if checkpoint < self.sent < restored_at else self._undone_by
+
     def is_candidate(self, run: RunFacts) -> bool:
         """A new trainer with other hyperparameters or, if the run has never trained, any other start.
 
@@ -255,7 +269,7 @@ class TrainerSession:
                 self.heard_at, self._is_probed = now, False
                 return self._on_message(event, run, now)
             case ev.Reassigned(node_time):
-                self.skips_ahead = self._should_skip(run, now)
+                self.skips_ahead, self._undone_by = self._should_skip(run, now), self._find_undoing(run)
                 if wanting_snapshot([self], run):
                     self.speed.joining.note_wanting(run.version, now)
                 is_reading, told = not self._is_hung(run, now), self._told_committed
@@ -658,4 +672,7 @@ def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[Traine
         session
         for session in active
         if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
+        if not session.keeps_undone_training(
+            run
+        )  # I16: a loop whose training is undone does not end as usual
     ]

@@ -130,6 +130,10 @@ class Shutdown:
         """Whether the user's deadline for a busy trainer has passed."""
         return self._log_state.stop_undo_at is not None and now.wall >= self._log_state.stop_undo_at
 
+    def trains_no_more(self, now: Instant) -> bool:
+        """A new leader knows that from the terms of the stop, before its first heartbeat freezes the run."""
+        return self.frozen or (self.phase is not ShutdownPhase.RUNNING and self._must_save(now))
+
     def is_near(self, now: Instant) -> bool:
         """Whether the end is too near to change leaders for a feeder's sake.
 
@@ -137,6 +141,9 @@ class Shutdown:
         """
         undo_at = self._log_state.stop_undo_at
         return self.frozen or (undo_at is not None and now.wall >= undo_at - TURNS_S)
+
+    def _must_save(self, now: Instant) -> bool:
+        return self._is_out_of_patience(now) or not self._log_state.stop_drains
 
     def _is_out_of_patience(self, now: Instant) -> bool:
         if self._absences.has_given_up:  # I18: a trainer that is frozen for good does not hold the drain
@@ -222,7 +229,7 @@ class Shutdown:
             self.phase, self._enough_after = ShutdownPhase.TRAINING_ON, None
         if self._given_up_after not in (None, self._log_state.restore):  # and what it had made is undone too
             effects += self._give_up_training_on()
-        if self._is_out_of_patience(now) or not self._log_state.stop_drains:
+        if self._must_save(now):
             self.phase = ShutdownPhase.SAVING
         elif self.phase is ShutdownPhase.TRAINING_ON:
             if self._has_trained_enough(now):

@@ -97,6 +97,7 @@ class Assignment(Message):
     overruling: tuple[int, int] = (0, 0)  # the version and digest of the latest commit that overrules
     keeps_base: bool = False  # too few trainers may be at hand to confirm this version: see protocol/donor.py
     weights_may_change: bool = False  # a trainer with other first weights should wait, and not load the run's
+    is_final: bool = False  # this version is saved, and the run will close without training again
 
 
 class Absent(Struct, array_like=True):
