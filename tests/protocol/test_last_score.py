@@ -1,10 +1,15 @@
-"""A trainer is still evaluating when the run closes."""
+"""A trainer is still evaluating when the run closes, or has evaluated a wrong step."""
+
+from unittest.mock import patch
 
 import pytest
 
-from headrace.core.messages import EvalLoss
+from headrace.core.messages import Assignment, EvalLoss
+from headrace.core.metrics import MetricsHistory
 from headrace.core.records import Phase
-from tests.protocol.script import story
+from tests.protocol.script import KEEPERS, Run, story
+from tests.protocol.test_late_vote import go_wrong_alone, heal
+from tests.simulator import replicas
 
 
 @pytest.mark.parametrize("answers", [True, False])
@@ -47,3 +52,61 @@ def test_an_outvoted_replica_does_not_score_the_version():
         # The live figures are made from the rows as they come, so none of them may be wrong either.
         rows = [row for events in ledger.history._facts.events() for row in events.scores]
         assert not any(row.state in truth.wrong for row in rows)
+
+
+def live_samples(run: Run, version: int) -> tuple[int, int]:
+    """How many the version's held-out loss is over, in the status and in the chart."""
+    leader = run.site.posts[run.leader].program.leader
+    score = leader.commit_log.log_state.scores.get(version)
+    curve = MetricsHistory.unpack(leader._metrics.pack()).held_out
+    assert curve.width == 1
+    return score.samples if score else 0, curve.bins.get(version, (0, 0, 0))[2]
+
+
+@pytest.mark.parametrize(("step", "leader"), [("wrong", "stays"), ("wrong", "changes"), ("sound", "stays")])
+def test_a_score_whose_stager_missed_the_vote_is_live_only_if_it_is_known_to_be_sound(step, leader):
+    every = 40
+    with story(waits={"held_out_share": 0.3, "evaluate_every": every}) as run:
+        truth, loop = run.site.truth, run.loop("trainer-1")
+        run.until("the next is evaluated", lambda: loop.driver.version == every - 1, 20)
+        news = run.hold(
+            Assignment,
+            lambda each: each.decision.version > every or (each.decision.version == every and each.state),
+            to="stager-1",
+        )
+        if step == "wrong":
+            run.spoil_next_update("trainer-1")
+        run.next(EvalLoss, sender="trainer-1")
+        run.wait(1)
+        if leader == "changes":  # the next has no digest of that version
+            run.restart(run.leader)
+        run.break_links("stager-1")
+        news.release()
+        run.wait(2)
+        run.train(1, within_s=15)
+        run.wait(1)
+        scored = [each for each in truth.evaluations if each.version == every]
+        assert any(each.state in truth.wrong for each in scored) == (step == "wrong")
+        sound = sum(len(part.span) for each in scored if each.state not in truth.wrong for part in each.parts)
+        assert live_samples(run, every) == (sound, sound)
+        (recorded,) = (
+            each for each in run.close_and_audit().ledger.held_out_losses() if each.version == every
+        )
+        assert recorded.samples == sound
+
+
+def test_the_score_of_an_overruled_step_leaves_the_live_figures():
+    waits = {"held_out_share": 0.3, "evaluate_every": (every := 40)}
+    with story(waits=waits) as run, patch.object(replicas, "_check_wrong_state"):
+        run.train(5)
+        for node in "node-1", "node-2":
+            run.cut(node, ["node-0", *KEEPERS])
+        run.wait(6)
+        loop = run.loop("trainer-0")
+        run.until("the next is evaluated", lambda: loop.driver.version % every == every - 1, 20)
+        wrong = go_wrong_alone(run)
+        run.until("it is scored", lambda: all(live_samples(run, wrong)))
+        heal(run, "node-1", "node-2")
+        run.until("it is overruled", lambda: run.restores, 20)
+        run.wait(1)
+        assert run.restores == [wrong] and live_samples(run, wrong) == (0, 0)

@@ -24,6 +24,7 @@ from headrace.core.measures import keep_latest
 from headrace.core.records import (
     NOT_BLOCKED,
     Blocked,
+    Commit,
     Entry,
     EventBatch,
     Phase,
@@ -119,6 +120,11 @@ class Curve(Struct, array_like=True):
             before, self.bins, self.width = self.bins, {}, 2 * self.width
             for pooled in before.values():
                 self._pool(*pooled)
+
+    def forget(self, version: int) -> None:
+        """With the versions that share its bin, as a pooled value cannot be taken apart."""
+        if self.bins.get(version // self.width, (-1,))[0] >= version:
+            del self.bins[version // self.width]
 
     def points(self) -> list[tuple[int, float]]:
         return sorted((version, total / weight) for version, total, weight in self.bins.values())
@@ -357,6 +363,8 @@ class MetricsHistory(Struct):
                 keep_latest(self.user_metrics, [(name, curve)])
         elif isinstance(entry, Version) and not entry.decision.is_untrained:
             self.restores = [*self.restores, entry.decision.version][-MOST_RESTORES:]
+        elif isinstance(entry, Commit) and entry.overrules:  # what was scored were other weights
+            self.held_out.forget(entry.file.number)
         elif isinstance(entry, PhaseChange) and entry.phase is Phase.CLOSED:
             self.pace.last_time = None
 

@@ -101,6 +101,7 @@ class Evaluated(Record):
     samples: Int31
     loss: float
     state: int = 0  # the digest of the replica that was scored; 0 in older runs
+    is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""

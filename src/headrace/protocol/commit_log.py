@@ -27,6 +27,7 @@ from headrace.core.records import (
     Commit,
     CommitPointer,
     Entry,
+    Evaluated,
     EventBatch,
     FileRef,
     PartialSum,
@@ -286,7 +287,16 @@ class CommitLog:
             is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
             if is_next and self._unfiled_bytes < MAX_UNFILED_BYTES:
                 self._unfiled_bytes += batch.memory_bytes
+                if batch.scores:  # these make the live figures. The ledger reads the rows, which all stay.
+                    batch = replace(batch, scores=tuple(filter(self._is_sound, batch.scores)))
                 self._append(self._rank_order.settle(batch, clocks) if clocks and batch.sightings else batch)
+
+    def _is_sound(self, score: Evaluated) -> bool:
+        """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
+        overruled, digest = self.log_state.overruling
+        if not 0 < overruled == score.version:
+            digest = self.digest_on_record(score.version)
+        return score.state == digest if digest else not score.is_unchecked
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None

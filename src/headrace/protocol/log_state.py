@@ -312,6 +312,7 @@ class LogState(Struct):
                 self.agreed = _packed(BitMap.deserialize(self.agreed) - BitMap(range(file.number + 1)))
                 if entry.overrules:
                     self.overruling = file.number, entry.state
+                    self.scores = {v: score for v, score in self.scores.items() if v < file.number}
             case PhaseChange(phase):
                 self.resumes += self.closed and phase is Phase.RUNNING
                 self.phase = phase

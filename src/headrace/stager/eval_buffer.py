@@ -16,6 +16,8 @@ import math
 from itertools import accumulate
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from headrace.core.columns import Columns
 from headrace.core.messages import BatchRef, EvalBatch, EvalLoss, WantEvalBatch
 from headrace.core.messages.samples import Death
@@ -27,7 +29,7 @@ from headrace.stager.replay_buffer import BlockPool, Draw, StoredBlock, fits, la
 from headrace.stager.view import View
 
 MOST_PARTS = 64  # of an evaluation; each costs a little Python at both ends
-DIGESTS_KEPT = 256  # versions; the ledger itself sets aside a wrong score that comes later still
+DIGESTS_KEPT = 256  # versions; the leader and the ledger set aside a wrong score that comes later still
 NO_BATCH = 0  # batches count from 1, so no gradient can name an evaluation's
 
 log = logging.getLogger(__name__)
@@ -61,7 +63,7 @@ class EvalBuffer:
             if digest is None and score.version == view.version and not view.closing:
                 self._scores.append(score)
             elif digest in (None, score.state) and not view.event_buffer.signed_off:
-                view.event_buffer.write(score)
+                view.event_buffer.write(replace(score, is_unchecked=digest is None))
 
     def awaits_score(self, session: TrainerSession) -> bool:
         """Whether it may still be evaluating. One that is silent for long is not waited for."""
