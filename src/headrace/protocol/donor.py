@@ -29,7 +29,7 @@ from headrace.core.memory_budget import MOST_UPDATES
 from headrace.core.messages import Snapshot, Unavailable, WantChunk, WantSnapshot
 from headrace.core.records import FileRef
 from headrace.protocol.effects import Buffer
-from headrace.protocol.session import TrainerSession, wanting_snapshot
+from headrace.protocol.session import TrainerSession, needing_snapshot
 from headrace.protocol.session_events import RunFacts, ShareSaved, Ticked
 
 KEEP_S = 2.0  # after its last reader, since joiners come in crowds and can share a snapshot
@@ -432,7 +432,7 @@ def _able_to_save(wanted: WantSnapshot, active: list[TrainerSession], run: RunFa
         return [session for session in active if session.state == wanted.state]
     if (version := wanted.version) < 0:
         return [session for session in active[:1] if session.sent < 0]
-    due, stranded = min(version, run.version), wanting_snapshot(active, run)
+    due, stranded = min(version, run.version), needing_snapshot(active, run)
     return [
         session
         for session in active

@@ -664,7 +664,7 @@ def lacking_update(active: Iterable[TrainerSession], run: RunFacts) -> int:
     return min(filter(None, (session.next_update(run) for session in active)), default=0)
 
 
-def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
+def needing_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
     """Those that hold no version, skip ahead, or wait for an update which no stager has any longer."""
     is_stranded = run.assignment is not None and run.assignment.update_donors.get(run.me) == 0
     lacks = lacking_update(active, run) if is_stranded else 0
@@ -672,7 +672,13 @@ def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[Traine
         session
         for session in active
         if not session.owed and (session.sent in (-1, lacks - 1) or session.skips_ahead)
-        if not session.keeps_undone_training(
-            run
-        )  # I16: a loop whose training is undone does not end as usual
+    ]
+
+
+def wanting_snapshot(active: list[TrainerSession], run: RunFacts) -> list[TrainerSession]:
+    """Those of them that are to be sent one."""
+    return [
+        session
+        for session in needing_snapshot(active, run)
+        if not session.keeps_undone_training(run)  # I16: its loop must raise, with its model as it is
     ]
