@@ -101,6 +101,7 @@ class Evaluated(Record):
     samples: Int31
     loss: float
     state: int = 0  # the digest of the replica that was scored; 0 in older runs
+    is_unchecked: bool = False  # its stager never heard the digest on record, to compare the two
 
     def pooled(self, other: "Evaluated") -> "Evaluated":
         """With another for the same version."""
@@ -500,6 +501,13 @@ class CommitPointer(Struct, frozen=True):
     def is_of(self, run_id: int) -> bool:
         """False for one from a file that was copied from another run, whose checksum is sound."""
         return self.run == run_id or not (self.run and run_id)
+
+    @property
+    def is_saved(self) -> bool:
+        """The latest version is the commit's, or restores it."""
+        if self.decision is None or self.commit is None:
+            return False
+        return self.commit.file.number in (self.decision.version, self.decision.restores)
 
     @property
     def first_segment(self) -> int:

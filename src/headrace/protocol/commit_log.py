@@ -27,6 +27,7 @@ from headrace.core.records import (
     Commit,
     CommitPointer,
     Entry,
+    Evaluated,
     EventBatch,
     FileRef,
     PartialSum,
@@ -57,6 +58,7 @@ from headrace.protocol.commit_log_events import (
     Resign,
     SegmentStored,
     SetKeepRate,
+    SetLateVoters,
     SetLayout,
     SetStop,
     StoreSegment,
@@ -130,8 +132,8 @@ class CommitLog:
         # The next segment.
         self._entries: list[Entry] = []
         self._unfiled_bytes = 0
-        # The segments that take the latest layout and terms of a stop. These are filed even with no entries.
-        self._layout_in = self._stop_in = 0
+        # The segments that take the latest layout, terms of a stop and late votes, even with no entries.
+        self._layout_in = self._stop_in = self._voters_in = 0
         self._asked_to_file = False  # while the one before was on its way
         # The segment on its way. The term begins by publishing the commit pointer that it found.
         self._filing: _Filing | None = None
@@ -186,6 +188,10 @@ class CommitLog:
         segment = self.published.pointer.segment if self.published else None
         return self._stop_in > (segment.number if segment else 0)
 
+    def digest_on_record(self, version: int) -> int:
+        """0 if there is none yet, or it is from long before this term."""
+        return self.pointer.state if version == self.version else self.states.get(version, 0)
+
     def used_since(self, version: int) -> int | None:
         """See Commit."""
         later = max(0, self.version - version)
@@ -209,6 +215,9 @@ class CommitLog:
             case NoteLostNode(name):
                 # One more, as a version that is being decided may yet reach it.
                 log_state.lost_nodes[name] = self.version + (self._proposed is not None)
+            case SetLateVoters(voters):
+                log_state.late_voters = voters
+                self._voters_in = log_state.segments + 1 if voters else 0
             case SetKeepRate(rate, doubted_load):
                 log_state.keep_rate, log_state.doubted_load = rate, doubted_load
             case SetStop(patience_s, deadline, train_on, undo_at, drains):
@@ -278,14 +287,22 @@ class CommitLog:
             is_next = (batch.writer, batch.number) == (writer, account.last_batch + 1)
             if is_next and self._unfiled_bytes < MAX_UNFILED_BYTES:
                 self._unfiled_bytes += batch.memory_bytes
+                if batch.scores:  # these make the live figures. The ledger reads the rows, which all stay.
+                    batch = replace(batch, scores=tuple(filter(self._is_sound, batch.scores)))
                 self._append(self._rank_order.settle(batch, clocks) if clocks and batch.sightings else batch)
+
+    def _is_sound(self, score: Evaluated) -> bool:
+        """Whether it is known to be of its version's weights. Its stager may have missed the vote."""
+        overruled, digest = self.log_state.overruling
+        if not 0 < overruled == score.version:
+            digest = self.digest_on_record(score.version)
+        return score.state == digest if digest else not score.is_unchecked
 
     def _file_segment(self, wall: float) -> list[LogEffect]:
         self._asked_to_file = self._unpublished is not None
         # A run that is being reopened must not be published as closed once more.
-        is_changed = (
-            max(self._layout_in, self._stop_in) > self.log_state.segments and not self.log_state.closed
-        )
+        changed_in = max(self._layout_in, self._stop_in, self._voters_in)
+        is_changed = changed_in > self.log_state.segments and not self.log_state.closed
         has_news = self._entries or is_changed
         if self._unpublished or not has_news or self.stopped:
             return []
