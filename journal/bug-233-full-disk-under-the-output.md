@@ -14,3 +14,6 @@
 
 **Tried by a second tester.** The fix made `headrace run >&-` crash at its start. And it left standard error out, though Python exits with 120 if it cannot flush that.
 Both streams are now replaced, unless they are closed: `test_neither_of_a_launchers_streams_changes_its_exit_status`.
+
+**Tried by a second tester, again.** `headrace run >&-` still crashed at its start, as the test above does not run the launcher. A closed stream is now replaced by the null device:
+`test_a_launcher_whose_streams_are_closed_sees_its_run_through`. Streams on `/dev/full`, and a pipe whose reader had gone, did no harm.

@@ -412,6 +412,13 @@ def test_neither_of_a_launchers_streams_changes_its_exit_status(redirection):
     assert subprocess.run(command, shell=True, env=os.environ | {"PYTHONUNBUFFERED": ""}).returncode == 0
 
 
+def test_a_launcher_whose_streams_are_closed_sees_its_run_through(tmp_path):
+    programs = "--simulation", shlex.join(simulation()), "--training", shlex.join(training())
+    command = shlex.join([*HEADRACE, "run", str(tmp_path), *programs])
+    closed = subprocess.run(f"exec {command} >&- 2>&-", shell=True, env=os.environ | ENV, timeout=PATIENCE_S)
+    assert closed.returncode == 0 and headrace.overview(tmp_path)["succeeded"]
+
+
 def test_samples_that_a_restore_takes_back_are_not_a_launchs_training(monkeypatch):
     def look(run, console, give_up):
         for used in (900, 900, 600, 600, 616, 600):

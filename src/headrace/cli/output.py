@@ -35,11 +35,12 @@ class Unfailing(io.FileIO):
 
     @classmethod
     def _in_place_of(cls, stream: TextIO | None) -> Any:
+        if stream is None:  # the launcher was started with it closed
+            return open(os.devnull, "w", errors="replace")
         with contextlib.suppress(OSError, ValueError):  # it is no file
-            if stream is not None:  # as it is if the launcher was started with it closed
-                stream.flush()
-                raw = io.BufferedWriter(cls(stream.fileno(), "w", closefd=False))
-                return io.TextIOWrapper(raw, stream.encoding, stream.errors, line_buffering=True)
+            stream.flush()
+            raw = io.BufferedWriter(cls(stream.fileno(), "w", closefd=False))
+            return io.TextIOWrapper(raw, stream.encoding, stream.errors, line_buffering=True)
         return stream
 
 
