@@ -21,3 +21,8 @@
 **Cost.** Such a `close` opens the ledger, and raises if it can read none, even if the version was in fact saved.
 
 **Test.** `test_close_without_a_stager_asks_the_ledger_whether_a_later_commit_has_its_version` in `tests/system/test_leaving.py`, and `test_nor_does_one_after_two_restores_of_which_it_heard_only_the_second` in `tests/protocol/test_busy_trainer.py`.
+
+**Tried by a second tester.** With real processes, `close` raised for an undone version: with a stager, with none, after the close, and after two restores and a restart. It returned for a saved one. One case broke.
+A busy trainer whose own version was saved read its waiting updates in `close`, and so came to a version that had been undone. It returned with that model, and with `version` below `committed`.
+It now raises if it has heard of that restore, though its own gradients are all saved. One that lost its stager before the restore still cannot know.
+The test is `test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_version` in `tests/system/test_leaving.py`.

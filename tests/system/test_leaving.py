@@ -371,6 +371,26 @@ def test_a_loop_does_not_load_a_later_commit_over_training_that_was_undone(tmp_p
             first.close()
 
 
+def test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_version(tmp_path):
+    with launch(tmp_path) as run, ThreadPoolExecutor(1) as pool:
+        (model, _, busy), (second, _, saver) = (site := Site(run)).join(), site.join()
+        train(model, busy, 3)
+        joining = pool.submit(train, second, saver, 1)
+        while not joining.done():
+            train(model, busy, 1)
+        pool.submit(train, second, saver, 2).result(PATIENCE_S)
+        pool.submit(saver.close).result(PATIENCE_S)
+        third, _, undone = site.join()
+        pool.submit(train, third, undone, 2).result(PATIENCE_S)
+        stop_from_outside(tmp_path)
+        assert busy.version <= site.committed < undone.version
+        error = partial(pytest.raises, headrace.HeadraceError, match=f"version {undone.version}, .*restored")
+        with error():
+            pool.submit(undone.close).result(PATIENCE_S)
+        with error():
+            busy.close()
+
+
 def test_close_raises_if_the_last_step_was_outvoted_and_no_reload_can_come(tmp_path):
     def take_part(model, trainer):
         for batch in trainer.batches(4):

@@ -262,6 +262,17 @@ class ReplicaMachine:
         return min(undone, default=self.committed)
 
     @property
+    def undone_since(self) -> int | None:
+        """The checkpoint that the run went back to, if that undid the update that it holds.
+
+        One that was busy reads its updates as it leaves, and so may get past the version that it leaves at.
+        """
+        is_update = self.has_version and self.decision is not None and self.decision.version == self.version
+        return min(
+            (each.start - 1 for each in self._undone if is_update and self.version in each), default=None
+        )
+
+    @property
     def is_in_doubt(self) -> bool:
         """A later version is committed, but a restore that it never heard of may lie between the two."""
         return self._was_trained and self._surely_saved < self.leaves_at < self.saved_through

@@ -426,6 +426,8 @@ class Trainer:
             changed = "change the model, the optimizer and the scheduler only in `step`, or after `close`."
             why = why or (ending.UNDONE if machine.has_version else changed)
             raise ending.uncommitted(machine.leaves_at, machine.saved_through, why)
+        if (kept := machine.undone_since) is not None:
+            raise ending.uncommitted(machine.version, kept, ending.UNDONE)
         if machine.is_outvoted:
             raise ending.overruled(machine.version)
         if machine.is_in_doubt:
