@@ -23,3 +23,6 @@
 **Test.** `test_frozen_nodes_get_all_their_time_though_every_keeper_was_restarted`. The test before it used to demand a restore within the second half of the wait, which was this bug. It now demands one in the same 4 s after the whole wait.
 
 **Tried by a second tester.** The replaced test is as strict. The Slurm test of a requeue on other nodes took 182 and 195 s of its 300 s on two overloaded cores. Of that, 60 s are this wait and 30 s are Slurm's own, and load lengthens neither.
+
+**Tried by a second tester, again.** With real processes, the only trainer and its stager were frozen, and all three keepers killed and started again. The wait was 40 s.
+A node that woke after 33 s kept all that its trainer held. Only the one version that the trainer had yet to apply was undone. One that stayed frozen was given up after the 40 s.

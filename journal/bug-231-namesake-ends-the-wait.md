@@ -21,3 +21,6 @@
 **Cost.** A node that comes back under another address is awaited for `wait_for_node_s`, like one with another name. So is, once, a node that was noted as lost before this change. `status` shows both name and address.
 
 **Test.** `test_nor_does_one_that_was_never_heard_together_with_it`, beside the other.
+
+**Tried by a second tester.** It held with two stagers called `localhost` in two network namespaces, the second started after the first was frozen. Nothing was undone after a pause of over 40 s, also if all keepers were restarted in it.
+A stager that was killed and started again at its own address ended the wait.

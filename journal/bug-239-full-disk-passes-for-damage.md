@@ -15,3 +15,6 @@ That first left a lone keeper waiting in silence, which four cases of [the sweep
 **Cost.** Real damage on a full disk is reported only once there is room.
 
 **Test.** `test_an_etcd_whose_disk_had_no_room_for_its_last_words_has_not_rejected_its_data` in `tests/etcd/test_cold_start.py`, and `test_a_lone_keeper_whose_etcd_has_no_room_says_so` in `tests/benchmarks/test_disks.py`.
+
+**Tried by a second tester.** It held under `headrace run` on a disk that was full for 40 s: with one keeper and with three, with the keepers or etcd killed meanwhile, and with no inode left.
+In all seven launches `status` asked for room, nothing was undone, and the exit status was 0. A quota could not be tried. By the code, `status` does not ask for room if etcd's log has the words `disk quota exceeded`.

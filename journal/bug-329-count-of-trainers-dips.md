@@ -13,3 +13,5 @@
 **Cost.** A stager that has stopped shows as late up to 0.4 s later.
 
 **Test.** `tests/protocol/test_trainers_answering.py`.
+
+**Tried by a second tester.** With two real stagers, pauses of 0.25 s never showed one as not answering in 88 looks at `overview`, and pauses of 2.5 s did. The chart itself, and the run of 512 trainers, were not tried.

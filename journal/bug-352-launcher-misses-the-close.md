@@ -12,3 +12,6 @@ A keeper that is started by hand after the launcher's death notes that in the re
 **Cost.** One more field in `exits.json`, which a keeper may now write as it starts.
 
 **Test.** `tests/cli/test_unseen_close.py`.
+
+**Tried by a second tester.** It held with one keeper and with three. After a paused launcher was killed, the verdict was that the launch failed, also while keepers ran for reading, and after them.
+A later launch succeeded, and so did a run that went on by hand, whether the launcher had been killed before the close or after it.

@@ -12,3 +12,5 @@
 
 **Tried by a second tester.** A trainer that failed in its loop, and so had caused a restore, was still started again and again. The restore lowered the count of used samples,
 and any change of that was taken for training. Now only a rise is: `test_samples_that_a_restore_takes_back_are_not_a_launchs_training`.
+
+**Tried by a second tester, again.** A trainer that failed in its loop was started only once in a resumed launch, both after a close and after a crash.

@@ -30,3 +30,5 @@ That also covers a step that is sent again, and the first step of a writer with 
 openPMD sends its attributes in every step, and is not affected.
 
 **Test.** `test_a_restarted_bridge_gives_no_unit_that_may_have_changed_in_between` and the next in `tests/bridge/test_attributes.py`. The tests of inheriting now set `fixed_units`.
+
+**Tried by a second tester, again.** It held for a C++ writer whose unit changed in a discarded step: the bridge heard of that and refused to go on, as with no gap. In the runs of [bug 426](bug-426-restarted-bridge-repeats-steps.md) each sample said that attributes were missed.

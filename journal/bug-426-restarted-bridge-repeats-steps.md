@@ -23,3 +23,6 @@ Where the note cannot be written, it goes to the run directory as before, and th
 **Cost.** One `fdatasync` for each bridge and step, after the writer has been let go. A bridge that never sees its stream close leaves the file behind.
 
 **Test.** The same, which now deletes the first bridge's files from the run directory, and the next one.
+
+**Tried by a second tester.** A C++ writer made 500 steps, with `FirstTimestepPrecious`, with a `ReserveQueueLimit` and with neither. In each run its bridge was paused at random and killed four times.
+No step was trained on twice, and no note was left. A second node was not tried.

@@ -23,3 +23,5 @@ One is `kinds.NAME.local = true`, for the many loops that never read `position`:
 For the plugin to give them, the sizes would have to meet downstream, and each step's samples wait for the slowest rank.
 
 **Test.** `test_only_a_members_first_rank_knows_its_place_in_a_joined_array` in `tests/plugin/test_calls.py`. In the test against BP5 each program is one rank among strangers, so the joined ones now set `local`.
+
+**Tried by a second tester.** It held for empty blocks, for a rank whose joined array no kind takes, and for `local` along the second axis. A halo across a seam is still refused with `local`.

@@ -26,3 +26,5 @@ A writer that goes back, and then skips ahead by exactly as many outputs, sends 
 **Cost.** Without it, with `step` or openPMD, each pair that spans a skipped step is dropped as `no_target`. That costs nothing where the target is the next output, and can cost most pairs where it is many outputs on and the bridge is slow.
 
 **Test.** `test_a_gap_that_fits_the_pace_is_bridged_only_on_the_users_word` in `tests/bridge/test_changes.py`.
+
+**Tried by a second tester, again.** In the runs of [bug 426](bug-426-restarted-bridge-repeats-steps.md) the writer also went back and skipped ahead at random, among discarded steps. None of 883 pairs joined two histories. `fixed_pace` was not tried.

@@ -15,3 +15,6 @@ So the C client now makes the same signature from OpenSSL's `SHA256_` calls, whi
 **Cost.** A rank ends only once its destructors have run. One that crashes in them has died, where it used to be `finished`. OpenSSL 3 has deprecated those calls, so a build of it without the deprecated ones will not do.
 
 **Test.** `test_a_step_arrives_that_is_ended_as_the_program_exits` in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** It held for a global object's destructor that closes a step or writes one more, `exit` from a thread or a signal handler, `pthread_exit`, a forked child's exit, a second `ADIOS` object and Python's `atexit`.
+A destructor that aborts or calls `_exit` leaves the rank `died`. After bugs 432 to 437, the test against BP5 passed on 200 fresh programs (9000 to 9199).

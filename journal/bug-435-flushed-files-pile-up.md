@@ -12,3 +12,6 @@
 So it is now refused, with a sentence that names the new parameter `keep_flushed`, which gives it the old behaviour.
 
 **Test.** `test_iterations_stream_though_their_files_stay_open`, and the next, in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** 24 drawn programs had one to three series, by files or by groups, at different intervals, each flushed, closed or a mix of the two. All 237 pairs arrived exact, and no rank was `rewound`.
+They make openPMD-api's calls by hand: the library itself was not run.

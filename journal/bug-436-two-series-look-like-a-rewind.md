@@ -17,3 +17,5 @@ so until then the plugin cannot know it. A cure needs a step for each series, wh
 Closing each iteration avoids it. That, and the other two encodings with flushes alone, were run with openPMD-api built from source.
 
 **Test.** `test_two_series_at_different_intervals_are_no_rewind` in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** It held in the drawn programs of [bug 435](bug-435-flushed-files-pile-up.md).

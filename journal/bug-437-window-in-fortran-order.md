@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_window_in_fortran_order_lists_its_fastest_axis_first`, in `tests/bridge/test_changes.py` and in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** Through the plugin, a window that moved over two steps had the right positions in both orders, with a block that does not start at 0. The bridge's side was only read.

@@ -13,3 +13,5 @@ And the strategy tells the trainer when Lightning is between batches, so such a 
 **Cost.** Under Lightning each batch reads the buffers once more, as in a plain loop. So does a fetch ahead that has to wait.
 
 **Test.** `test_a_buffer_that_is_set_before_a_fetch_ahead_outlasts_the_wait` and `test_what_a_lightning_hook_sets_between_batches_all_counts` in `tests/system/test_script_changes_last.py`.
+
+**Tried by a second tester.** It held with three Lightning trainers as separate processes and a slow simulation. All 12 marks that `on_train_batch_end` set were in the last model, and a counter there came to 1,344 in 1,343 versions.

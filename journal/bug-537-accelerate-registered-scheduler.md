@@ -12,3 +12,6 @@ A fresh optimizer beside an advanced schedule was taken for another script's set
 **Cost.** With registered objects, `load_state` makes one copy on the host of the state with which the run began.
 
 **Test.** `test_accelerate_goes_on_from_its_own_state_with_a_registered_scheduler` in `tests/system/test_script_changes_last.py`.
+
+**Tried by a second tester.** It held with two trainers, one of them killed and started again, and then a resume: with a registered `SequentialLR`, and with a prepared `LambdaLR` registered, each beside a counter.
+The rate was right at each of about 2,000 versions.

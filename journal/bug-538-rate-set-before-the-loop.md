@@ -27,3 +27,5 @@ Test: `test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_sc
 **Still open, and new with the fix.** A script that sets a scheduled rate after making its `Trainer`, and on a resume then loads a checkpoint over it, goes on from the constructor's rate
 (`tests/known/training/rate_set_before_a_checkpoint_is_loaded_is_forgotten.py`). The settings would have to be taken, with their trial steps, in the middle of the script's load. That was not tried.
 The fix stays, since the old bug needed only the first of those two habits.
+
+**Tried by a second tester, again.** Real resumes had the right rate at every version: `OneCycleLR` with both parts loaded or the optimizer alone, warm restarts with the optimizer alone, and a `ChainedScheduler` loaded alone.

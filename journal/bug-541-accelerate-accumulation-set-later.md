@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_accelerate_refuses_accumulation_that_is_switched_on_later` and `test_accelerate_leaves_a_discarded_gradients_loss_out` in `tests/system/test_script_changes_last.py`.
+
+**Tried by a second tester.** In the runs of [bug 537](bug-537-accelerate-registered-scheduler.md) each batch began with a loss of 1,000 whose gradient was thrown away, and no version's loss had it. The refusal was only read.
