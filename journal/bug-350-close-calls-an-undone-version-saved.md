@@ -24,5 +24,5 @@
 
 **Tried by a second tester.** With real processes, `close` raised for an undone version: with a stager, with none, after the close, and after two restores and a restart. It returned for a saved one. One case broke.
 A busy trainer whose own version was saved read its waiting updates in `close`, and so came to a version that had been undone. It returned with that model, and with `version` below `committed`.
-It now raises if it has heard of that restore, though its own gradients are all saved. One that lost its stager before the restore still cannot know.
+It now raises if it has heard of that restore, though its own gradients are all saved. One that lost its stager before the restore returned with `version` above `committed`, as any may whose peers go on.
 The test is `test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_version` in `tests/system/test_leaving.py`.
