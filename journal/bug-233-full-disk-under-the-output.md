@@ -17,3 +17,5 @@ Both streams are now replaced, unless they are closed: `test_neither_of_a_launch
 
 **Tried by a second tester, again.** `headrace run >&-` still crashed at its start, as the test above does not run the launcher. A closed stream is now replaced by the null device:
 `test_a_launcher_whose_streams_are_closed_sees_its_run_through`. Streams on `/dev/full`, and a pipe whose reader had gone, did no harm.
+
+**Tried by a second tester, once more.** Nothing broke: `headrace run` saw a run through, with a clean audit, with all three streams closed, and with only its output or its standard error closed.

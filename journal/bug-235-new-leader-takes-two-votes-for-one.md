@@ -29,3 +29,9 @@ This replaces the memory of votes that were won. The vote stays open, so a large
 A late vote is durable with the next segment. One whose replica and leader both die before that is not counted, like one that no leader ever heard.
 
 **Test.** `test_a_late_vote_for_the_record_outlives_its_replica_and_the_leader`, in the same file, and `forgets_a_late_vote` in the model.
+
+**Tried by a second tester, again.** With real processes, one trainer of three trained alone, the second caught up and was killed, and the third took a wrong step. Nothing was undone, with or without a restart of the keeper. Without the fix, 216 versions were.
+In the simulator the vote also outlived its stager, two changes of leader, and a restart of all keepers.
+
+**What is left.** The vote that is not yet durable makes a tie of two against one, which I20 does not allow: `tests/known/admitted/late_vote_is_lost_with_its_replica_and_the_leader.py`. The model does not have that gap.
+A segment is filed every 0.25 s, or less often with many feeders. Filing one at once would shorten that time and not end it, as a replica can always die before its vote is written down. It was not tried.

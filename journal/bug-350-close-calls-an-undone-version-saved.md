@@ -26,3 +26,5 @@
 A busy trainer whose own version was saved read its waiting updates in `close`, and so came to a version that had been undone. It returned with that model, and with `version` below `committed`.
 It now raises if it has heard of that restore, though its own gradients are all saved. One that lost its stager before the restore returned with `version` above `committed`, as any may whose peers go on.
 The test is `test_close_raises_if_the_updates_that_it_had_yet_to_read_lead_to_an_undone_version` in `tests/system/test_leaving.py`.
+
+**Tried by a second tester, again.** That test fails without the mend. A restore that comes only after `close` has returned can still undo the version that it read its way to, which is bug 366.

@@ -24,3 +24,6 @@ No vote is needed on a saved version, so nothing waits for that trainer.
 **Cost.** One more field in `Assignment`. Whatever the reason for a restore at the run's end, a loop that holds what it undid now always raises. Before, that depended on whether the reload or the close came first.
 
 **Test.** `tests/protocol/test_undone_at_the_end.py`.
+
+**Tried by a second tester, again.** A real trainer was frozen, before `step` or after it, and woken as soon as `status` showed a deadline's restore. In seven runs of seven its loop and `close` raised, its weights were untouched, and the run closed within 4 s.
+In five of them the feeder was paused meanwhile, or the stager or the keeper killed. Without the fix, three of three were reloaded and ended with no error.

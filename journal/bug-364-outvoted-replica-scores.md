@@ -24,3 +24,8 @@
 TensorBoard keeps a point that was written before the overruling, until its files are written afresh.
 
 **Test.** The last two in `tests/protocol/test_last_score.py`.
+
+**Tried by a second tester, again.** With real processes, a lone trainer scored a wrong step, and two that returned overruled it, with and without a restart of the keeper between. The point left the chart, the ledger had none, and both had as many sound ones.
+
+**What is left.** `headrace tensorboard --watch` kept the wrong point in both runs: `tests/known/admitted/tensorboard_keeps_an_overruled_score.py`. No mend was tried.
+An event file can take back only all that follows a step, under every tag. Writing a score only once its version is committed would hold every one back for a checkpoint's interval.
