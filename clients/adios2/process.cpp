@@ -64,11 +64,11 @@ Process &Process::get() {
 }
 
 void Process::open(const Settings &settings) {
+    lap(); // or the library, as it starts its own stopwatch, forgets the waits for a core so far
     if (!out) check(headrace_open(&out, nullptr, HEADRACE_ANY_RANK, nullptr));
-    if (settings.reserve_mb <= reserved_mb) return;
-    lap();
-    check(headrace_reserve(out, (reserved_mb = settings.reserve_mb) * MB));
-    hr_start(&stopwatch); // reserving is exempt from the deadline
+    if (settings.reserve_mb > reserved_mb)
+        check(headrace_reserve(out, (reserved_mb = settings.reserve_mb) * MB));
+    hr_start(&stopwatch); // the library has counted its opening, and reserving is exempt from the deadline
 }
 
 void Process::lap() { spent_s += hr_lap(&stopwatch, &excused_s); }
@@ -109,6 +109,7 @@ void Process::put(const Frame &frame, int64_t step) {
             boxes.push_back(intakes[kind.name].boxes(kind, frame, hr_rank_in_member(out)));
             if (boxes.back().empty() || !declared.insert(kind.name).second) return;
             headrace_declaration declaration = intakes[kind.name].declaration(kind);
+            lap();
             check(headrace_declare(out, kind.name.c_str(), &declaration));
         });
     Blocks &blocks = frame.blocks;

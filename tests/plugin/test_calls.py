@@ -9,10 +9,22 @@ from tests.system.rig import HEADRACE, until
 ROW = {"kinds.k.tile": "1, 1024"}
 
 
-def run_calls(rig, parameters, calls):
+FREEZING = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <unistd.h>
+int dladdr1(const void *address, Dl_info *info, void **extra, int flags) {
+    static int calls;
+    if (!calls++) sleep(1);
+    return ((typeof(dladdr1) *)dlsym(RTLD_NEXT, "dladdr1"))(address, info, extra, flags);
+}
+"""
+
+
+def run_calls(rig, parameters, calls, **variables):
     """Returns each sample's step and fields, as one number each."""
     running = rig.serve(1)
-    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters))
+    writer = rig.rank(0, rig.built / "calls", rig.xml(0, output=parameters), **variables)
     writer.write(line=f"{calls} ack")
     until(lambda: rig.notes.read("sample"))
     assert writer.close() == ""
@@ -27,6 +39,13 @@ def test_an_array_may_be_reused_or_freed_after_perform_data_write(rig):
     """Each block has 4 MB, the least that stays deferred."""
     calls = "begin put a 1024 1 write put b 1024 2 write free end"
     assert run_calls(rig, {"kinds.k.tile": "1024, 1024", "reserve_mb": "32"}, calls) == [(0, 1, 2)]
+
+
+def test_a_rank_that_is_held_up_as_the_plugin_looks_adios2_over_loses_no_first_step(rig, tmp_path):
+    (tmp_path / "freezing.c").write_text(FREEZING)
+    run("cc", "-shared", "-fPIC", "-o", library := tmp_path / "freezing.so", tmp_path / "freezing.c")
+    calls = "begin put a 1 0 end begin put a 1 1 end"
+    assert run_calls(rig, ROW, calls, LD_PRELOAD=library) == [(0, 0), (1, 1)]
 
 
 @pytest.mark.parametrize("begin", ["begin", ""])
