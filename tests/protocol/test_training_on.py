@@ -120,3 +120,39 @@ def test_training_on_that_is_given_up_for_want_of_trainers_and_then_undone_is_cu
         run.kill("stager-0", "trainer-0")
         run.until("it has closed", lambda: run.pointer.attendance, 120)
         assert run.restores and FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut
+
+
+@pytest.mark.parametrize("new_samples", ["none", "undone", "saved"])
+def test_training_on_that_was_cut_is_owed_until_a_new_sample_is_saved(new_samples):
+    def closes_as_cut():
+        run.until("it has closed", lambda: run.pointer.attendance and run.pointer.phase is Phase.CLOSED, 40)
+        return FinalAttendance.unpack(run.pointer.attendance).is_training_on_cut
+
+    def resume(simulates):
+        run.wait(2)
+        run.site.resume()
+        if not simulates:
+            run.kill("rank-0")
+        run.until("it is open again", lambda: run.pointer.phase is Phase.RUNNING, 20)
+        run.site.resuming = False
+        run.wait(1)
+
+    with story(homes=(0,), compute_s=0.03, checkpoint_every_s=8.0) as run:
+        run.until("a checkpoint has been trained on", lambda: run.committed > 0, 10)
+        run.train(20)
+        run.site.posts["rank-0"].program.finishing = True
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+        run.train(20)
+        run.restart("stager-0", "trainer-0")
+        assert closes_as_cut()
+        resume(simulates=new_samples != "none")  # this one is stopped before it can train on
+        if new_samples != "none":
+            run.train(10)
+        if new_samples == "undone":
+            run.kill("rank-0", "feeder-0")
+            run.restart("stager-0", "trainer-0")
+        run.stop(deadline_s=0.0, keeps_training=new_samples == "saved")
+        assert not closes_as_cut()
+        resume(simulates=False)
+        run.stop(deadline_s=0.0, train_on=TrainOn(versions=VERSIONS))
+        assert closes_as_cut() is (new_samples != "saved")

@@ -190,6 +190,7 @@ class LogState(Struct):
     doubled_ranks: bytes = BitMap().serialize()  # as in EventBatch, since the run was last opened
     stop_drains: bool = True  # no stop has asked to do without
     agreed: bytes = BitMap().serialize()  # the uncommitted versions that two replicas voted for
+    used_when_cut: int | None = None  # samples in surviving versions, when training on was last cut
 
     @property
     def closed(self) -> bool:
@@ -318,8 +319,14 @@ class LogState(Struct):
                     self.keep_rate, self.stop_patience_s, self.stop_deadline = 1.0, None, None
                     self.stop_train_on = self.training_on_from = self.stop_undo_at = None
                     self.outages, self.doubted_load, self.stop_drains = [], 0.0, True
-                    # Training on that was cut is still owed, until there are samples for it again.
-                    self.is_set_back, self.is_training_on_cut = self.is_training_on_cut, False
+                    self._carry_over_a_cut()
+
+    def _carry_over_a_cut(self) -> None:
+        """Training on that was cut is still owed at every resume, until the model has had a new sample."""
+        used = self.counts.get("used", 0)
+        if self.is_training_on_cut:
+            self.used_when_cut = used
+        self.is_set_back, self.is_training_on_cut = used == self.used_when_cut, False
 
     def forget_the_long_gone(self) -> None:
         horizon = self.segments - FORGET_AFTER_SEGMENTS
