@@ -6,8 +6,9 @@
 
 **Cause.** [349's fix](bug-349-resume-hears-no-rank.md) looked only at the ranks' own notes, and a refused rank leaves none.
 
-**Fix.** A launch that trained nothing has also failed if the ledger has a refused ring for a rank, and that rank has not been heard since the launch began.
+**Fix.** A launch that trained nothing has also failed if the ledger has a rank's ring as refused since the launch began, and has not heard that rank in that time.
+At first any refusal counted, so a later launch that trained nothing was blamed for an old one.
 
-**Cost.** The record of a refusal has no time. So a later launch that trains nothing, and never hears of that rank, fails too.
+**Cost.** The ledger's summary keeps the segment of each rank's last refusal.
 
-**Test.** `test_a_resumed_run_whose_ranks_ring_is_of_another_version_has_failed` in `tests/cli/test_last_exits.py`.
+**Test.** `test_a_resumed_run_whose_ranks_ring_is_of_another_version_has_failed`, and the test after it, in `tests/cli/test_last_exits.py`.

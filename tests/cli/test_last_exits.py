@@ -349,6 +349,18 @@ def test_a_resumed_run_whose_ranks_ring_is_of_another_version_has_failed(tmp_pat
     assert outcome(run) == (False, "launch_failed") and "ring has been refused" in run.exits.gave_up
 
 
+def test_a_refused_ring_fails_only_the_launches_in_which_it_is_offered(tmp_path):
+    with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
+        run.wait(PATIENCE_S)
+    for code in (OLDER_RANK, "pass", OLDER_RANK):
+        with headrace.LocalRun(tmp_path, simulation=[sys.executable, "-c", code]) as run:
+            until(lambda: "rank-0" in run.exit_codes())
+            headrace.stop(tmp_path, 1)
+            run.wait(PATIENCE_S)
+        assert ("ring has been refused" in run.exits.gave_up) is (code == OLDER_RANK)
+        assert outcome(run)[0] is (code != OLDER_RANK)
+
+
 def test_a_resumed_run_whose_rank_finds_no_feeder_has_failed(tmp_path):
     with headrace.LocalRun(tmp_path, simulation=simulation(), training=training()) as run:
         run.wait(PATIENCE_S)

@@ -188,8 +188,7 @@ class Launch:
             summary = Source.with_records(self.run).follow(Ledger.of).summary
             if unheard := [rank for rank, _ in noted - summary.incarnations.keys()]:
                 return f"rank {min(unheard)} never reached a feeder, and nothing was trained on"
-            # A feeder names no incarnation for a ring that it cannot read.
-            unread = {rank for rank, incarnation in summary.started if rank is not None and not incarnation}
+            unread = {rank for rank, segment in summary.unread_at.items() if segment > exits.after_segment}
             if refused := unread - lives_since(summary, lambda rank: exits.after_segment).keys():
                 return f"rank {min(refused)}'s ring has been refused, and nothing was trained on"
         return ""

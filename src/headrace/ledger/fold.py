@@ -108,6 +108,8 @@ class Summary(Struct):
     unoffered: list[PutId] = field(default_factory=list)  # puts with no Offered row
     arrivals: int = 0  # above every Claims.arrival
     latest_incarnations: dict[int, int] = field(default_factory=dict)  # by rank: see EventBatch.latest
+    # By rank: the last segment with a start of it whose incarnation is unknown, as when its ring is refused.
+    unread_at: dict[int, int] = field(default_factory=dict)
 
     def latest_lives(self) -> dict[int, Incarnation]:
         """By rank. Older runs have only the ledger's order to go by."""
@@ -335,6 +337,8 @@ class Fold:
                 self.events.stalls.append(row)
             case records.Started(rank, incarnation):
                 known.started.add((rank, incarnation))
+                if rank is not None and not incarnation:
+                    known.unread_at[rank] = known.segment
             case records.Relayed():
                 self.events.relayed.append(row)
             case records.Unrecorded(rank, incarnation, first, last, samples, serial):
