@@ -21,6 +21,18 @@ Both are mended: `test_a_schedule_of_the_users_making_is_replayed_on_a_resume_wi
 **Fix.** A trainer that joins cannot tell, but those that took the steps can. A version's state now lists the places at which a user's scheduler has never exchanged its dictionary or tensor for another.
 A load fills the script's own objects there (`Links.give_back`). A replay works the list out anew. That ends what is called left above.
 
-**Cost.** The state of such a scheduler has one more entry, and each update walks its attributes twice. An older run has no list, and goes on as before until its schedule is changed.
+**Cost.** The state of such a scheduler has one more entry, and each update walks its attributes twice.
 
 **Test.** `test_a_trainer_that_has_not_seen_the_annealing_gets_its_values_and_keeps_its_constants` in `tests/trainer/test_like_pytorch.py`.
+
+## Older runs (partly open)
+
+**How it showed.** An older run's state has no list. If its annealing began after a resume, a trainer that joined later kept the first value, while the others annealed theirs. The project's own developers reproduced that.
+
+**Fix.** The first update after such a state begins the list, with the places that still have the values that the script gave. A list that has become empty is now saved too, so that it is not begun again.
+
+**Test.** `test_annealing_that_begins_after_an_older_run_is_resumed_reaches_a_trainer_that_joins`, in the same file.
+
+**What is left.** If the annealing had begun before the upgrade, the script goes on reading the first value, as it did in the older run. Any change to the first rate mends it, since the schedule is then replayed.
+Replaying every such run's schedule was tried. It mended a ramp by steps. But it ran a scheduler's side effects again, and it overwrote a constant of a script whose scheduler had exchanged that by the loss, as past losses are not known.
+That would give a wrong answer to an unchanged script that now gets the right one, so it was not kept. `tests/known/training/older_run_that_has_annealed_stays_cut_off.py` shows the case.

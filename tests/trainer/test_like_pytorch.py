@@ -668,3 +668,34 @@ def test_a_trainer_that_has_not_seen_the_annealing_gets_its_values_and_keeps_its
             )
             assert script.phases == [{"name": "early"}, {"name": "late"}]
         assert (later.digest() == replica.digest()) == (rate == 0.01 or not steps)
+
+
+def ramped():
+    script = Script()
+    script.tensor, script.phases = torch.ones(()), [{"name": "early"}, {"name": "late"}]
+    script.weights = {"physics": 0, "tensors": (script.tensor,)}
+    script.scheduler = LateRamp(script.optimizer, script.weights, script.phases)
+    return script
+
+
+def saved_by_an_older_headrace(steps):
+    """It did not list what the scheduler had never exchanged."""
+    script = ramped()
+    script.train(range(steps), replica := script.replica())
+    state = replica._state()
+    del state["hyperparameters"]["unexchanged"]
+    replica._state = lambda **_: state
+    return replica.save()
+
+
+def test_annealing_that_begins_after_an_older_run_is_resumed_reaches_a_trainer_that_joins():
+    resumed, joiner, older = ramped(), ramped(), saved_by_an_older_headrace(2)
+    (replica := resumed.replica()).load(older)
+    assert bytes(replica.save()) == bytes(older)  # or its digest would not be the commit's
+    resumed.train(range(2, 6), replica)
+    (later := joiner.replica()).load(replica.save())
+    for script, each in (resumed, replica), (joiner, later):
+        script.train(range(6, 9), each)
+        assert (script.weights["physics"], script.tensor) == (3, 8)
+        assert script.phases == [{"name": "early"}, {"name": "late"}]
+    assert later.digest() == replica.digest()

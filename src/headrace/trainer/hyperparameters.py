@@ -58,8 +58,11 @@ class Hyperparameters:
         self._in_force = self.own
         self._foreign_schedule: Any = None  # the state of another script's scheduler, as it is saved
         self.scheduler_steps = 0  # one for each update, so that a scheduler that is added later can catch up
+        held = schedulers.holdings(scheduler, optimizer.param_groups)
+        self._held_at_first = {path: snapshot.digest(value) for path, value in held.items()}
         # Where the scheduler still holds what its script gave it. A trainer that joins has not seen that.
-        self._unexchanged = sorted(schedulers.holdings(scheduler, optimizer.param_groups))
+        # None if it never held anything, or if the state is an older Headrace's, which does not say.
+        self._unexchanged = sorted(held) or None
         self.steps_at_start = 0  # those of them that an earlier Trainer gave this very scheduler
         self.note(optimizer, scheduler)
 
@@ -70,15 +73,23 @@ class Hyperparameters:
     @contextmanager
     def noting_exchanges(self, optimizer: Optimizer, scheduler: Any) -> Iterator[None]:
         """Around a step."""
+        if self._unexchanged is None and self._held_at_first:
+            self._unexchanged = self._as_given(optimizer, scheduler)
         before = schedulers.holdings(scheduler, optimizer.param_groups) if self._unexchanged else {}
         yield
-        still = _still_held(before, optimizer, scheduler)
-        self._unexchanged = [path for path in self._unexchanged if path in still]
+        if self._unexchanged:
+            still = _still_held(before, optimizer, scheduler)
+            self._unexchanged = [path for path in self._unexchanged if path in still]
+
+    def _as_given(self, optimizer: Optimizer, scheduler: Any) -> list[str]:
+        """Where the scheduler holds the values that the script gave it. A load leaves its objects there."""
+        held, at_first = schedulers.holdings(scheduler, optimizer.param_groups), self._held_at_first
+        return sorted(path for path, value in held.items() if snapshot.digest(value) == at_first.get(path))
 
     @property
     def unexchanged(self) -> list[str]:
         """For `Links.give_back`. Another script's values must not be written to this one's constants."""
-        return self._unexchanged if self._is_own_schedule else []
+        return (self._unexchanged or []) if self._is_own_schedule else []
 
     def have_changed(self, optimizer: Optimizer, scheduler: Any) -> bool:
         """Since they were last noted."""
@@ -127,7 +138,7 @@ class Hyperparameters:
 
     def state(self, scheduler: Any) -> dict[str, Any]:
         own = self._is_own_schedule and scheduler is not None
-        held = {"unexchanged": self._unexchanged} if self._unexchanged else {}  # an older state has none
+        held = {} if self._unexchanged is None else {"unexchanged": self._unexchanged}
         return {
             "scheduler": scheduler.state_dict() if own else self._foreign_schedule,
             "hyperparameters": {"in_force": self._in_force, "scheduler_steps": self.scheduler_steps, **held},
@@ -137,7 +148,7 @@ class Hyperparameters:
         """Loads the optimizer and the scheduler."""
         saved = state["hyperparameters"]
         self._in_force, self.scheduler_steps = saved["in_force"], saved["scheduler_steps"]
-        self._unexchanged = saved.get("unexchanged", [])
+        self._unexchanged = saved.get("unexchanged")
         self._foreign_schedule = None if self._is_own_schedule else state["scheduler"]
         if not self._is_own_schedule and scheduler is not None:
             self._show_foreign_schedule(optimizer, scheduler)
@@ -178,7 +189,8 @@ class Hyperparameters:
                 if was.get(key) != now[key] or key in moved:
                     group[key] = copy.deepcopy(value)
         if not self._is_own_schedule:
-            self._unexchanged = [] if scheduler is None else self._replay(optimizer, scheduler)
+            still = [] if scheduler is None else self._replay(optimizer, scheduler)
+            self._unexchanged = still if still or self._held_at_first else None
         self._in_force, self._foreign_schedule = self.own, None
         return optimizing.add_missing_moments(optimizer)
 
