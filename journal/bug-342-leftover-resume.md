@@ -19,3 +19,7 @@ A lone keeper knows it by its disk, which still says `closing`: nobody can have 
 A mark that a keeper writes as it exits with 0 was weighed. Without the mark, `--resume` would be taken for a leftover. But keepers that lose power after a close, or that a launcher ends, have no mark either,
 and their resume is meant; and a keeper can still die between the mark and its exit. Only an option that names the close to undo would tell the two apart.
 `tests/known/admitted/leftover_resume_opens_a_stopped_run.py` shows the case.
+
+The opposite mark was then built, and tried on real processes. A keeper that is started by hand with `--resume` leaves a file until it exits by itself, and a start that finds that file and a close ignores the option.
+But a keeper is still up when `headrace stop` returns. One that was killed then, and started with `--resume` on purpose, exited with 0 and left the run closed. That is a documented way to resume, and
+it is event for event the case of this bug, so no rule can open the run for one and not for the other. The mark was not kept.
