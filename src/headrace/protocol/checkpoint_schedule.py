@@ -237,7 +237,7 @@ class CheckpointSchedule:
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
-        self._has_seen_replica = False  # in this term
+        self._is_held = False  # a trainer has been seen with the run's state, and not seen to go
         self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
@@ -287,11 +287,11 @@ class CheckpointSchedule:
 
     @property
     def weights_may_change(self) -> bool:
-        """The run has never trained, and its first weights are left over: nobody has been seen to hold them.
+        """The run has never trained, and its first weights are left over: no trainer is known to hold them.
 
         A script that is run again may have been corrected to begin with others.
         """
-        return self._is_untrained and not self._has_seen_replica
+        return self._is_untrained and not self._is_held
 
     def _may_take(self, model: ModelSpec | None) -> bool:
         return self.model_may_change or (self.weights_may_change and model == self._rounds.layout.model)
@@ -383,7 +383,9 @@ class CheckpointSchedule:
         if donors or not is_needed:
             self._replica_seen_at, self._salvaged = now.awake, set()
         if donors:
-            self._looked_up, self._has_seen_replica = {}, True
+            self._looked_up, self._is_held = {}, True
+        elif self._have_all_holders_gone(statuses):
+            self._is_held = False
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
@@ -400,6 +402,13 @@ class CheckpointSchedule:
         if self._phase is CheckpointPhase.ASKING or any(status.blank for status in statuses):
             effects.append(RecordState())  # a stager gives out only a snapshot whose digest is on record
         return effects
+
+    def _have_all_holders_gone(self, statuses: list[Status]) -> bool:
+        """Silence does not show it. Nor does a status from before new first weights were made a version."""
+        if self._entered != self._commit_log.pointer.commit or len(statuses) < len(self._membership.awaited):
+            return False
+        version = self._commit_log.version
+        return all(s.version == version and not (s.computed or s.model) for s in statuses)
 
     def _consider_other_model(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         """Take the model of the trainers that wait with another than the run's: that of most."""
@@ -567,7 +576,7 @@ class CheckpointSchedule:
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
-        self._has_seen_replica = True  # its donor
+        self._is_held = True  # by its donor
         first = Version(Decision(snapshot.file.number, restores=snapshot.file.number), [], now.wall)
         return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
 
