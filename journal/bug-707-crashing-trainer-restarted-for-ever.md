@@ -37,7 +37,7 @@ A harmless sample can go with the culprit: if nothing else is left to fill a bat
 - At a prompt or in a notebook, any earlier error made a plain `close` count as a death.
 - In a drain, a batch is taken back from one hung trainer after another. When three were then killed, all of it was dropped. A third death now counts only for a sample that was served apart.
 
-Two limits stay. A trainer that is killed while it copies a batch is not counted. A script that fails on any batch, as by a typing error, costs a sample or two at each start from the third, since it does die with them.
+One limit stays. A script that fails on any batch, as by a typing error, costs a sample or two at each start from the third, since it does die with them.
 
 ## A held-out sample
 
@@ -57,7 +57,12 @@ Its fate stays `held_out`, which was final when it came.
   The cost is that such a trainer gives no score for up to one evaluation for each suspect.
 - A death in the forward pass counted against samples that had been lent and not yet read, and the log blamed them. A trainer that dies while it computes a gradient no longer counts.
 
-## Still open: a death in the copy
+## A death in the copy
 
-`tests/known/admitted/sample_that_kills_in_the_copy_is_never_dropped.py` shows the first of the two limits above: one sample kills 62 trainers in 20 s.
-To count such deaths was tried before, and dropped harmless samples of suspended trainers. Telling the two apart needs a message before each copy, which has not been tried.
+**What was left.** A trainer that was killed while it copied a batch, as for lack of memory, was not counted: one sample killed 62 trainers in 20 s. Its stager could not tell it from one that was suspended, and killed with the batch unread.
+
+**Fix.** A trainer sends `Copying` before and after each copy, and a death in between counts against that batch. One message would not do: the next batch is copied ahead, and may then wait a long time to be taken.
+
+**Cost.** The protocol changes, with two more small messages on the node for each batch. Their time was not measured.
+
+**Test.** `test_one_that_kills_while_its_batch_is_copied_is_dropped_too` in `tests/protocol/test_fatal_sample.py`, and the case `killed-in-the-copy` in `tests/system/test_fatal_sample.py`.

@@ -45,6 +45,30 @@ def test_it_is_dropped_at_the_third_death_and_its_batch_is_not(homes, put_sample
         assert dropped_as_fatal(run) == 1
 
 
+@pytest.mark.parametrize("homes", [(0,), (0, 1, 2)])
+def test_one_that_kills_while_its_batch_is_copied_is_dropped_too(homes):
+    copy, poison, deaths = TrainingLoop._copy, [], []
+
+    def copy_or_die(loop, ref, *more):
+        spans, parts = [part.span for part in ref.parts if part.fresh], copy(loop, ref, *more)
+        poison.extend(spans[: not poison])
+        if any(each.put == span.put and span.lo <= each.lo < span.hi for each in poison for span in spans):
+            deaths.append((loop.id, ref.batch))
+            loop._process.exit()
+        return parts
+
+    with (
+        story(homes=homes, put_samples=2, step_s=0.5) as run,
+        patch.object(TrainingLoop, "_copy", copy_or_die),
+        # For the audit of each `fatal`. No other simulated trainer dies in a copy, which takes no time.
+        patch.object(TrainingLoop, "_died_with", lambda loop, batch: (loop.id, batch) in deaths),
+    ):
+        run.restart(*TRAINERS[: len(homes)])  # so that they copy by the patch
+        run.wait(20)
+        assert len(deaths) == 3
+        assert dropped_as_fatal(run) == 1
+
+
 def test_one_that_kills_only_as_a_replay_is_replayed_no_more():
     with story(homes=(0, 0, 0), put_samples=2, step_s=0.5) as run, poisoned(run, fresh=False) as (_, deaths):
         run.wait(20)

@@ -23,13 +23,26 @@ for batch in trainer.batches(8):
     loss.backward()
     trainer.step(loss)
 """
+KILLED_IN_THE_COPY = """
+import os, headrace.trainer.trainer as module
+def copy(*arguments, make=module.Batch):
+    batch = make(*arguments)
+    return os.kill(os.getpid(), 9) if (batch["x"] == 17).any() else batch
+module.Batch = copy
+"""
 
 
-@pytest.mark.parametrize("death", ["os.kill(os.getpid(), 9)", "raise ValueError"])
-def test_it_is_dropped_before_the_launcher_gives_up(tmp_path, death):
-    simulation, training = (
-        [sys.executable, "-c", code] for code in (SIMULATION, TRAINING.format(death=death))
-    )
+@pytest.mark.parametrize(
+    "script",
+    [
+        TRAINING.format(death="os.kill(os.getpid(), 9)"),
+        TRAINING.format(death="raise ValueError"),
+        KILLED_IN_THE_COPY + TRAINING.format(death="pass"),
+    ],
+    ids=["killed", "error", "killed-in-the-copy"],
+)
+def test_it_is_dropped_before_the_launcher_gives_up(tmp_path, script):
+    simulation, training = ([sys.executable, "-c", code] for code in (SIMULATION, script))
     with headrace.LocalRun(tmp_path, simulation=simulation, training=training, env=ENV) as run:
         run.wait(PATIENCE_S)
     ledger = headrace.Ledger.open(tmp_path)

@@ -26,6 +26,7 @@ from headrace.core.messages import (
     Begin,
     Checked,
     Committed,
+    Copying,
     Dismiss,
     EvalLoss,
     Exhausted,
@@ -121,6 +122,7 @@ class TrainerSession:
         self.wants, self.wanted_at = False, 0.0
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
+        self._copying: int | None = None  # the one that it is copying, which comes before taking it
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
@@ -315,6 +317,9 @@ class TrainerSession:
                 return self._on_written(message)
             case WantBatch(size) if size > 0 and len(self.batches) <= MOST_OUTSTANDING:
                 return self._on_want(message, now)
+            case Copying(batch):
+                self._copying = batch
+                return []
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.batches:
@@ -621,7 +626,8 @@ class TrainerSession:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        taken = [batch for number, batch in self.batches.items() if number != self._untaken]
+        spared = None if self._untaken == self._copying else self._untaken
+        taken = [batch for number, batch in self.batches.items() if number != spared]
         touched = [] if self.dismissed or self.leaving >= 0 else taken
         effects += self._end_draft() + self._revoke()
         effects += [ev.NoteDeath(batch.draws) for batch in touched]  # I18: no sample kills for ever

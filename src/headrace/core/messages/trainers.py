@@ -54,6 +54,12 @@ class BatchRef(Message):
     schemas: dict[str, bytes]  # of every kind seen so far
 
 
+class Copying(Message):
+    """Sent before and after the trainer copies a batch, so that a death in between counts against that."""
+
+    batch: int | None  # None afterwards
+
+
 class Exhausted(Message):
     """Answers a WantBatch when the stream has ended and no batch is left but those that the trainer holds.
 
