@@ -24,6 +24,13 @@ Now PyTorch's load hooks show what was only loaded (`trainer/loads.py`), and tha
 A new run that begins from another's checkpoint in that way has the constructor's settings in its ledger, as it had before the fix.
 Test: `test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_schedule` in `tests/trainer/test_habits.py`.
 
-**Still open, and new with the fix.** A script that sets a scheduled rate after making its `Trainer`, and on a resume then loads a checkpoint over it, goes on from the constructor's rate
-(`tests/known/training/rate_set_before_a_checkpoint_is_loaded_is_forgotten.py`). The settings would have to be taken, with their trial steps, in the middle of the script's load. That was not tried.
-The fix stays, since the old bug needed only the first of those two habits.
+## A checkpoint that is loaded over that rate
+
+**What the fix had caused.** A script set a scheduled rate after making its `Trainer`, and on a resume loaded its own checkpoint over it. The run went on from the constructor's rate, in silence.
+
+**Fix.** The load hook notes that settings were overwritten. If a scheduler or a step hook may move them, the loop raises before it joins, and says to set the rate before making the `Trainer`.
+To honour the rate, the trial steps would have to run in the middle of the script's load, when its scheduler may be loaded already and the state that it passes may share the optimizer's tensors.
+
+**Cost.** Such a script has to move one line. So has a new run that sets a rate there and then loads another's checkpoint, although that rate would never have been used.
+
+**Test.** `test_a_checkpoint_that_is_loaded_over_a_scheduled_rate_that_was_set_is_refused` and the one after it, in `tests/trainer/test_habits.py`.

@@ -317,6 +317,38 @@ def test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_sched
         replica.close()
 
 
+@pytest.mark.parametrize(
+    ("schedule", "loaded"),
+    [(HALVING, [0]), (HALVING, [0, 1]), (HALVING, [1, 0]), (Harmonic, [0, 1]), (halving_in_a_hook, [0])],
+)
+def test_a_checkpoint_that_is_loaded_over_a_scheduled_rate_that_was_set_is_refused(schedule, loaded):
+    (optimizer, first), (own, resumed) = (build(schedule=schedule) for _ in range(2))
+    optimizer.param_groups[0]["lr"] = own.param_groups[0]["lr"] = 0.01
+    first.start()
+    update(first, 1)
+    for part in loaded:
+        state = copy.deepcopy((optimizer, first._scheduler)[part].state_dict())
+        (own, resumed._scheduler)[part].load_state_dict(state)
+    for _ in range(2):
+        with pytest.raises(HeadraceError, match="before making the Trainer"):
+            resumed.start()
+
+
+@pytest.mark.parametrize("schedule", [lambda _: None, HALVING])
+def test_a_load_is_not_refused_after_a_rate_that_nothing_moves_or_a_step_of_the_schedule(schedule):
+    (optimizer, first), (own, resumed) = (build(schedule=schedule) for _ in range(2))
+    if schedule is HALVING:
+        with warnings.catch_warnings(action="ignore"):
+            resumed._scheduler.step()
+    else:
+        optimizer.param_groups[0]["lr"] = own.param_groups[0]["lr"] = 0.01
+    first.start()
+    update(first, 1)
+    own.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+    resumed.start()
+    assert resumed.spec == first.spec
+
+
 def test_a_rate_that_is_set_after_loading_a_checkpoint_is_still_a_setting():
     optimizer, replica = build(schedule=HALVING)
     optimizer.load_state_dict(optimizer.state_dict())

@@ -1,5 +1,6 @@
 """Tells settings that a script has loaded with its optimizer's checkpoint from those that it has set."""
 
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -13,7 +14,10 @@ from headrace.trainer.hyperparameters import digest_of_groups
 class Loads:
     """From now on. It sees nothing of an optimizer that lacks PyTorch's hooks, unless that wraps one."""
 
-    def __init__(self, optimizer: Optimizer) -> None:
+    def __init__(self, optimizer: Optimizer, has_other_settings: Callable[[], bool]) -> None:
+        """`has_other_settings` is false if the groups have changed only as a schedule has gone on."""
+        self._has_other_settings = has_other_settings
+        self.have_overwritten = False  # settings that the script had given
         self._left: dict[int, int] = {}  # by the id of each optimizer: its settings after the last load
         self._has_loaded = self._was_set = False
         self._handles: list[RemovableHandle] = []
@@ -35,7 +39,9 @@ class Loads:
         return id(part) in self._left and self._left[id(part)] != digest_of_groups(part)
 
     def _before(self, part: Optimizer, _: Any) -> None:
-        self._was_set = self._was_set or self._is_set(part)
+        if self._is_set(part):
+            self._was_set = True
+            self.have_overwritten = self.have_overwritten or self._has_other_settings()
 
     def _after(self, part: Optimizer) -> None:
         self._left[id(part)], self._has_loaded = digest_of_groups(part), True

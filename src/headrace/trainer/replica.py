@@ -63,6 +63,11 @@ SETTINGS_CHANGED = (
     "which cannot take effect: give the scheduler to the Trainer and do not step it yourself (with "
     "Accelerate, pass it to prepare and step the one that is returned), or set the rate in a step hook."
 )
+SETTINGS_OVERWRITTEN = (
+    "The learning rate or another setting was changed after making the Trainer, and the optimizer's state "
+    "was then loaded over it, so it is not known where the schedule begins: change it before making the "
+    "Trainer, or load no optimizer state on a resume, since the run has its own."
+)
 WEIGHTS_CHANGED = (
     "The weights or the optimizer's state were changed outside trainer.step, which cannot take effect: make "
     "that change in an optimizer's step hook, or before the loop. To use other weights for a while, as for "
@@ -165,7 +170,7 @@ class TorchReplica:
             self._structure,
             self._hyperparameters.description,
         )
-        self._strides, self._loads = self._present_strides(), Loads(optimizer)
+        self._strides, self._loads = self._present_strides(), self._watch_loads()
         self._gradients.release_copy()
         _return_freed_memory()
 
@@ -183,6 +188,10 @@ class TorchReplica:
         fingerprint = snapshot.digest([self._fingerprint(), self._hyperparameters.own])
         fingerprint, self._hyperparameters = self._as_at_first(fingerprint, self._hyperparameters)
         return fingerprint
+
+    def _watch_loads(self) -> Loads:
+        parts = self._optimizer, self._scheduler
+        return Loads(self._optimizer, partial(self._hyperparameters.are_outdated, *parts, False))
 
     def digest(self) -> int:
         """The first one after `apply` may use hashes from the step, so take it before the loop runs again."""
@@ -478,9 +487,13 @@ class TorchReplica:
             self._ahead.void()
         self._settle()
         self.discard()
+        is_scheduled = self._scheduler is not None or any(optimizing.step_hook_tables(self._optimizer))
+        if is_scheduled and self._loads.have_overwritten:  # what was loaded is where the schedule had come to
+            raise HeadraceError(SETTINGS_OVERWRITTEN)
         is_only_loaded = self._loads.are_the_only_change(self._optimizer)
         if self._hyperparameters.are_outdated(self._optimizer, self._scheduler, is_only_loaded):
             before = self._hyperparameters
+            self._loads.close()  # the trial's loads are not the script's
             try:
                 fingerprint = self._take_settings()
             except BaseException:
@@ -488,8 +501,7 @@ class TorchReplica:
                 raise
             description = self._hyperparameters.description
             self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
-            self._loads.close()
-            self._loads = Loads(self._optimizer)
+            self._loads = self._watch_loads()
             self._gradients.release_copy()
 
     def save(self) -> bytes:
