@@ -61,8 +61,12 @@ Its fate stays `held_out`, which was final when it came.
 
 **What was left.** A trainer that was killed while it copied a batch, as for lack of memory, was not counted: one sample killed 62 trainers in 20 s. Its stager could not tell it from one that was suspended, and killed with the batch unread.
 
-**Fix.** A trainer sends `Copying` before and after each copy, and a death in between counts against that batch. One message would not do: the next batch is copied ahead, and may then wait a long time to be taken.
+**Fix.** While it copies a batch, a trainer keeps that batch's number in a mark in the shared memory, which its stager reads when the link goes down (`stager/marks.py`).
+The mark is cleared afterwards, since the next batch is copied ahead, and may then wait a long time to be taken.
 
-**Cost.** The protocol changes, with two more small messages on the node for each batch. Their time was not measured.
+A message before and after each copy was tried first, and also worked. It wakes the stager twice more for each batch, and gives every simulated run another schedule.
+Two of the tests that were run then failed. One was looked at: `test_and_through_its_being_declared_lost_and_joining_again` expects a stager to join within 0.3 s of its start, and in that schedule it had not. The other was not identified.
+
+**Cost.** One more field in `BatchRef`, and 4 kB of each stager's memory. Beyond 512 trainers on one node, the rest have no mark.
 
 **Test.** `test_one_that_kills_while_its_batch_is_copied_is_dropped_too` in `tests/protocol/test_fatal_sample.py`, and the case `killed-in-the-copy` in `tests/system/test_fatal_sample.py`.

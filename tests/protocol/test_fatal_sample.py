@@ -55,6 +55,7 @@ def test_one_that_kills_while_its_batch_is_copied_is_dropped_too(homes):
         if any(each.put == span.put and span.lo <= each.lo < span.hi for each in poison for span in spans):
             deaths.append((loop.id, ref.batch))
             loop._process.exit()
+            loop.driver._memory = loop.driver._memory[:0]  # a dead process writes nothing more
         return parts
 
     with (

@@ -26,7 +26,6 @@ from headrace.core.messages import (
     Begin,
     Checked,
     Committed,
-    Copying,
     Dismiss,
     EvalLoss,
     Exhausted,
@@ -91,7 +90,7 @@ class Computing:
 
 
 class TrainerSession:
-    def __init__(self, attach: Attach, random: Random, now: float) -> None:
+    def __init__(self, attach: Attach, random: Random, now: float, mark: int | None = None) -> None:
         self.trainer, self.name, self.model = attach.trainer, attach.name, attach.model
         self.state_bytes, self.steps_ahead = attach.state_bytes, attach.steps_ahead
         self._random = random
@@ -122,7 +121,7 @@ class TrainerSession:
         self.wants, self.wanted_at = False, 0.0
         self.batches: dict[int, ServedBatch] = {}
         self._untaken: int | None = None  # the last, until it asks for another, as it does on taking one
-        self._copying: int | None = None  # the one that it is copying, which comes before taking it
+        self.mark = mark  # see BatchRef
         self.scale, self.filled_share = 1.0, 0.0  # see BatchServed
         # Its gradients.
         self.phase: Between | Computing = Between()
@@ -306,8 +305,8 @@ class TrainerSession:
                 if not self._fits(run):
                     return self._refuse(WRONG_MODEL)
                 return self._tell_committed(run) + self._dismiss(final=_final(run))
-            case ev.LinkLost():
-                return self._on_link_lost()
+            case ev.LinkLost(copying):
+                return self._on_link_lost(copying)
         return []
 
     def _on_message(self, message: Message, run: RunFacts, now: float) -> Effects:
@@ -317,9 +316,6 @@ class TrainerSession:
                 return self._on_written(message)
             case WantBatch(size) if size > 0 and len(self.batches) <= MOST_OUTSTANDING:
                 return self._on_want(message, now)
-            case Copying(batch):
-                self._copying = batch
-                return []
             case Begin():
                 effects = self._on_begin(message, run, now)
             case Gradient(batch) if batch in self.batches:
@@ -373,7 +369,7 @@ class TrainerSession:
     def _on_served(self, served: ev.BatchServed, run: RunFacts) -> Effects:
         self.batches[served.number], self.wants, self._untaken = served.batch, False, served.number
         self.scale, self.filled_share = served.scale, served.filled_share
-        ref = BatchRef(served.number, served.batch.parts, served.schemas)
+        ref = BatchRef(served.number, served.batch.parts, served.schemas, self.mark)
         is_now_awaited = self.submitted_on < run.version and not self.is_computing
         return [ref, ev.StatusChanged()] if is_now_awaited else [ref]
 
@@ -622,11 +618,11 @@ class TrainerSession:
         self.dismissed = True
         return [Dismiss(error, final), *self._revoke()]
 
-    def _on_link_lost(self) -> Effects:
+    def _on_link_lost(self, copying: int) -> Effects:
         effects: Effects = []
         if isinstance(self.phase, Computing) and self.phase.slot is not None:
             effects.append(ev.RetainSlot(self.phase.slot))  # I10: a dead trainer's GPU may still be copying
-        spared = None if self._untaken == self._copying else self._untaken
+        spared = None if self._untaken == copying else self._untaken
         taken = [batch for number, batch in self.batches.items() if number != spared]
         touched = [] if self.dismissed or self.leaving >= 0 else taken
         effects += self._end_draft() + self._revoke()

@@ -161,6 +161,8 @@ class RunClosed:
 class LinkLost:
     """The session is over, though a gradient that it submitted may still be `Judged`."""
 
+    copying: int = 0  # the batch that the trainer's mark names: see BatchRef
+
 
 # Effects that are events of the node's submissions (submissions.py).
 

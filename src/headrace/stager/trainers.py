@@ -38,6 +38,7 @@ from headrace.protocol.submissions import (
     ToSession,
 )
 from headrace.stager.batching import BatchServer
+from headrace.stager.marks import CopyMarks
 from headrace.stager.reducer import Result
 from headrace.stager.shuffle import Shuffler
 from headrace.stager.view import View
@@ -72,6 +73,7 @@ class Trainers(Receiver):
         self._links: dict[TrainerSession, Link] = {}
         self.submissions = Submissions(max(0, new_id(view.host.random) - MOST_IDS))
         self.server = BatchServer(view, self._buffer)
+        self._marks = CopyMarks(view.memory)
         self._retained: deque[tuple[float, Bytes]] = deque(maxlen=MOST_RETAINED)  # and until when
         self._last_gradients: deque[tuple[int, int]] = deque(maxlen=MOST_LINKS_RECALLED)  # of lost links
         self._wake_at = 0.0
@@ -144,7 +146,7 @@ class Trainers(Receiver):
             self._count_at = 0.0
             self._last_gradients.append((session.trainer, session.last_gradient))
             self._eval_buffer.note_death(session)
-            self.step(session, ev.LinkLost())
+            self.step(session, ev.LinkLost(self._marks.take_back(session.mark)))
 
     def _attach(self, link: Link, attach: Attach) -> None:
         view = self._view
@@ -153,7 +155,7 @@ class Trainers(Receiver):
         for old in [old for old, session in self.sessions.items() if session.trainer == attach.trainer]:
             old.close()  # it hung up before it dialled again, so what is unread there must stay so
             self.on_down(old)
-        session = TrainerSession(attach, view.host.random, view.clock())
+        session = TrainerSession(attach, view.host.random, view.clock(), self._marks.lend())
         session.last_gradient = min(
             session.last_gradient, dict(self._last_gradients).get(attach.trainer, attach.orphaned_gradient)
         )

@@ -15,7 +15,7 @@ from headrace.core.columns import Bytes
 from headrace.core.errors import HeadraceError
 from headrace.core.host import NOTHING
 from headrace.core.measures import Measures
-from headrace.core.messages import Abandon, BatchRef, Copying, Message, Written
+from headrace.core.messages import Abandon, BatchRef, Message, Written
 from headrace.protocol import replica_events as ev
 from headrace.protocol.replica import Outcome, ReplicaMachine
 from headrace.trainer.interfaces import Replica, Saving, StateChanged
@@ -200,14 +200,14 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.StepAhead(arrived):
                 replica.mean_ready(arrived.token, self._vector(arrived.offset), arrived.ranges)
             case ev.CopyBatch(ref):
-                self._send(Copying(ref.batch))
+                self._mark(ref, ref.batch)
                 try:
                     self._copies[ref.batch] = self._copy_batch(ref, self._memory)
                 except Exception:  # hanging up, as it does next, says nothing of a batch not yet taken
                     self._send(Abandon(ref.batch, "crashed"))
                     raise
                 finally:
-                    self._send(Copying(None))
+                    self._mark(ref, 0)
             case ev.FreeBatch(number):
                 self._copies.pop(number, None)
             case ev.OpenSink(number, samples):
@@ -254,6 +254,11 @@ class ReplicaDriver(Generic[BatchT]):
             case ev.RaiseError(text):
                 raise HeadraceError(text)
         return None
+
+    def _mark(self, ref: BatchRef, batch: int) -> None:
+        """The stager reads it if this process dies: see stager/marks.py."""
+        if ref.mark is not None:
+            self._memory[ref.mark : ref.mark + 8].view("i8")[:] = batch
 
     def _write_gradient(self) -> ev.GradientWritten | None:
         draft = self._draft

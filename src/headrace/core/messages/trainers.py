@@ -52,12 +52,7 @@ class BatchRef(Message):
     batch: int
     parts: list[Part]
     schemas: dict[str, bytes]  # of every kind seen so far
-
-
-class Copying(Message):
-    """Sent before and after the trainer copies a batch, so that a death in between counts against that."""
-
-    batch: int | None  # None afterwards
+    mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
 
 
 class Exhausted(Message):
