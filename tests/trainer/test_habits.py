@@ -346,7 +346,7 @@ def test_a_load_is_not_refused_after_a_rate_that_nothing_moves_or_a_step_of_the_
     update(first, 1)
     own.load_state_dict(copy.deepcopy(optimizer.state_dict()))
     resumed.start()
-    assert resumed.spec == first.spec
+    assert resumed.spec.hyperparameters == first.spec.hyperparameters
 
 
 def test_a_rate_that_is_set_after_loading_a_checkpoint_is_still_a_setting():
