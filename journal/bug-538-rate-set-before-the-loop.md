@@ -29,3 +29,13 @@ Test: `test_a_checkpoint_that_is_loaded_before_the_loop_leaves_the_run_on_its_sc
 The fix stays, since the old bug needed only the first of those two habits.
 
 **Tried by a second tester, again.** Real resumes had the right rate at every version: `OneCycleLR` with both parts loaded or the optimizer alone, warm restarts with the optimizer alone, and a `ChainedScheduler` loaded alone.
+## A checkpoint that is loaded over that rate
+
+**What the fix had caused.** A script set a scheduled rate after making its `Trainer`, and on a resume loaded its own checkpoint over it. The run went on from the constructor's rate, in silence.
+
+**Fix.** The load hook notes that settings were overwritten. If a scheduler or a step hook may move them, the loop raises before it joins, and says to set the rate before making the `Trainer`.
+To honour the rate, the trial steps would have to run in the middle of the script's load, when its scheduler may be loaded already and the state that it passes may share the optimizer's tensors.
+
+**Cost.** Such a script has to move one line. So has a new run that sets a rate there and then loads another's checkpoint, although that rate would never have been used.
+
+**Test.** `test_a_checkpoint_that_is_loaded_over_a_scheduled_rate_that_was_set_is_refused` and the one after it, in `tests/trainer/test_habits.py`.
