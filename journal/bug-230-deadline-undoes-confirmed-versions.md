@@ -22,7 +22,7 @@ Only a save in every round would end the first. No order of applying does: whoev
 By the figures above, that would make every update of every run with three trainers two to three times as long, and copy the whole state off a GPU in each step. So it is possible, and was not done.
 
 **Test.** `test_a_deadline_undoes_only_the_step_that_is_unconfirmed` in `tests/protocol/test_minority.py`, with a right step, a wrong one and a change of leader. `test_a_deadline_does_not_make_it_the_last_checkpoint` still holds.
-`tests/known/admitted/deadline_after_a_freeze_in_mid_step_undoes_all.py` shows what is left.
+`tests/known/admitted/deadline_after_a_freeze_in_mid_step_undoes_all.py` shows what is left. `tests/model/Salvage.tla` has the rule, without the freeze.
 
 **Tried by a second tester.** It held. Three real trainers with Adam and batch norm were starved, so that 377 of 425 updates had one gradient, and the stagers' memory and descriptors levelled off.
 A deadline then committed the version before the last, whose exported weights were those that a trainer had held. So did 60 drawn stories with joiners, changes of leader and three kinds of stop.

@@ -12,6 +12,6 @@ Seed 3250666 was the same bug. Seed 2250615 was [another](bug-235-new-leader-tak
 
 **Cost.** Such a recovery takes longer by one read of each segment since that version.
 
-**Test.** `test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager` in `tests/protocol/test_busy_trainer.py`, and seed 1250105 in `tests/simulator/test_seeds.py`.
+**Test.** `test_what_a_laggard_holds_is_saved_though_the_leader_is_as_new_as_its_stager` in `tests/protocol/test_busy_trainer.py`, and seed 1250105 in `tests/simulator/test_seeds.py`. `tests/model/Salvage.tla` has the rule.
 
 **Tried by a second tester.** It held in 15 further stories: a laggard 0.3 to 7 s behind, with the leader restarted, gone for good, or restarted with all the keepers.

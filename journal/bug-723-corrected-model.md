@@ -14,7 +14,7 @@ The new first weights are stored as version 0's were. One swap then makes them t
 - No number is used twice. The swap is entered only while no round is planned, and none is planned until it has landed.
 
 **Cost.** The protocol and the ledger change: a version other than 0 may restore itself, and those before it do not survive. A wrong model in an untrained run is refused a second later than before.
-The TLA+ models do not cover this.
+`tests/model/Recovery.tla` has the fresh start, but [not when it is allowed](model-checking.md#what-it-leaves-out).
 
 **Test.** `tests/protocol/test_corrected_model.py` and `tests/system/test_corrected_model.py`.
 

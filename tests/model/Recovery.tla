@@ -1,5 +1,6 @@
 ------------------------------ MODULE Recovery ------------------------------
-(* What lies between rounds: the vote on a version's digest, replicas, commits, restores and terms.
+(* What lies between rounds: the vote on a version's digest, replicas, commits, restores, terms and
+   a corrected model's fresh start.
 
    Round.tla has the inside of a round. Here it is one step, which needs one replica with the agreed digest.
    A state is the set of the updates that made it, with a mark if it went wrong, and a digest is the state
@@ -36,6 +37,8 @@ Fresh == {}
 None == {-99}
 Spoiled(state) == state \cup {-1}
 NoSnapshot == [version |-> -1, state |-> None, copies |-> 0]
+FirstWeights(v, n) == {-10 * n - v}  \* of a corrected model that would start the run afresh at version v, by fault n
+IsFirst(snapshot) == \E n \in 1..MaxFaults : snapshot.state = FirstWeights(snapshot.version, n)
 
 \* `version`, `recorded` and `commit` are its copy of etcd's head, and `entered` is the commit on its way there.
 NewKeeper == [version |-> Len(log), recorded |-> recorded, commit |-> Last(commits), entered |-> Last(commits),
@@ -49,6 +52,7 @@ Init ==
     /\ named = {<<0, Fresh>>} /\ moves = {} /\ faults = 0
 
 IsRestore(v) == v > 0 /\ log[v].restores >= 0
+IsUntrained(v) == v = 0 \/ (v \in 1..Len(log) /\ log[v].restores = v)
 
 \* A version's digest is on record in the head while it is the latest, and then in the next decision.
 OnRecord(v) == IF v = Len(log) THEN recorded ELSE log[v + 1].base
@@ -115,6 +119,7 @@ Record(k) ==
 
 Propose(k) ==
     /\ keepers[k].version < MaxVersion /\ ~Deciding(k)
+    /\ Guard("plans_while_starting_afresh", keepers[k].entered.version <= keepers[k].version)
     /\ \E r \in Replicas : replica[r].version = keepers[k].version /\ replica[r].digest = Agreed(k) /\ Intact(r)
     /\ keepers' = [keepers EXCEPT ![k].swap = <<[restores |-> -1, base |-> Agreed(k), state |-> None]>>]
     /\ UNCHANGED <<etcd, replica, named, moves, faults>>
@@ -143,24 +148,45 @@ TakeSnapshot(k) ==
         /\ keepers' = [keepers EXCEPT ![k].storing = snapshot]
         /\ UNCHANGED <<etcd, replica, named, moves, faults>>
 
+\* A stager numbers a corrected model's first weights after the latest version that it has heard of.
+TakeFirstWeights(k) ==
+    \E v \in 1..keepers[k].version + 1 :
+        /\ v <= MaxVersion /\ keepers[k].storing = NoSnapshot /\ keepers[k].entered = keepers[k].commit
+        /\ Fault("correct")
+        /\ keepers' = [keepers EXCEPT ![k].storing = [version |-> v, state |-> FirstWeights(v, faults + 1), copies |-> 1]]
+        /\ UNCHANGED <<etcd, replica, named, moves>>
+
+MayStartAfresh(k, snapshot) ==
+    /\ Guard("starts_a_trained_run_afresh", IsUntrained(keepers[k].version))
+    /\ Guard("starts_afresh_under_an_old_number", snapshot.version = keepers[k].entered.version + 1)
+    /\ Guard("starts_afresh_while_deciding", ~Deciding(k))
+
 \* A second keeper has synced the file. Much may have happened meanwhile, so the snapshot is judged again.
 Enter(k) ==
-    LET stored == [keepers[k].storing EXCEPT !.copies = IF Bug = "commits_one_copy" THEN 1 ELSE 2] IN
+    LET stored == [keepers[k].storing EXCEPT !.copies = IF Bug = "commits_one_copy" THEN 1 ELSE 2]
+        isTaken == IF IsFirst(stored) THEN MayStartAfresh(k, stored) ELSE Guard("judges_a_snapshot_once", IsNew(k, stored))
+    IN
     /\ keepers[k].storing # NoSnapshot
-    /\ keepers' = [keepers EXCEPT ![k].storing = NoSnapshot,
-                                  ![k].entered = IF Guard("judges_a_snapshot_once", IsNew(k, stored)) THEN stored ELSE @]
+    /\ keepers' = [keepers EXCEPT ![k].storing = NoSnapshot, ![k].entered = IF isTaken THEN stored ELSE @]
     /\ UNCHANGED <<etcd, replica, named, moves, faults>>
 
+\* The swap that commits first weights also makes their version, which restores itself.
 Commit(k) ==
     LET commit == keepers[k].entered IN
     /\ commit # keepers[k].commit /\ Guard("commits_unfenced", k = Term)
-    /\ commits' = Append(commits, commit) /\ keepers' = [keepers EXCEPT ![k].commit = commit]
-    /\ named' = named \cup {<<commit.version, commit.state>>}
-    /\ UNCHANGED <<log, recorded, replica, moves, faults>>
+    /\ commits' = Append(commits, commit) /\ named' = named \cup {<<commit.version, commit.state>>}
+    /\ IF IsFirst(commit)
+       THEN /\ log' = Append(log, [restores |-> commit.version, base |-> None, state |-> commit.state])
+            /\ recorded' = commit.state
+            /\ keepers' = [keepers EXCEPT ![k].commit = commit, ![k].version = @ + 1,
+                                          ![k].recorded = commit.state, ![k].voted = None]
+       ELSE keepers' = [keepers EXCEPT ![k].commit = commit] /\ UNCHANGED <<log, recorded>>
+    /\ UNCHANGED <<replica, moves, faults>>
 
 \* First the checkpoint is read, which takes time.
 BeginRestore(k) ==
     /\ keepers[k].restoring = NoSnapshot /\ keepers[k].version \in 1..MaxVersion - 1 /\ Fault("restore")
+    /\ ~IsUntrained(keepers[k].version)  \* such a version is its own commit
     /\ Guard("restores_past_a_commit", keepers[k].entered = keepers[k].commit)
     /\ keepers' = [keepers EXCEPT ![k].restoring = keepers[k].commit]
     /\ UNCHANGED <<etcd, replica, named, moves>>
@@ -181,7 +207,8 @@ TakeOver ==
 Next ==
     \/ \E r \in Replicas : Apply(r) \/ Corrupt(r) \/ Load(r)
     \/ \E k \in 1..Term : \/ Vote(k) \/ Record(k) \/ Propose(k) \/ Decide(k)
-                          \/ TakeSnapshot(k) \/ Enter(k) \/ Commit(k) \/ BeginRestore(k) \/ EndRestore(k)
+                          \/ TakeSnapshot(k) \/ TakeFirstWeights(k) \/ Enter(k) \/ Commit(k)
+                          \/ BeginRestore(k) \/ EndRestore(k)
     \/ TakeOver
 
 -----------------------------------------------------------------------------
@@ -195,10 +222,15 @@ I3_NoMinorityResult == Cardinality(Replicas) >= 3 /\ faults <= 1 => \A n \in nam
 P3_Gapless == moves \subseteq {"step"}
 
 RECURSIVE History(_)
-History(v) == {v} \cup IF v = 0 THEN {} ELSE History(IF IsRestore(v) THEN log[v].restores ELSE v - 1)
+History(v) == {v} \cup IF IsUntrained(v) THEN {} ELSE History(IF IsRestore(v) THEN log[v].restores ELSE v - 1)
 
 P4_CommitsLast ==
     \A n \in 1..Len(commits) :
-        /\ commits[n].copies >= 2 /\ commits[n].version \in History(Len(log))
+        /\ commits[n].copies >= 2
+        /\ commits[n].version \in History(Len(log)) \/ IsUntrained(commits[n].version + 1)
         /\ n > 1 => commits[n].version > commits[n - 1].version
+
+\* First weights take no number that an update or a restore has, and follow none.
+C4_OnlyUntrainedStartsAfresh ==
+    \A n \in 1..Len(commits) : IsFirst(commits[n]) => \A v \in 1..commits[n].version : IsUntrained(v)
 =============================================================================

@@ -8,7 +8,10 @@ ROUND_INVARIANTS = (
     "I1_OneDecision I2_OnlyDecidedApplied I3_AgreedBase I4_OnlyMembers I5_TrueVerdicts "
     "I6_OneVectorAnId I7_OnlySubmitted I8_ExactMean I9_TwoCopies"
 )
-RECOVERY_INVARIANTS = "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast"
+RECOVERY_INVARIANTS = (
+    "I3_OneStateAVersion I3_NoMinorityResult P3_Gapless P4_CommitsLast C4_OnlyUntrainedStartsAfresh"
+)
+SALVAGE_INVARIANTS = "I20_WhatIsHeldIsKept I20_DeadlineUndoesOneStep"
 LATE_VOTE_INVARIANTS = "I3_CheckedCommitsAreRight I20_MajorityIsKept P4_NoNeedlessRestore"
 ROUND_FAULTS = "diverge grad weights abandon reconnect cutoff replan restore takeover expel crash"
 RECOVERY_FAULTS = "misstep corrupt restore takeover cut"
@@ -42,6 +45,11 @@ def a_recovery(replicas: int, versions: int, faults: str = "", most: int = 1, co
     return Case("Recovery", {**constants, "Bug": "none"}, RECOVERY_INVARIANTS.split())
 
 
+def a_salvage(replicas: int, versions: int) -> Case:
+    constants = {"Replicas": frozenset(range(1, replicas + 1)), "MaxVersion": versions, "Bug": "none"}
+    return Case("Salvage", constants, SALVAGE_INVARIANTS.split())
+
+
 def late_votes(replicas: int, versions: int) -> Case:
     constants = {"Replicas": frozenset(range(1, replicas + 1)), "MaxVersion": versions, "Bug": "none"}
     return Case("LateVotes", constants, LATE_VOTE_INVARIANTS.split())
@@ -51,6 +59,8 @@ def late_votes(replicas: int, versions: int) -> Case:
 SMALL = {
     "two_rows": a_round("a|c", ROUND_FAULTS),
     "two_pieces": a_round("a", "replan", pieces=2, stagers=3),
+    "corrected_model": a_recovery(1, 2, "correct takeover", 2, commits=1),
+    "salvage": a_salvage(3, 2),
     "recovery": a_recovery(2, 2, RECOVERY_FAULTS),
     "late_votes": late_votes(3, 3),
 }
@@ -62,6 +72,8 @@ LARGE = {
     "three_trainers": a_round("ab|c", ROUND_FAULTS),
     "two_versions": a_round("a|c", ROUND_FAULTS, versions=2),
     "grid": a_round("a|c", "replan", pieces=2, stagers=4),
+    "long_correction": a_recovery(1, 3, f"{RECOVERY_FAULTS} correct", 2),
+    "long_salvage": a_salvage(4, 3),
     "long_recovery": a_recovery(2, 4, RECOVERY_FAULTS, 2, commits=3),
 }
 
@@ -105,6 +117,16 @@ BUGS = {
     "takes_a_minority": (a_recovery(3, 1, "misstep", commits=1), "I3_NoMinorityResult"),
     "votes_twice": (a_recovery(2, 2, "misstep"), "I3_OneStateAVersion"),
     "votes_over_the_record": (a_recovery(2, 2, "misstep takeover", 2), "I3_OneStateAVersion"),
+    "starts_a_trained_run_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
+    "starts_afresh_while_deciding": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
+    "plans_while_starting_afresh": (a_recovery(1, 2, "correct"), "C4_OnlyUntrainedStartsAfresh"),
+    "starts_afresh_under_an_old_number": (a_recovery(1, 2, "correct", 2, commits=0), "P4_CommitsLast"),
+    "keeps_no_base": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
+    "forgets_the_base_in_a_new_term": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
+    "restores_past_the_base": (a_salvage(3, 2), "I20_DeadlineUndoesOneStep"),
+    "restores_before_the_lookup": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
+    "restores_past_a_laggard": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
+    "restores_past_a_busy_trainer": (a_salvage(2, 2), "I20_WhatIsHeldIsKept"),
     "commits_one_copy": (a_recovery(1, 1), "P4_CommitsLast"),
     "commits_an_older_version": (a_recovery(2, 2), "P4_CommitsLast"),
     "commits_an_undone_version": (a_recovery(1, 3, "restore"), "P4_CommitsLast"),
