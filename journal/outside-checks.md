@@ -1429,7 +1429,10 @@ The check was not changed, and the seed was not run again. It can fail in this w
 | 5,000 seeds of the simulator | Two failed. |
 
 - **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
-- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, so this is probably the wait that [405](bug-405-held-out-pairs.md) costs. That was not proved.
+- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, and this is the wait that [405](bug-405-held-out-pairs.md) costs, so the check was wrong.
+  Steps 4 to 7 are held out and a target is 3 steps on, which bars every pair from step 1 to step 10. The first sample that may be trained on was put 11.1 s after the last fault, and a version followed 1.1 s later.
+  The check allowed for such a spell only with windows. It now does with pairs too, judging by the puts and the draw alone: a version is due within 10 s of the last fault, or 3 s after the first such sample if that is later, and the spell may last 20 s.
+  Of 98 other seeds with the longest spells, all pass, and one needed the allowance (2201887, 11.3 s). `tests/simulator/test_meshes.py` has the seed, and a planted bug that must still fail in it.
 
 At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
 

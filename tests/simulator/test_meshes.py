@@ -3,16 +3,31 @@
 import pytest
 
 from headrace.core.records import Reason
+from headrace.core.samples import Holdout
 from headrace.feeder.windows import WholeCopy, Windows
 from tests.simulator.scenario import CUTTING_FROM
-from tests.simulator.story import check_seeds, simulate
+from tests.simulator.story import NEXT_VERSION_S, check_seeds, simulate
 
 SEEDS, CHUNK = range(CUTTING_FROM, CUTTING_FROM + 40), 10
+HEALED_BEFORE_HELD_OUT_PAIRS = 2114402  # steps 4 to 7 are held out, which bars every pair from 1 to 10
 
 
 @pytest.mark.parametrize("first", SEEDS[::CHUNK])
 def test_every_promise_holds_with_whole_arrays(first):
     check_seeds(range(first, first + CHUNK), must_see=("used", "no_target", "faults"))
+
+
+def test_a_run_recovers_once_its_ranks_are_past_several_held_out_pairs():
+    result = simulate(HEALED_BEFORE_HELD_OUT_PAIRS)
+    assert result.violations == []
+    assert result.recovery_s > NEXT_VERSION_S
+
+
+def test_a_run_that_gives_up_more_steps_than_those_pairs_bar_has_not_recovered(monkeypatch):
+    leaks = Holdout.leaks
+    monkeypatch.setattr(Holdout, "leaks", lambda self, put, *how: leaks(self, put, *how) or put.step > 10)
+    ((_, sentence),) = simulate(HEALED_BEFORE_HELD_OUT_PAIRS).violations
+    assert "after 3 s without a fault, no new version" in sentence
 
 
 def a_target_is_freed_before_its_pair_is_cut(patch):
