@@ -11,3 +11,7 @@
 **Cost.** None.
 
 **Test.** `tests/protocol/test_second_try.py`.
+
+**A guard that this made needless.** `stager/batching.py` also gave a trainer its turn in a drain whenever it had missed, and no scenario failed without that any more.
+A miss on the current version now gives the turn back, and after a miss on an older one the trainer has it anyway. That leaves a trainer that has missed and submitted again, and the round does not need another batch for it.
+So the guard is removed. Its scenario, `test_they_are_held_by_a_loop_that_fetches_ahead_and_has_just_missed`, is unchanged, and now fails without the guard in `protocol/session.py`.

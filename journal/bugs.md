@@ -54,7 +54,7 @@ Found by `tests/simulator/`, which keeps these seeds as tests. See [simulator.md
 | A stager that learnt of the close by knocking exited without a word to its trainers, who waited for ever; so did one whose offer came after its stager had gone | Recovery (2407); reading | It dismisses them, with an error if a verdict is unknown; otherwise a dismissal means "missed" |
 | Drops that a running rank had counted with its table full stayed open when the run closed, though its feeder was up | P1 (274) | The feeder writes that count down as it signs off |
 | When rounds waited for samples, a trainer could start late in every one and never contribute: the wait that it is granted was counted from the round's opening, long past | Recovery (1899; the one failure in 20,000 seeds) | It is counted from the first offer |
-| A loop that fetched ahead and had missed waited for ever in a drain, holding the last fresh samples: it was due replays at the next version, which needed its gradient | Recovery (3014622) | In a drain, a miss makes it due at once |
+| A loop that fetched ahead and had missed waited for ever in a drain, holding the last fresh samples: it was due replays at the next version, which needed its gradient | Recovery (3014622) | A miss makes it due at once: at first only in a drain, and always since [709](bug-709-sits-out-for-ever.md) |
 | **A stager that slept through one restore, a commit and a second restore replayed samples that the first had rolled back.** An assignment names only the latest restore, whose checkpoint was later than those samples' versions. | Writing down why I13 holds; no seed had reached it. See [mutants.md](mutants.md#the-hole). | If that checkpoint is of a version that it never heard of, it forgets all that was used after the last commit that it knew |
 | **A trainer whose stager had died was told that an applied gradient had missed,** if 8,192 other trainers had gradients applied before it asked. The log state had forgotten it, and took that for a miss. | Reading I5; `test_orphaned_gradient.py` | The trainer says which version its gradient builds on, and the log state keeps the latest version of which it has forgotten a trainer. Where it cannot know, the trainer gets an error that points to the ledger. The leader could read the answer there itself, but does not yet. |
 | The monitor reported a mean with one copy where the layout had one stager. The monitor was wrong: the other had been declared dead 0.8 s before, but its link had come back, and it answered every heartbeat until the new layout ended them. For 50 ms after the next heartbeat it still counted as prompt. | I9 (2500177); `test_single_copy.py` | The monitor leaves out a stager whose death the pointer named before the plan, and no other |

@@ -1425,7 +1425,7 @@ The check was not changed, and the seed was not run again. It can fail in this w
 |---|---|
 | The soak, 14 chaos runs, and the tests of the adapters and of hostile input | No violation. Six chaos runs missed a target for speed. |
 | 508 cases of damaged disks | In four, a lone keeper on a full disk waited without saying why. That came from [239's fix](bug-239-full-disk-passes-for-damage.md), and is mended: those four now pass. |
-| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. Its scenario passes without it, so it may have become needless. |
+| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. [709's fix](bug-709-sits-out-for-ever.md) had made it needless, and it has been removed. |
 | 5,000 seeds of the simulator | Two failed. |
 
 - **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.

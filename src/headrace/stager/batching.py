@@ -96,11 +96,8 @@ class BatchServer:
 
     def _would_stand_idle(self, session: TrainerSession) -> bool:
         """Fresh samples may yet come, so replays take their place only when this holds."""
-        assignment = self._view.assignment
-        its_turn = session.submitted_on < self._view.version
-        # I18: in a drain, one that has missed may hold the last fresh samples, which the next version needs.
-        its_turn |= bool(session.speed.misses and assignment and assignment.last_samples)
-        return its_turn and not session.is_computing
+        # A miss gives a trainer its turn back (protocol/session.py), so it waits for no version (I18).
+        return session.submitted_on < self._view.version and not session.is_computing
 
     def _draw(self, session: TrainerSession, fill: bool) -> BatchServed:
         view, buffer = self._view, self._buffer
