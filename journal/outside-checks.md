@@ -1415,7 +1415,8 @@ In seed 5006 the check is at fault: it asked for gradients from a trainer that i
 - The three trainers that were running went on contributing until the close.
 - Exits were slow in the other seeds too, 3 to 22 s after `close`. Trainers that were sampled in later seeds spent most of that time waiting for a core. A process that had only imported PyTorch took 1.4 s to exit.
 
-The check was not changed, and the seed was not run again. It can fail in this way until `come_back` restarts a trainer however late that exits.
+The check has since been mended: a process that was told to leave is started again when it exits, however late that is. The next fault still waits only 15 s for it, and G9 still allows 45 s, so a trainer that never exits fails as before.
+The seed was then run once, and passed. Its faults were not the same, since they depend on timing, so the late exit was also tried on the supervisor alone: it now brings a restart, and did not before.
 
 ## The whole check, at commit 71b68f3d
 

@@ -56,6 +56,7 @@ class Role:
             False,
             [],
         )
+        self.returns = False  # it was told to leave, and is started again whenever it has
 
     def family(self):
         with contextlib.suppress(psutil.Error, AttributeError):
@@ -225,7 +226,7 @@ class Cluster:
                 role.process = subprocess.Popen(
                     argv, env=os.environ | environment, stdout=log, stderr=log, stdin=subprocess.DEVNULL
                 )
-        role.due = None
+        role.due, role.returns = None, False
         self.record("spawn", life=role.life, node=role.node)
 
     def _supervise(self):
@@ -252,7 +253,7 @@ class Cluster:
                                 if (role.job["turn"] + 1) * len(self.ranks) <= 2 * self.mix["members"]
                                 else None
                             )
-                        elif code == 0 and (self.ending or role not in self.services):
+                        elif code == 0 and (self.ending or not (role in self.services or role.returns)):
                             role.due = None
                         if self.ending and role.kind == "rank":
                             role.due = None

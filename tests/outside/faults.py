@@ -283,9 +283,14 @@ def no_trainers(c):
 
 
 def come_back(c, roles):
+    """Starts them again once they have exited, however late that is. The next fault waits only 15 s."""
     until(lambda: not any(role.process and role.struck for role in roles), 15)
-    for role in roles:
-        role.due = role.due or time.time()
+    with c.lock:
+        for role in roles:
+            if role.process:
+                role.returns |= role.struck
+            else:
+                role.due = role.due or time.time()
 
 
 def leave_and_join(c):
