@@ -1415,7 +1415,8 @@ In seed 5006 the check is at fault: it asked for gradients from a trainer that i
 - The three trainers that were running went on contributing until the close.
 - Exits were slow in the other seeds too, 3 to 22 s after `close`. Trainers that were sampled in later seeds spent most of that time waiting for a core. A process that had only imported PyTorch took 1.4 s to exit.
 
-The check was not changed, and the seed was not run again. It can fail in this way until `come_back` restarts a trainer however late that exits.
+The check has since been mended: a process that was told to leave is started again when it exits, however late that is. The next fault still waits only 15 s for it, and G9 still allows 45 s, so a trainer that never exits fails as before.
+The seed was then run once, and passed. Its faults were not the same, since they depend on timing, so the late exit was also tried on the supervisor alone: it now brings a restart, and did not before.
 
 ## The whole check, at commit 71b68f3d
 
@@ -1425,11 +1426,14 @@ The check was not changed, and the seed was not run again. It can fail in this w
 |---|---|
 | The soak, 14 chaos runs, and the tests of the adapters and of hostile input | No violation. Six chaos runs missed a target for speed. |
 | 508 cases of damaged disks | In four, a lone keeper on a full disk waited without saying why. That came from [239's fix](bug-239-full-disk-passes-for-damage.md), and is mended: those four now pass. |
-| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. Its scenario passes without it, so it may have become needless. |
+| 120 mutants | One survives: the guard in `stager/batching.py` for a trainer that has missed in a drain. [709's fix](bug-709-sits-out-for-ever.md) had made it needless, and it has been removed. |
 | 5,000 seeds of the simulator | Two failed. |
 
 - **Seed 114059** is what is left of [301](bug-301-minority-wins-the-vote.md). The only replica took a wrong step, and it was built on just as three joiners had loaded the version before.
-- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, so this is probably the wait that [405](bug-405-held-out-pairs.md) costs. That was not proved.
+- **Seed 2114402** made no version within 10 s of its last fault, as no stager had a sample. It has pairs, a small ring and 30% of its steps held out, and this is the wait that [405](bug-405-held-out-pairs.md) costs, so the check was wrong.
+  Steps 4 to 7 are held out and a target is 3 steps on, which bars every pair from step 1 to step 10. The first sample that may be trained on was put 11.1 s after the last fault, and a version followed 1.1 s later.
+  The check allowed for such a spell only with windows. It now does with pairs too, judging by the puts and the draw alone: a version is due within 10 s of the last fault, or 3 s after the first such sample if that is later, and the spell may last 20 s.
+  Of 98 other seeds with the longest spells, all pass, and one needed the allowance (2201887, 11.3 s). `tests/simulator/test_meshes.py` has the seed, and a planted bug that must still fail in it.
 
 At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
 
