@@ -1435,3 +1435,52 @@ At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-n
 
 **The tests on an overloaded machine.** With a load of 120 on 32 cores, six tests failed. Two ran out of time, and etcd wrote one entry more than a test allows. A trainer was interrupted again and again without making a step,
 and a drain did not end within a stop's 30 s. In the sixth, a rank's last puts were in no record after its feeder was killed, most likely by [816](bug-816-rank-ends-before-its-feeder.md). None of those tests was changed.
+
+## A fifth round, at commit 2af1b758
+
+A tester who wrote none of the code ran the 20 seeds 6001 to 6020, once each and two or three at a time, on four cores of a crowded machine.
+They made 5,025 versions, and put 98 promises to the test.
+
+| Seed | Options | Faults | Violations |
+|---|---|---|---|
+| 6001 | default | in_compaction, twin_rank, pause_for_long, in_commit, kill, own_doing, kill_two, damaged_etcd_disk, cut_node, disk_and_late_keeper, busy at the end, in closing: closing (disks: etcd: database; old) | none |
+| 6002 | `--faults disks` | read_while_paused, disk_and_late_keeper, in closing: closing (disks: old) | none |
+| 6003 | `--faults clients` | slow_saves, busy_beside_others, wrong_step, busy_and_newcomers x2, twin_rank, all_leave x2 | none |
+| 6004 | `--faults in_restore,in_commit,in_transfer,close_and_resume,partition` | close_and_resume, in closing: draining, partition x3, in_transfer x3, in_commit, in_restore, in closing: closing | none |
+| 6005 | default | kill_two, closed_in_backward, disk, rewinds_in_outage, kill, pause_for_long, lossy, busy at the end x2, leave_and_join (disks: empty) | none |
+| 6006 | `--faults wrong_step,kill,in_commit,pause_many,cut_stagers,all_leave` | all_leave x4, pause_many x2, in_commit x3, cut_stagers, wrong_step x2, kill, in closing: draining | none |
+| 6007 | `--mix '{"keepers": 1, "interrupts": true}'` | checkpoint_put_back, close_and_resume, busy at the end x2, in closing: closing x2, through a close and a resume | none |
+| 6008 | `--faults feeder_away,rewinds_in_outage,twin_rank,kill,everything,close_and_resume` | close_and_resume, through a close and a resume, kill, in closing: closing (disks: old) | none |
+| 6009 | `--mix '{"keepers": 5, "retune": true, "resume": true}'` | disk, in_transfer, pause_many, disk_damage, in closing: closing (disks: empty; old) | none |
+| 6010 | default | none | none |
+| 6011 | `--faults disks` | unwritable, late_keeper x2, damaged_note, damaged_etcd_disk, busy at the end (disks: head.json: digit; etcd: log) | none |
+| 6012 | `--faults clients` | rewinds_in_outage, busy_beside_others, busy_and_newcomers x2, in closing: draining, in closing: closing (disks: old) | B2, D1, D4, D5, F10 |
+| 6013 | default | pause, in_compaction, disk_and_late_keeper, terminate, long_outage (disks: empty) | H5 |
+| 6014 | `--mix '{"commit_s": 20, "stagers": 2, "trainers": [[0, "plain", 16], [1, "ahead", 16]]}' --faults clients,in_restore,kill,pause_for_long` | pause_for_long x3, paused_and_newcomers, rewinds_in_outage, wrong_step, busy_and_newcomers, in closing: closing | none |
+| 6015 | default | storm, cut_node x2, kill_etcd x2, kill x3, partition x2, in_commit x2, all_of_a_kind x2, own_doing, disk_damage, pause, disk, kill_two x2, closed_in_backward, in_restore, wrong_step, pause_for_long x2, late_keeper, busy at the end (disks: empty) | none |
+| 6016 | default | disk_gone_for_good, damaged_note x2, wrong_step, kill x2, cut_stagers, in closing: draining (disks: gone for good; settled.json: digit; settled.json: cut) | none |
+| 6017 | default | in_compaction, busy_and_newcomers, pause x2, pause_many, lossy, all_leave, leave_and_join, twin_rank, pause_for_long, in closing: closing | none |
+| 6018 | `--faults storm,in_compaction,everything,long_outage,cannot_be_called,lossy` | storm, lossy, cut_stagers x2, in_commit x2, cut_some_paths, everything, long_outage, in closing: last version | none |
+| 6019 | `--mix '{"rows": 32, "stagers": 3, "trainers": [[0, "plain", 16], [1, "ahead", 16], [2, "fetch", 16]]}' --faults in_commit,in_transfer,in_restore,all_leave,kill,cut_stagers` | in_transfer x4, cut_stagers x2, all_leave x3, kill, in closing: draining | none |
+| 6020 | default | none | none |
+
+In both failures the check seems to be at fault. It was not changed, neither seed was run again, and no second reader has judged them yet.
+
+- **6012.** A rank put step 0, was interrupted in its first put of step 1 before that took effect, as B5 allows, and went back to step 0. `rank.py` took that for a new incarnation.
+  To the `Producer` it was more of step 0, so indices counted on, and a box that came twice was refused.
+- **6013.** H5 found 211 of 3,774 steps held out. Since seed 8009 it divides by all the steps that were put, but it still counts only the held-out steps that reached a stager,
+  and three quarters of the samples were shed. The draw holds out 601 of the ledger's 3,783 steps, or 0.159, for a setting of 0.15.
+
+The tester also wrote a second checker, which is not kept here. It ran seeds 6101 to 6112 on loopback, with kills, pauses, SIGTERM and outages of the keepers, and no cuts.
+It worked every version out from the samples' values, and held each fate and the Parquet table to that. Its mixes had what the check's lack: steps near 2<sup>63</sup>, ranks up to 2<sup>31</sup> - 1,
+odd and long names of kinds, batches of 600, losses that are not finite, 19 feeders, eight trainers on a node, a commit every 0.05 s, and faults before the first update.
+Ten seeds passed. In 6110 the checker was wrong: it expected first weights that had been replaced to survive. Seed 6112 found the last bug below.
+
+The other three came from reading the core. Each of the four repeated on real processes, and passed with its trigger left out.
+
+| Promise | What goes wrong |
+|---|---|
+| D7, D9, Q5 | Twenty feeders that put every 10 ms keep all of a lone stager's places. With 24, four nodes waited for up to 59 s under a light load, and dropped samples as `ring_full`. |
+| C1, V11 | After a change of leader and a stager's restart, a joiner's random weights replace committed first weights that a trainer holds in its long first batch |
+| R1, R2 | After a change of leader, a trainer that hangs in the run's first batch keeps a newcomer from training, and `status` does not say why |
+| C12 | A trainer applies others' updates while `close` waits, and so returns at a version that is not committed, and may be undone |
