@@ -52,6 +52,7 @@ class BatchRef(Message):
     batch: int
     parts: list[Part]
     schemas: dict[str, bytes]  # of every kind seen so far
+    mark: int | None = None  # the offset of an int64, where the trainer keeps `batch` while it copies that
 
 
 class Exhausted(Message):
