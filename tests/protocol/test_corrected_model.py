@@ -1,7 +1,6 @@
 """A run that has never trained takes another model, with its first weights. No other run does (C4, I1)."""
 
 from contextlib import contextmanager
-from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -13,24 +12,20 @@ from headrace.ledger.keepers import Replies
 from headrace.ledger.source import Source
 from headrace.protocol.session import WRONG_MODEL
 from tests.protocol.script import Run, story
-from tests.simulator import training
 
 FAULTY, CORRECTED, ANOTHER = 0, 1, 2
 
 
 def start(run: Run, trainer: str, model: int) -> None:
     run.site.truth.spec = replace(run.site.truth.spec, structure=model, fingerprint=1 + model)
-    build = training.Replica
-    # The faulty script has the same first weights at each start. With others, it would be a corrected one.
-    with patch.object(training, "Replica", lambda truth, id_, _: build(truth, id_, id_ if model else 0)):
-        run.start(trainer)
-        run.until(f"{trainer} is running", lambda: run.site.posts[trainer].process.alive)
+    run.start(trainer)
+    run.until(f"{trainer} is running", lambda: run.site.posts[trainer].process.alive)
 
 
 @contextmanager
 def after_a_faulty_model():
     """Version 0 is committed, and its trainers have died before their first gradient."""
-    with story(homes=(0, 1), has_trained=False, same_start=True) as run:
+    with story(homes=(0, 1), has_trained=False, same_start=False) as run:
         hold = run.hold(BatchRef)
         run.until("version 0 is committed", lambda: run.committed == 0)
         run.until("both have started", lambda: all(post.process for post in run.site.of("trainer")))

@@ -1,13 +1,13 @@
-"""A run that has never trained is started again, by trainers that each draw their own first weights."""
+"""Which first weights a run that has never trained keeps, if its trainers each draw their own."""
 
 from contextlib import contextmanager
 
 import pytest
+from msgspec.structs import replace
 
-from headrace.core.messages import Attach
+from headrace.core.messages import Attach, Begin
+from headrace.protocol.session import WRONG_MODEL
 from tests.protocol.script import KEEPERS, story
-
-TRAINERS = "trainer-0", "trainer-1", "trainer-2"
 
 
 @pytest.mark.parametrize("fault", ["it_hangs", "leader_restarts"])
@@ -35,48 +35,94 @@ def test_they_train_whatever_befalls_the_first_to_attach(fault):
 
 
 @contextmanager
-def with_mistaken_first_weights(homes):
+def with_first_weights(homes):
     """Only trainer-0 runs, and it holds them. No sample has come. Also yields their digest."""
-    with story(homes=homes, has_trained=False, lost_after_s=1.0) as run:
+    with story(homes=homes, has_trained=False, lost_after_s=1.0, waits={"wait_for_node_s": 20.0}) as run:
+        hold = run.hold(Attach, sender="trainer-1")
         run.until("the feeder is up", lambda: run.site.posts["feeder-0"].process)
         run.pause("feeder-0")
         run.until("there are first weights", lambda: run.site.truth.pointer and run.committed == 0)
         run.wait(1)
-        run.kill(*(f"trainer-{n}" for n in range(1, len(homes))))
+        run.kill("trainer-1")
+        hold.release()
+        run.wait(1)
         yield run, run.loop("trainer-0").replica.digest()
 
 
-@pytest.mark.parametrize("after_s", [0.0, 5.0])
-def test_new_first_weights_are_taken_once_the_old_have_no_holder_though_the_keepers_ran_on(after_s):
-    with with_mistaken_first_weights((0, 0, 1)) as (run, mistaken):
-        run.kill("trainer-0")
-        run.wait(after_s)
-        run.start(*TRAINERS)
-        run.wait(3)
-        (state,) = {run.loop(trainer).replica.digest() for trainer in TRAINERS}
-        assert state != mistaken and run.committed == 1
-        run.resume("feeder-0")
-        run.train(3, within_s=10)
-        run.close_and_audit()
+def joiner_loads(run, first) -> bool:
+    run.start("trainer-1")
+    run.wait(4)
+    return run.loop("trainer-1").replica.digest() == first and run.committed == 0
 
 
 @pytest.mark.parametrize("is_paused", [False, True])
 def test_a_late_trainer_loads_the_first_weights_that_another_holds(is_paused):
-    with with_mistaken_first_weights((0, 1)) as (run, first):
+    with with_first_weights((0, 1)) as (run, first):
         run.pause(*["trainer-0"] * is_paused)
         run.wait(3)
-        run.start("trainer-1")
+        assert joiner_loads(run, first)
+
+
+@pytest.mark.parametrize("with_the_leader", [False, True])
+def test_they_outlive_their_only_holder(with_the_leader):
+    with with_first_weights((0, 0)) as (run, first):
+        run.kill("trainer-0", *[run.leader] * with_the_leader)
+        run.wait(5)
+        assert joiner_loads(run, first)
+
+
+@pytest.mark.parametrize("after_s", [0.0, 5.0])
+def test_a_busy_holder_keeps_them_though_the_leader_and_its_stager_are_new(after_s):
+    with with_first_weights((0, 0)) as (run, first):
+        run.pause("trainer-0")
         run.wait(3)
+        run.kill(run.leader)
+        run.restart("stager-0")
+        run.wait(after_s)
+        run.start("trainer-1")
+        run.wait(8)
         assert run.loop("trainer-1").replica.digest() == first and run.committed == 0
 
 
-def test_a_holder_whose_node_was_given_up_comes_back_to_the_new_first_weights():
-    with with_mistaken_first_weights((0, 1)) as (run, mistaken):
+@pytest.mark.parametrize("stager_is_new", [False, True])
+def test_a_newcomer_trains_beside_one_that_hangs_in_the_first_batch_under_a_new_leader(stager_is_new):
+    with with_first_weights((0, 1)) as (run, _):
+        run.resume("feeder-0")
+        run.next(Begin, sender="trainer-0")
+        run.pause("trainer-0")
+        run.wait(3)
+        run.kill(run.leader)
+        run.restart(*["stager-1"] * stager_is_new)
+        run.wait(3)
+        run.start("trainer-1")
+        run.train(3, within_s=15)
+        assert run.committed == 0
+
+
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_new_leader_waits_for_the_holders_node_and_says_so(returns):
+    with with_first_weights((0, 1)) as (run, _):
         run.pause("stager-0", "trainer-0")
+        run.kill(run.leader)
+        run.restart("stager-1")
         run.wait(5)
         run.start("trainer-1")
+        run.wait(5)
+        assert run.committed == 0 and "wait_for_node_s" in run.waiting_for
+        run.resume("feeder-0", *["stager-0", "trainer-0"] * returns)
+        run.until("the joiner trains", lambda: run.loop("trainer-1").contributed_at > 0, within_s=30)
+        assert not returns or run.committed == 0
+
+
+def test_another_model_waits_for_a_busy_holder_whose_stager_is_new_and_is_then_refused():
+    with with_first_weights((0, 0)) as (run, _):
+        run.pause("trainer-0")
+        run.restart("stager-0")
         run.wait(3)
-        assert run.loop("trainer-1").replica.digest() != mistaken and run.committed == 1
-        run.resume("stager-0", "trainer-0", "feeder-0")
-        run.until("it takes part", lambda: run.loop("trainer-0").contributed_at > 0, within_s=20)
-        run.close_and_audit()
+        run.site.truth.spec = replace(run.site.truth.spec, structure=1, fingerprint=2)
+        run.start("trainer-1")
+        run.wait(5)
+        assert run.committed == 0 and "wait_for_trainer_s" in run.waiting_for
+        run.resume("trainer-0")
+        run.until("it is refused", lambda: run.errors)
+        assert run.errors.pop() == WRONG_MODEL and run.committed == 0

@@ -42,13 +42,11 @@ def test_its_first_weights_are_not_exported_as_if_they_were_trained(site):  # no
         return result.returncode == 2 and "untrained weights of version 1" in result.stderr
 
     for inputs in 3, 2:
-        torch.manual_seed(0)  # as below, since other first weights would be one more correction
         next((trainer := site.trainer(nn.Linear(inputs, 1), 0.01)).batches(4))
         trainer.close()
     assert is_refused()
     _, _, code = training(4, step="trainer.step(loss).applied and os._exit(0)")
-    code = "import os, torch; torch.manual_seed(0)" + code
-    code = code.replace("0.01))", f"0.01), run={str(directory)!r}, node='stager-0')")
+    code = "import os" + code.replace("0.01))", f"0.01), run={str(directory)!r}, node='stager-0')")
     subprocess.run([sys.executable, "-c", code], check=True, timeout=120)
     assert is_refused()  # what was trained has no checkpoint
     headrace.stop(directory, 0)

@@ -346,6 +346,8 @@ def test_a_load_is_not_refused_after_a_rate_that_nothing_moves_or_a_step_of_the_
     update(first, 1)
     own.load_state_dict(copy.deepcopy(optimizer.state_dict()))
     resumed.start()
+    # A rate that was set has the trial run again, and there it begins from the loaded moments.
+    assert resumed.spec == first.spec or (schedule is not HALVING and resumed.spec.could_succeed(first.spec))
     assert resumed.spec.hyperparameters == first.spec.hyperparameters
 
 

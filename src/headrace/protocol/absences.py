@@ -121,6 +121,11 @@ class Absences:
         return nodes
 
 
+def is_any_holder_busy(statuses: list[Status]) -> bool:
+    """Whether a trainer that has had the run's state is absent. One that is about to attach may be new."""
+    return any(a.version >= 0 and (a.name or a.for_s >= ATTACH_S) for s in statuses for a in s.absent)
+
+
 def describe(awaited: list[Awaited]) -> str:
     """For `status`: what is waited for, and what the user can do."""
     longest = max(awaited, key=lambda each: each.left_s)

@@ -27,7 +27,7 @@ from headrace.core.files import transfer_time_s
 from headrace.core.layout import Member, ModelSpec
 from headrace.core.messages import Snapshot, Status
 from headrace.core.records import Commit, Decision, FileRef, Phase, Version
-from headrace.protocol.absences import Absences, Awaited, describe
+from headrace.protocol.absences import Absences, Awaited, describe, is_any_holder_busy
 from headrace.protocol.checkpoint import (
     Checkpoint,
     CheckpointEvent,
@@ -236,7 +236,7 @@ class CheckpointSchedule:
         self._switched = False  # away from slow donors. That is done once a commit, as all may be as slow.
         self._missing: FileRef | None = None  # the latest checkpoint, while it has to be saved again
         self._can_save_again = False  # a trainer may still have its state
-        self._is_held = False  # a trainer has been seen with the run's state, and not seen to go
+        self._has_seen_replica = False  # in this term, active or not
         self._missing_from = 0.0  # after it was saved again, the keepers need a while to see that
         # Restores.
         self.restore_phase = RestorePhase.NONE
@@ -286,14 +286,19 @@ class CheckpointSchedule:
 
     @property
     def weights_may_change(self) -> bool:
-        """The run has never trained, and its first weights are left over: no trainer is known to hold them.
+        """The run has never trained, and its first weights are left over: nobody has been seen to hold them.
 
         A script that is run again may have been corrected to begin with others.
         """
-        return self._is_untrained and not self._is_held
+        return self._is_untrained and not self._has_seen_replica
 
     def _may_take(self, model: ModelSpec | None) -> bool:
         return self.model_may_change or (self.weights_may_change and model == self._rounds.layout.model)
+
+    @property
+    def _awaited_with_first_weights(self) -> list[Awaited]:
+        """No others are taken until these have answered, or have been given up."""
+        return self.absences.holding_more_than(-1) if self._is_untrained else []
 
     @property
     def _is_untrained(self) -> bool:
@@ -384,9 +389,8 @@ class CheckpointSchedule:
         if donors or not is_needed:
             self._replica_seen_at, self._salvaged = now.awake, set()
         if donors:
-            self._looked_up, self._is_held = {}, True
-        elif self._have_all_holders_gone(statuses):
-            self._is_held = False
+            self._looked_up = {}
+        self._has_seen_replica |= bool(donors) or is_any_holder_busy(statuses)
         self._missing = outlook.missing if now.awake >= self._missing_from else None
         holders = self.absences.holding_more_than(self._commit_log.version - 1) if final else []
         self._can_save_again = bool(donors or holders)
@@ -403,13 +407,6 @@ class CheckpointSchedule:
         if self._phase is CheckpointPhase.ASKING or any(status.blank for status in statuses):
             effects.append(RecordState())  # a stager gives out only a snapshot whose digest is on record
         return effects
-
-    def _have_all_holders_gone(self, statuses: list[Status]) -> bool:
-        """Silence does not show it. Nor does a status from before new first weights were made a version."""
-        if self._entered != self._commit_log.pointer.commit or len(statuses) < len(self._membership.awaited):
-            return False
-        version = self._commit_log.version
-        return all(s.version == version and not (s.computed or s.model) for s in statuses)
 
     def _consider_other_model(self, outlook: Outlook, now: Instant) -> list[ScheduleEffect]:
         """Take the model of the trainers that wait with another than the run's: that of most."""
@@ -428,7 +425,8 @@ class CheckpointSchedule:
         ((model, _),) = wanted.most_common(1)
         if not model.could_succeed(current):
             donors = [status for status in outlook.statuses if status.model == model]
-            return self._ask(donors, -1, outlook, now) if self._can_ask(-1, now) else []
+            may_ask = self._can_ask(-1, now) and not self._awaited_with_first_weights
+            return self._ask(donors, -1, outlook, now) if may_ask else []
         text = f"Training goes on from version {self._commit_log.version} with {model.hyperparameters}"
         return [Notice(logging.INFO, text), SetModel(model)]
 
@@ -577,7 +575,7 @@ class CheckpointSchedule:
         effects.append(Notice(logging.INFO, text))
         if snapshot.version >= 0:
             return [*effects, Append(self._entered), FileSegment()]
-        self._is_held = True  # by its donor
+        self._has_seen_replica = True  # its donor
         first = Version(Decision(snapshot.file.number, restores=snapshot.file.number), [], now.wall)
         return [*effects, Append(first), Append(self._entered), SetModel(attempt.model), FileSegment()]
 
@@ -586,7 +584,7 @@ class CheckpointSchedule:
         rounds, log_state = self._rounds, self._commit_log.log_state
         is_offered = any(status.model == attempt.model for status in rounds.last_statuses())
         is_idle = not rounds.deciding and rounds.round.planned is None
-        is_wanted = is_offered and self._may_take(attempt.model)
+        is_wanted = is_offered and self._may_take(attempt.model) and not self._awaited_with_first_weights
         return is_wanted and is_idle and log_state.phase is not Phase.CLOSING
 
     def _is_new(self, snapshot: Snapshot) -> bool:
@@ -734,6 +732,8 @@ class CheckpointSchedule:
             self.waiting_for = f"the ledger's record of version {unknown + 1}: start any keeper that is down"
         elif is_ending or any(status.active or status.model for status in outlook.statuses):
             later = self._awaited(self._newest_saved)
+            if any(status.model for status in outlook.statuses):
+                later = later or self._awaited_with_first_weights
             awaited = later or [each for each in self.absences.awaited if is_ending and not each.is_node]
             self.waiting_for = describe(awaited) if awaited else self._describe_catching_up(outlook, now)
         return (

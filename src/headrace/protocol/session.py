@@ -208,7 +208,7 @@ class TrainerSession:
             return False
         if run.model == self.model:
             may_change = run.assignment is not None and run.assignment.weights_may_change
-            return may_change and self.sent < 0 and self.state != _state(run)
+            return may_change and not run.was_held and self.sent < 0 and self.state != _state(run)
         return _is_untrained(run) or self._fits(run)
 
     def offers_its_start(self, run: RunFacts, now: float) -> bool:

@@ -31,6 +31,7 @@ class RunFacts:
     closing: bool = False
     members: Container[int] = ()
     routes: Routes | None = None
+    was_held: bool = False  # some leader has seen a trainer hold the run's state. A new one does not know.
 
 
 @dataclass(slots=True)
