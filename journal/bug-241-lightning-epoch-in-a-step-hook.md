@@ -11,3 +11,5 @@
 **Cost.** None. `on_version` now sees the epoch of the step to come.
 
 **Test.** `test_each_update_leaves_the_epoch_as_the_next_needs_it_though_no_batch_comes_between` in `tests/system/test_frameworks_as_alone.py`.
+
+**Tried by a second tester.** The finder's script passes, with none of 615 versions undone, and the test fails without the fix. The other system tests of Lightning's options and of scripts that do as they do alone pass.

@@ -12,3 +12,6 @@ A new job leaves the mark of a pause whatever the disks say, and removes it once
 **Cost.** After a crash, the ranks start once there is a leader, and 20 s later at the most. If a leader takes longer than that, `headrace run` goes by the disks as before.
 
 **Test.** `test_a_launch_after_a_crash_that_left_the_drain_only_in_etcd_runs_its_own_simulation` in `tests/cli/test_failures.py`.
+
+**Tried by a second tester.** The finder's script passes, and the test fails without the fix. After a plain crash the ranks started in under 4 s, with one keeper and with three.
+On a real Slurm, a new job sees the old drain through and then runs its own simulation, which it does not without the fix: `test_a_job_after_a_crash_that_left_the_drain_only_in_etcd_runs_its_own_simulation` in `tests/slurm/test_endings.py`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_so_does_one_from_before_lightnings_schedules_were_renamed` in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester.** The finder's script passes: a run from ef7119d went on at 0.0001. The test fails without the fix.

@@ -11,3 +11,5 @@
 **Cost.** Such a module must be changed.
 
 **Test.** `test_a_step_with_arguments_of_its_own_is_refused` in `tests/system/test_frameworks_as_alone.py`.
+
+**Tried by a second tester.** The finder's script meets the refusal, and the test fails without the fix. The guide's list of what is refused lacked this, and now has it.

@@ -11,3 +11,5 @@
 **Cost.** One reading of the ledger's summary, if a rank still runs 3 s after the close.
 
 **Test.** `test_so_it_does_one_that_has_not_begun_though_no_ranks_are_declared` in `tests/cli/test_last_exits.py`.
+
+**Tried by a second tester.** The finder's script passes, and without the fix the test waits until it is timed out. The other tests of stops and last exits pass.

@@ -15,6 +15,7 @@ from headrace.core.run import Run
 from headrace.launch.members import MemberQueue
 from headrace.launch.rundir import create_run, free_keepers
 from headrace.ledger.close_detector import phase_on_disk
+from headrace.ledger.exits import STOP_FILE
 from headrace.watch.overview import Watcher
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_mistakes import launch
@@ -84,6 +85,16 @@ def test_an_error_of_the_keepers_ends_no_simulation(tmp_path, caplog, monkeypatc
         (tmp_path / "go").touch()
         assert str(waiting.exception()) == ("None" if passes else "etcd keeps failing.")
         assert run.exit_codes()["rank-0"] == 0
+
+
+def test_unless_it_is_stopped_though_the_run_cannot_close(tmp_path, monkeypatch):
+    programs = {"simulation": simulation(then=awaiting(tmp_path / "go")), "training": training(batch=8)}
+    with headrace.LocalRun(tmp_path / "run", **programs) as run:
+        until(run._launch.has_trained)
+        monkeypatch.setattr(run, "status", lambda: {"error": "etcd keeps failing."})
+        (run.directory / STOP_FILE).touch()  # all that a stop achieves then
+        with pytest.raises(headrace.HeadraceError, match="etcd keeps failing"):
+            run.wait(PATIENCE_S)
 
 
 @pytest.mark.parametrize("death", ["kill -ABRT $$", "exit 255", "kill -KILL $$"])

@@ -3,6 +3,11 @@
 import shlex
 import time
 
+import pytest
+
+from headrace.core.run import Run
+from headrace.ledger.close_detector import latest_pointer
+from headrace.ledger.exits import STOP_FILE
 from tests.cli.programs import SAMPLES, simulation, training
 from tests.cli.test_last_exits import DRIVER
 from tests.slurm.test_jobs import User
@@ -23,6 +28,15 @@ with headrace.Producer() as out:
     if not (int(os.environ["HEADRACE_RESTARTS"]) and saved.exists()):
         out.put(0, x=np.ones((64, 2), "f4"))
 saved.touch()
+"""
+
+# The job's script, to which the keepers report an error once it is told to.
+ERRING = """
+import os, runpy, headrace.launch.slurm.job as job
+def erring(run, real=job.live_status):
+    return real(run) | ({"error": "etcd keeps failing."} if os.path.exists("go-wrong") else {})
+job.live_status = erring
+runpy.run_module("headrace", run_name="__main__")
 """
 
 
@@ -124,3 +138,39 @@ def test_a_stop_ends_a_driver_that_goes_on_to_a_member_that_nobody_declared(site
     (site.directory / "go-on").touch()
     state, said = user.await_end(job)
     assert state == "COMPLETED", said
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_an_error_of_the_keepers_fails_the_job_once_its_simulation_is_over(site, tmp_path, is_stopped):
+    user, here = User(site, tmp_path, nodes=1), site.directory
+    user.edit("job.sbatch", '-m headrace slurm "$0"', f'-c {shlex.quote(ERRING)} slurm "$0"')
+    rank = simulation(
+        close="", then=WRITES_RESULTS + "out.close()"
+    )  # one that had closed would be waited for
+    job = user.submit(1, *programs(rank, training(batch=8)))
+    until(lambda: (here / "working").exists() and latest_pointer(Run.open(user.directory)).decision.version)
+    (here / "go-wrong").touch()
+    until(lambda: "left to finish" in user.output(job) or user.job(job)["JobState"] == "FAILED")
+    (user.directory / STOP_FILE if is_stopped else here / "go-on").touch()  # such a run would hear no stop
+    state, said = user.await_end(job)
+    assert state == "FAILED" and "etcd keeps failing. The simulation is left to finish" in said, said
+    assert (here / "results").exists() != is_stopped and user.status()["committed"] > 0
+
+
+def test_a_job_after_a_crash_that_left_the_drain_only_in_etcd_runs_its_own_simulation(site, tmp_path):
+    user, here = User(site, tmp_path, nodes=1), site.directory
+    head = user.directory / "keeper-0" / "head.json"
+    stuck = training(batch=8, step="trainer.step(loss), time.sleep(300)")
+    job = user.submit(1, *programs(simulation(then=WRITES_RESULTS), stuck))
+    until((here / "working").exists)
+    before_the_drain = head.read_bytes()
+    (here / "go-on").touch()
+    until(lambda: b"draining" in head.read_bytes())
+    site.run("scancel", "--signal=KILL", job)
+    until(lambda: user.job(job)["JobState"] == "CANCELLED")
+    head.write_bytes(before_the_drain)
+    (here / "results").unlink()
+
+    state, said = user.await_end(user.submit(1, *programs(simulation(then=WRITES_RESULTS), training())))
+    assert state == "COMPLETED" and "the end of an earlier job" in said, said
+    assert (here / "results").exists()

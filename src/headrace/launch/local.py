@@ -329,8 +329,13 @@ class LocalRun:
         self._finish()
 
     def heed_error(self, error: str) -> None:
-        """Raise the error in a status, if it has one, unless the simulation is left to finish first."""
-        if error and not (self._is_simulating() and self._launch.has_trained()):
+        """Raise the error in a status, if it has one, unless the simulation is left to finish first.
+
+        A stop ends that wait here, since such a run cannot close.
+        """
+        if error and (
+            is_stop_asked(self.directory) or not (self._is_simulating() and self._launch.has_trained())
+        ):
             raise HeadraceError(error)
         if error and error != self._error:
             log.error("%s %s", error, LEFT_TO_FINISH)

@@ -558,7 +558,8 @@ class SlurmJob:
         self._note_exits()
         failing = dead_end(nodes.failed, placement.count_processes(self._options.trainers_per_node))
         self._dead_end = status.get("error") or (failing and f"{failing}: fix what their logs say.")
-        if self._launch.gives_up(self._dead_end, is_simulating=bool(self._simulations)):
+        cannot_stop = status.get("error") and self._is_stopped  # the close would never come
+        if cannot_stop or self._launch.gives_up(self._dead_end, is_simulating=bool(self._simulations)):
             raise HeadraceError(self._dead_end)
         if nodes.code is not None and not self._closed:
             raise Interrupted(f"Headrace's step has ended early.\n{nodes.child.tail()}")
