@@ -227,7 +227,8 @@ History(v) == {v} \cup IF IsUntrained(v) THEN {} ELSE History(IF IsRestore(v) TH
 P4_CommitsLast ==
     \A n \in 1..Len(commits) :
         /\ commits[n].copies >= 2
-        /\ commits[n].version \in History(Len(log)) \/ IsUntrained(commits[n].version + 1)
+        /\ \/ commits[n].version \in History(Len(log))
+           \/ IsUntrained(commits[n].version) /\ n < Len(commits) /\ IsFirst(commits[n + 1])  \* replaced
         /\ n > 1 => commits[n].version > commits[n - 1].version
 
 \* First weights take no number that an update or a restore has, and follow none.
