@@ -15,3 +15,7 @@
 **A guard that this made needless.** `stager/batching.py` also gave a trainer its turn in a drain whenever it had missed, and no scenario failed without that any more.
 A miss on the current version now gives the turn back, and after a miss on an older one the trainer has it anyway. That leaves a trainer that has missed and submitted again, and the round does not need another batch for it.
 So the guard is removed. Its scenario, `test_they_are_held_by_a_loop_that_fetches_ahead_and_has_just_missed`, is unchanged, and now fails without the guard in `protocol/session.py`.
+
+**Tried by a second tester.** The removal held. In 120 seeds of the simulator, the old guard would have decided otherwise only while a gradient awaited its verdict, and no seed failed.
+Twelve drains ran on real processes, with two loops that fetched one or two batches ahead and missed 361 times, with `max_replays` at 0, 1 or 4. Nine had a trainer killed, another paused as well, or a stager restarted.
+None hung, and every audit passed. Eleven ended. The twelfth was cut off after 100 s, with one trainer left, 5.8 versions a second and 146 of its 4,716 samples to go.
