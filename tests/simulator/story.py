@@ -189,12 +189,17 @@ def _nothing_to_train_on(site: Site, since: float) -> str:
 
 
 def _has_long_pairs(scenario: Scenario) -> bool:
-    after = scenario.target_after or 0
-    return not scenario.targets and scenario.config.training.held_out_steps < 2 * after
+    after, training = scenario.target_after or 0, scenario.config.training
+    return not scenario.targets and training.held_out_share > 0 and training.held_out_steps < 2 * after
 
 
 def _all_gives_way_to_pairs(site: Site, since: float) -> str:
-    """As `_nothing_to_train_on`. Both steps of a held-out pair are barred, whatever kind shows them."""
+    """As `_nothing_to_train_on`. Both steps of a held-out pair are barred, whatever kind shows them.
+
+    A run that still has samples to train on gets no allowance.
+    """
+    if any(post.alive and post.program._shuffler.buffer.ready for post in site.of("stager")):
+        return ""
     after, holdout = site.scenario.target_after or 0, Holdout(site.scenario.config)
     for put_id, put in site.truth.puts.items():
         if put_id.count and len(put.targets) == put.paired and (put.targets or [put])[-1].at >= since:
