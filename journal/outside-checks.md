@@ -1418,6 +1418,9 @@ In seed 5006 the check is at fault: it asked for gradients from a trainer that i
 The check has since been mended: a process that was told to leave is started again when it exits, however late that is. The next fault still waits only 15 s for it, and G9 still allows 45 s, so a trainer that never exits fails as before.
 The seed was then run once, and passed. Its faults were not the same, since they depend on timing, so the late exit was also tried on the supervisor alone: it now brings a restart, and did not before.
 
+**Checked by a second tester.** That was less strict in one way: a `close` that hung for more than those 15 s and then returned used to fail G9, and now passed.
+So the judge now requires that `close` has returned by then, unless another fault struck during the wait (C12). Only the process's exit may be later. `plant.py` plants it; no real run has been that slow since.
+
 ## The whole check, at commit 71b68f3d
 
 `python -m benchmarks check` ran whole, with seed 113856, on a machine that the tests were using too. **It ended with `passed: false`.** No part was incomplete.
@@ -1434,6 +1437,7 @@ The seed was then run once, and passed. Its faults were not the same, since they
   Steps 4 to 7 are held out and a target is 3 steps on, which bars every pair from step 1 to step 10. The first sample that may be trained on was put 11.1 s after the last fault, and a version followed 1.1 s later.
   The check allowed for such a spell only with windows. It now does with pairs too, judging by the puts and the draw alone: a version is due within 10 s of the last fault, or 3 s after the first such sample if that is later, and the spell may last 20 s.
   Of 98 other seeds with the longest spells, all pass, and one needed the allowance (2201887, 11.3 s). `tests/simulator/test_meshes.py` has the seed, and a planted bug that must still fail in it.
+  A second tester found the allowance too wide: it also went to runs that hold nothing out, and to runs whose stagers still had samples to train on. Neither gets it now. Both seeds pass, as do 60 others with such pairs.
 
 At 0fea7dd1, 5,000 other seeds had 19 failures. They led to bugs [232](bug-232-new-leader-cannot-save-a-laggard.md) and 235, and to more of [319](bug-319-live-losses.md).
 
@@ -1468,12 +1472,16 @@ They made 5,025 versions, and put 98 promises to the test.
 | 6019 | `--mix '{"rows": 32, "stagers": 3, "trainers": [[0, "plain", 16], [1, "ahead", 16], [2, "fetch", 16]]}' --faults in_commit,in_transfer,in_restore,all_leave,kill,cut_stagers` | in_transfer x4, cut_stagers x2, all_leave x3, kill, in closing: draining | none |
 | 6020 | default | none | none |
 
-In both failures the check seems to be at fault. It was not changed, neither seed was run again, and no second reader has judged them yet.
+In both failures the check was at fault. A second tester judged the records anew, and mended it.
 
 - **6012.** A rank put step 0, was interrupted in its first put of step 1 before that took effect, as B5 allows, and went back to step 0. `rank.py` took that for a new incarnation.
-  To the `Producer` it was more of step 0, so indices counted on, and a box that came twice was refused.
+  To the `Producer` it was more of step 0, so indices counted on, and a box that came twice was refused. The ledger has nothing of that step 1, and all of both puts of step 0.
+  A rank now goes back only to a step before the last for which it has a receipt, and otherwise puts one more first. The judge is as it was.
+  So no run goes back by one step straight after such a put, where a client cannot know which answer is right. The seed was then run once and passed, as did a new one, 6201, with 29 such puts between them.
 - **6013.** H5 found 211 of 3,774 steps held out. Since seed 8009 it divides by all the steps that were put, but it still counts only the held-out steps that reached a stager,
   and three quarters of the samples were shed. The draw holds out 601 of the ledger's 3,783 steps, or 0.159, for a setting of 0.15.
+  H5 now divides by the steps that reached a stager, whatever became of them there, within the same bounds. The records of 6013, 6005 and 6018 give 0.176, 0.154 and 0.147.
+  It fails if three quarters of the held-out steps are made to go to a buffer, which `plant.py` now does.
 
 The tester also wrote a second checker, which is not kept here. It ran seeds 6101 to 6112 on loopback, with kills, pauses, SIGTERM and outages of the keepers, and no cuts.
 It worked every version out from the samples' values, and held each fate and the Parquet table to that. Its mixes had what the check's lack: steps near 2<sup>63</sup>, ranks up to 2<sup>31</sup> - 1,

@@ -284,11 +284,14 @@ def no_trainers(c):
 
 def come_back(c, roles):
     """Starts them again once they have exited, however late that is. The next fault waits only 15 s."""
+    began = time.time()
     until(lambda: not any(role.process and role.struck for role in roles), 15)
     with c.lock:
         for role in roles:
             if role.process:
                 role.returns |= role.struck
+                if role.struck and role.kind == "trainer":
+                    c.record("slow to leave", life=role.life, began=began)
             else:
                 role.due = role.due or time.time()
 

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 AFTER = 2
 FATAL_DEATHS = 3
 CRASH_REASONS = ("lost", "link_lost")
+FOR_TRAINING = ("used", "buffer_full", "too_old", "skipped", "non_finite", "fatal", "rolled_back")
 EARLY = "; it died after a resume, before it met a feeder"  # a known fault, and so listed last
 
 
@@ -140,6 +141,15 @@ class Judge:
                 and not (e["struck"] and e["life"].startswith("trainer"))
             ):
                 self.check("R6", ending, f"{e['life']} exited with 0 although the run had not been ended")
+        # The interpreter may take its time to exit, but `close` may not, unless another fault holds it up.
+        for _, e in self.events("slow to leave"):
+            last = [events for life, events in self.lives.items() if life.rstrip("+") == e["life"]][-1:]
+            self.check(
+                "C12",
+                all(any(x["e"] == "closed" and x["t"] < e["t"] for x in events) for events in last)
+                or any(e["began"] < blow["t"] < e["t"] for blow in self.blows),
+                f"{e['life']} had not closed 15 s after it was told to leave",
+            )
         for _, e in self.events("repaired"):
             self.check("L8", e["done"], f"{e['file']} was not fetched again within 75 s")
         self.ends = ends
@@ -1036,12 +1046,19 @@ class Judge:
                 ),
                 f"version {v}'s held-out loss is {loss} on {samples}, from {given}",
             )
-        steps = {(put["rank"], put["step"]) for put in self.puts.values()}  # also those that overload dropped
+        steps = {(put["rank"], put["step"]) for put in self.puts.values()}
         if len(steps) > 1500 and not self.mix["members"]:
+            # A step that was shed whole before it reached a stager shows neither side.
+            shown = self.held_steps | {
+                (key[0], key[2])
+                for key, (state, reason, *_) in self.fates_of.items()
+                if (reason or state) in FOR_TRAINING
+            }
+            self.figures["held_out_share"] = round(share := len(self.held_steps) / max(1, len(shown)), 3)
             self.check(
                 "H5",
-                0.07 < len(self.held_steps) / len(steps) < 0.3,
-                f"{len(self.held_steps)} of {len(steps)} steps were held out",
+                0.07 < share < 0.3,
+                f"{len(self.held_steps)} were held out, of the {len(shown)} steps that reached a stager",
             )
 
     def fairness(self):

@@ -75,6 +75,26 @@ def train_on_held_out(r):
     in_model(r)["samples"][0] = find(r, "score")["samples"][0]
 
 
+def hold_out_too_few(r):
+    """Of every four steps that were held out, three go to a buffer instead."""
+    if r["mix"]["members"] or len({tuple(lot[0][:3:2]) for lot in final(r)["fates"]}) <= 1500:
+        raise IndexError
+    fate(r, "held_out")
+    for lot, parts in final(r)["fates"]:
+        for f, _ in parts:
+            if f[0] == "held_out" and lot[2] % 4:
+                f[:2] = "dropped", "buffer_full"
+    for events in r["lives"].values():
+        for e in events:
+            if e["e"] == "score":
+                e["samples"] = [s for s in e["samples"] if not s[2] % 4]
+
+
+def close_slowly(r):
+    life = next(life for life in r["lives"] if life.startswith("trainer"))
+    r["lives"]["cluster"].append({"e": "slow to leave", "t": 15, "began": 0, "life": life})
+
+
 def restore_needlessly(r):
     """A joiner on a node that nothing hit had loaded a version before that was undone."""
     listed = {v["version"]: v for v in final(r)["versions"]}
@@ -201,6 +221,8 @@ PLANTS = [
     ),
     ("I1", "a sample has another life's bytes", lambda r: put(in_model(r)["samples"][0], 6, 7)),
     ("H1", "a held-out sample is trained on", train_on_held_out),
+    ("H5", "a quarter of the share is held out", hold_out_too_few),
+    ("C12", "a trainer's close outlasts the wait", close_slowly),
     (
         "L3",
         "a total is off by one",

@@ -43,6 +43,7 @@ def timed(call, *args, **kwargs):
 
 
 def put(step, kind, n, box=None, **fields):
+    global reached
     first = counts.get(kind, 0)
     counts[kind] = first + n
     record("putting", step=step, kind=kind, first=first, n=n, salt=salt)
@@ -57,6 +58,7 @@ def put(step, kind, n, box=None, **fields):
         raise
     finally:
         signal.setitimer(signal.ITIMER_REAL, 0)
+    reached = step
     for value in fields.values():
         if isinstance(value, np.ndarray):
             value[...] = 0
@@ -139,7 +141,9 @@ try:
     )
     timed(out.declare, "parts", bunch=data.BUNCH, match="id", **window)
     salt, step, made, unstaged = int.from_bytes(os.urandom(6), "big"), job["step"], 0, []
-    episodes = 0
+    # The last step with a receipt. An interrupted put may not have been offered, so only a step before
+    # this one is sure to be an earlier step to the Producer.
+    episodes, reached = 0, -1
     while True:
         counts = {}
         with contextlib.suppress(KeyboardInterrupt):
@@ -160,7 +164,7 @@ try:
             wrong_put(step)
         if signal.SIGHUP in orders:
             step += 1
-            if step > 1:
+            if step > 1 and reached > 0:
                 salt, step, made, episodes = int.from_bytes(os.urandom(6), "big"), 0, 0, episodes + 1
             continue
         time.sleep(mix["step_s"])
@@ -169,9 +173,10 @@ try:
             record("staged", puts=[name for _, name in done])
         unstaged = [entry for entry in unstaged[-150:] if entry not in done]
         step += 1
-        if signal.SIGUSR1 in orders and step > 2:
+        back = max(0, step - 2 - salt % 9)
+        if signal.SIGUSR1 in orders and step > 2 and back < reached:
             orders.remove(signal.SIGUSR1)
-            salt, step, made = int.from_bytes(os.urandom(6), "big"), max(0, step - 2 - salt % 9), 0
+            salt, step, made = int.from_bytes(os.urandom(6), "big"), back, 0
 except Exception as error:
     record("wrong", promise="B2", what=f"raised {error!r}")
     raise

@@ -308,3 +308,4 @@ except Exception as error:
     if not (told["closed"] and isinstance(error, headrace.HeadraceError)):
         record("raised", what=repr(error))
         raise
+    record("closed")  # by another thread
