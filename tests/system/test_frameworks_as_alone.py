@@ -384,3 +384,19 @@ def test_a_function_of_lightnings_counters_is_the_same_schedule_after_a_checkpoi
     first.save_checkpoint(path := tmp_path / "last.ckpt")
     (second := run.fitter(callbacks=[noting])).fit(Module(warming_up), headrace.Loader(4), ckpt_path=path)
     assert second.global_step > 4 and len(fingerprints) == 1
+
+
+def test_a_copy_of_a_run_does_not_take_the_originals_checkpoints_for_its_own(run, tmp_path):
+    from headrace.trainer.frameworks.lightning_checkpoints import CheckpointLists
+
+    original = Run.open(run.options["run"])
+    (callback := ModelCheckpoint(tmp_path)).best_model_path = "best"
+    (lists := CheckpointLists(original, [callback], 0)).publish(9)
+    lists.close()
+    for secret, expected in [(original.secret, "best"), (b"another secret" * 2, "")]:
+        lists = CheckpointLists(
+            Run(original.directory, original.config, secret), [ModelCheckpoint(tmp_path)], 1
+        )
+        lists.adopt()
+        lists.close()
+        assert lists.best_files == [expected]

@@ -31,6 +31,7 @@ class CheckpointLists:
     def __init__(self, run: Run, callbacks: list[Any], trainer_id: int) -> None:
         self._folder, self._id = run.directory / "lightning", trainer_id
         self._path = self._folder / "best-checkpoints"
+        self._owner = run.fingerprint.hex()
         self._patience_s = run.config.training.leave_timeout_s
         self._callbacks = {
             f"{each.state_key} {each.filename}": each
@@ -60,7 +61,8 @@ class CheckpointLists:
         if version < written_at:
             self.adopt()
         elif self._callbacks:
-            torch.save((version, states | self._states()), draft := self._folder / f"{self._id}.draft")
+            lists = version, states | self._states(), self._owner
+            torch.save(lists, draft := self._folder / f"{self._id}.draft")
             os.replace(draft, self._path)
             self._known = self._stamp()
 
@@ -107,13 +109,14 @@ class CheckpointLists:
     def _read(self) -> tuple[int, dict[str, Any]]:
         """The version at which the lists were written, and each callback's."""
         try:
-            version, states = torch.load(self._path, map_location="cpu", weights_only=True)
+            version, states, *owner = torch.load(self._path, map_location="cpu", weights_only=True)
         except FileNotFoundError:
             return -1, {}
         except Exception as error:  # as after a power cut; the checkpoints themselves are still there
             log.warning("%s cannot be read, so the best checkpoints are chosen anew: %r", self._path, error)
             return -1, {}
-        return version, states
+        # A copy of a run would delete the original's files as it beat them. An older list names no run.
+        return (version, states) if owner in ([], [self._owner]) else (-1, {})
 
 
 def _is_held(lock: Path) -> bool:
