@@ -23,7 +23,7 @@ from headrace.keeper.admission import FANOUT as KEEPER_FANOUT
 from headrace.keeper.admission import TARGET_FILL
 from headrace.keeper.relays import RELAYS
 from headrace.producer.rank import MIN_CAPACITY_BYTES, STEPS_OF_ROOM
-from headrace.stager.service import MAX_FEEDER_LINKS
+from headrace.stager.shuffle import MAX_FEEDER_LINKS
 
 # Costs on one core, as measured on loopback.
 MESSAGE_S = 0.0002

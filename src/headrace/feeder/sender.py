@@ -7,6 +7,9 @@ because closing it would put its blocks in doubt, but another takes its place. N
 Where a step is large enough to give every stager a worthwhile turn, that is all the shuffle that is needed,
 and the blocks are *direct*. If there are links enough for all, they then stay open and a turn is one block.
 With smaller steps, turns are long, and the stager shuffles the blocks along its row.
+
+A stager has only so many places for feeders. While it says that all are taken, a turn also ends after a
+moment, and the next dial joins the back of its queue. Otherwise those who put often would keep them for good.
 """
 
 from collections import deque
@@ -27,6 +30,7 @@ MAX_SET_ASIDE = 8
 CUTS_AT_ONCE = 4  # blocks or slabs of whole arrays, between two turns of the event loop
 LINKS_A_STAGER = 16  # what all the feeders together aim for: a little under what a stager accepts
 TICK_S, IDLE_S, PATIENCE_S = 0.05, 1.0, 0.3
+CROWDED_TURN_S = 0.2  # under PATIENCE_S, so that the next in the queue has not given up
 FIRST_BACKOFF_S, LAST_BACKOFF_S = 0.05, 2.0
 GOLDEN_RATIO = 0.6180339887498949
 
@@ -38,6 +42,7 @@ class _Lane:
     number: int  # among this feeder's links
     heard_at: float  # or when we began to wait
     up: bool = False
+    up_at: float = 0.0
     retired: bool = False  # gets no more blocks
     aside: bool = False
     taken: int = 0
@@ -129,7 +134,7 @@ class Sender(Receiver):
             self.on_down(link)
             return
         if not lane.up:
-            lane.up, self._timeouts = True, 0
+            lane.up, lane.up_at, self._timeouts = True, now, 0
             self._answer_s += 0.2 * (now - lane.heard_at - self._answer_s)
         while lane.taken < message.blocks:
             outgoing = lane.unanswered.popleft()
@@ -138,7 +143,7 @@ class Sender(Receiver):
             outgoing.put.answered(outgoing, lane.stager, lane.number, taken=True)
             self._failures.pop(lane.stager, None)
         lane.heard_at, lane.credit = now, message.credit
-        if lane.retired:
+        if lane.retired or (message.crowded and now - lane.up_at > CROWDED_TURN_S):
             self._retire(lane)
         self.wake()
 

@@ -8,6 +8,7 @@ from functools import partial
 from headrace.core.privacy import SAFE_PATH
 from headrace.core.run import Run, check_settled, node_name, rack_name
 from headrace.ledger.close_detector import CloseDetector
+from headrace.stager.shuffle import MAX_FEEDER_LINKS
 from headrace.stager.stager import Stager
 from headrace.transport.host import RealHost, own_address
 from headrace.transport.logs import start_logging
@@ -18,7 +19,6 @@ from headrace.transport.role_names import RoleNames
 
 log = logging.getLogger(__name__)
 
-MAX_FEEDER_LINKS = 20
 MAX_PEER_LINKS = 512  # a backstop: the layout is what keeps these few
 SWITCH_S = 0.0005  # the longest that a link's thread waits for the interpreter while the loop is busy
 

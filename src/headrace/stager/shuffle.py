@@ -34,6 +34,7 @@ from headrace.stager.view import View
 
 log = logging.getLogger(__name__)
 
+MAX_FEEDER_LINKS = 20  # further feeders wait in the kernel's queue
 WINDOW_BYTES, WINDOW_BLOCKS = 4 * MB, 64
 TRUSTED_BYTES = 16 * MB
 MOST_OWED_BLOCKS = 8  # how much a member that could not be sent to is owed afterwards
@@ -113,7 +114,7 @@ class Inlet(Receiver):
 
     def _answer(self) -> None:
         self._answered, self._window = self._taken, self._shuffler.window
-        self.link.send(Taken(self._taken, self._window, self._shuffler.gate.credit))
+        self.link.send(Taken(self._taken, self._window, self._shuffler.gate.credit, self._shuffler.crowded))
 
 
 @dataclass(slots=True)
@@ -195,6 +196,7 @@ class Shuffler:
         self._queue: deque[Arrival] = deque()  # bounded by the feeders' windows
         self._unrecorded: deque[Arrival] = deque()  # from stagers, while the event buffer is full; likewise
         self._inlets: dict[Link, Inlet] = {}
+        self._feeder_links: set[Link] = set()
         self._outlets: dict[int, Outlet] = {}
         self._dials = 0
         self._balances: dict[int, float] = {}  # bytes that each member is owed
@@ -218,6 +220,10 @@ class Shuffler:
         return math.ceil(free / PARTNERS)
 
     @property
+    def crowded(self) -> bool:
+        return len(self._feeder_links) >= MAX_FEEDER_LINKS
+
+    @property
     def _stocking(self) -> Stocking:
         return self._view.assignment.stocking if self._view.assignment else Stocking()
 
@@ -230,10 +236,13 @@ class Shuffler:
             link.close()
         else:
             self.gate.watch(link)
+            if hello.sender not in self._view.members:
+                self._feeder_links.add(link)
             self._inlets[link] = Inlet(self, self._view, link, hello)
 
     def forget(self, link: Link) -> None:
         self._inlets.pop(link, None)
+        self._feeder_links.discard(link)
         self.gate.forget(link)
 
     def receive(self, arrival: Arrival) -> None:
