@@ -346,7 +346,52 @@ def test_a_load_is_not_refused_after_a_rate_that_nothing_moves_or_a_step_of_the_
     update(first, 1)
     own.load_state_dict(copy.deepcopy(optimizer.state_dict()))
     resumed.start()
-    assert resumed.spec.hyperparameters == first.spec.hyperparameters
+    assert resumed.spec == first.spec
+
+
+@pytest.mark.parametrize("step_ahead", [False, True])
+@pytest.mark.parametrize("is_set_last", [False, True])
+@pytest.mark.parametrize("kind", [optim.Adam, optim.Adagrad, partial(optim.SGD, momentum=0.9)])
+def test_a_trainer_that_sets_a_rate_and_loads_its_moments_is_like_its_peers(kind, is_set_last, step_ahead):
+    def make():
+        torch.manual_seed(0)
+        model = nn.Linear(4, 2)
+        optimizer = kind(model.parameters(), 0.1)
+        replica = TorchReplica(model, optimizer, step_ahead=step_ahead)
+        optimizer.param_groups[0]["lr"] = 0.01
+        return model, optimizer, replica
+
+    (model, optimizer, peer), (own_model, own, restarted) = make(), make()
+    peer.start()
+    update(peer, 1)
+    saved = copy.deepcopy(optimizer.state_dict())
+    if is_set_last:
+        saved["param_groups"][0]["lr"] = 0.5
+    own_model.load_state_dict(model.state_dict())
+    own.load_state_dict(saved)
+    own.param_groups[0]["lr"] = 0.01
+    restarted.start()
+    assert restarted.spec == peer.spec
+    for replica in (peer, restarted):  # a new run begins with the moments that were loaded
+        update(replica, 2)
+    assert torch.equal(own_model.weight, model.weight)
+    restarted.load(peer.save())
+    for replica in (peer, restarted):
+        update(replica, 3)
+    assert restarted.digest() == peer.digest()
+    for replica in (peer, restarted):
+        replica.close()
+
+
+def test_moments_that_a_script_loads_from_the_optimizer_itself_outlast_the_trial_steps():
+    model = nn.Linear(4, 2)
+    optimizer = optim.Adagrad(model.parameters(), 0.1, initial_accumulator_value=3)
+    replica = TorchReplica(model, optimizer)
+    optimizer.load_state_dict(optimizer.state_dict())  # this copies no tensor
+    optimizer.param_groups[0]["lr"] = 0.01
+    replica.start()
+    state = optimizer.state[model.weight]
+    assert state["step"] == 0 and (state["sum"] == 3).all()
 
 
 def test_a_rate_that_is_set_after_loading_a_checkpoint_is_still_a_setting():

@@ -495,14 +495,18 @@ class TorchReplica:
         if self._hyperparameters.are_outdated(self._optimizer, self._scheduler, is_only_loaded):
             before = self._hyperparameters
             try:
-                fingerprint = self._take_settings()
+                with self._loads.set_aside():
+                    fingerprint = self._take_settings()
             except BaseException:
                 self._hyperparameters = before  # or another loop would begin with the old `spec`
                 raise
+            finally:
+                self._settle()  # the moments are other tensors than the trial's
             description = self._hyperparameters.description
             self.spec = replace(self.spec, fingerprint=fingerprint, hyperparameters=description)
             self._loads = self._watch_loads()
             self._gradients.release_copy()
+        self._loads.forget_state()
 
     def save(self) -> bytes:
         self._check_entries()
