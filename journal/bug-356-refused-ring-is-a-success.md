@@ -12,3 +12,5 @@ At first any refusal counted, so a later launch that trained nothing was blamed 
 **Cost.** The ledger's summary keeps the segment of each rank's last refusal.
 
 **Test.** `test_a_resumed_run_whose_ranks_ring_is_of_another_version_has_failed`, and the test after it, in `tests/cli/test_last_exits.py`.
+
+**Tried by a second tester.** The test of three launches passes, and fails if every refusal is counted again. Reading found no other way to a wrong verdict.

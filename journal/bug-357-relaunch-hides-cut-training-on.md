@@ -19,3 +19,6 @@
 **Cost.** One more number in the log state.
 
 **Test.** `test_training_on_that_was_cut_is_owed_until_a_new_sample_is_saved`, in the same file.
+
+**Tried by a second tester.** On real processes, a stager and its trainer were killed while they trained on. The next resume was stopped without training on, and succeeded.
+The two after it had no samples, and failed as `training_on_cut`. One with new samples succeeded, and so did the empty one after that.

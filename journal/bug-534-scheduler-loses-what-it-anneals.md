@@ -36,3 +36,6 @@ A load fills the script's own objects there (`Links.give_back`). A replay works 
 **What is left.** If the annealing had begun before the upgrade, the script goes on reading the first value, as it did in the older run. Any change to the first rate mends it, since the schedule is then replayed.
 Replaying every such run's schedule was tried. It mended a ramp by steps. But it ran a scheduler's side effects again, and it overwrote a constant of a script whose scheduler had exchanged that by the loss, as past losses are not known.
 That would give a wrong answer to an unchanged script that now gets the right one, so it was not kept. `tests/known/training/older_run_that_has_annealed_stays_cut_off.py` shows the case.
+
+**Tried by a second tester.** An older state was resumed at each of steps 0 to 8, with a joiner at each step from there to 9, and a peer that went back to the older state. These were replicas in one process.
+All three always had the same digest, and their scripts read the same values. Those were the annealed ones if the resume came before step 5, and otherwise the first, which is the part that is left.

@@ -39,3 +39,5 @@ To honour the rate, the trial steps would have to run in the middle of the scrip
 **Cost.** Such a script has to move one line. So has a new run that sets a rate there and then loads another's checkpoint, although that rate would never have been used.
 
 **Test.** `test_a_checkpoint_that_is_loaded_over_a_scheduled_rate_that_was_set_is_refused` and the one after it, in `tests/trainer/test_habits.py`.
+
+**Tried by a second tester.** The tests of the refusal pass. The same habit without a scheduler got a restarted trainer refused, which is [bug 766](bug-766-loaded-moments-refuse-a-restart.md).

@@ -70,3 +70,6 @@ Two of the tests that were run then failed. One was looked at: `test_and_through
 **Cost.** One more field in `BatchRef`, and 4 kB of each stager's memory. Beyond 512 trainers on one node, the rest have no mark.
 
 **Test.** `test_one_that_kills_while_its_batch_is_copied_is_dropped_too` in `tests/protocol/test_fatal_sample.py`, and the case `killed-in-the-copy` in `tests/system/test_fatal_sample.py`.
+
+**Tried by a second tester.** With the mark never written, the case `killed-in-the-copy` fails. In real runs of 400 samples, with one trainer and with two, exactly one was dropped as `fatal`, and the run closed.
+By reading: a trainer maps the mark for writing, and a mark that is lent again names no batch of its new holder, since a stager gives no number twice. No GPU was tried.

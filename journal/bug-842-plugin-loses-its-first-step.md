@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_a_rank_that_is_held_up_as_the_plugin_looks_adios2_over_loses_no_first_step` in `tests/plugin/test_calls.py`.
+
+**Tried by a second tester.** That test fails without the fix. With it, all of `tests/plugin/test_calls.py` and `tests/plugin/test_short_of_time.py` passed. The twelve runs on four cores were not repeated.
