@@ -58,6 +58,9 @@ def crash_undoes_something(run, notes):
     for name in ("trainer-0", "trainer-1"):
         os.kill(run.pid(name), signal.SIGKILL)
     until(lambda: len(contributors(notes)) == len(earlier) + 2, "for both to come back")
+    # A trainer hears of a version before the ledger's next segment has it.
+    latest = max(step.version for step in notes.read("step") if step.version is not None)
+    until(lambda: headrace.Ledger.open(run.directory).versions()[-1].version >= latest, "for the ledger")
     ledger = headrace.Ledger.open(run.directory)
     if any(version.restores for version in ledger.versions()[known:]):
         return True
