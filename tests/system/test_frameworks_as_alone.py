@@ -83,6 +83,16 @@ def test_a_step_with_arguments_of_its_own_is_refused(run):
         run.fitter().fit(Scaling(), headrace.Loader(4))
 
 
+def test_a_clipping_limit_that_is_changed_during_the_fit_is_refused(run):
+    class Tightening(Module):
+        def on_train_batch_end(self, *_):
+            self.trainer.gradient_clip_val = 0.001
+
+    with pytest.raises(HeadraceError, match="configure_gradient_clipping"):
+        (fitter := run.fitter(gradient_clip_val=1.0)).fit(Tightening(), headrace.Loader(4))
+    assert fitter.global_step == 1
+
+
 def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
     class ByCounters(Module):
         def training_step(self, batch):

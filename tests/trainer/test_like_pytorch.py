@@ -512,6 +512,32 @@ def test_a_restored_scheduler_that_is_none_of_pytorchs_does_not_take_its_steps_t
     assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.taken == 6
 
 
+def test_a_resume_at_another_rate_replays_a_scheduler_whose_state_has_no_rate():
+    class Halving:
+        def __init__(self, optimizer, rate):
+            self.optimizer, self.steps = optimizer, 0
+            for group in optimizer.param_groups:
+                group["lr"] = rate
+
+        def step(self):
+            self.steps += 1
+            for group in self.optimizer.param_groups:
+                group["lr"] /= 2
+
+        def state_dict(self):
+            return {"steps": self.steps}
+
+        def load_state_dict(self, state):
+            vars(self).update(state)
+
+    first, resumed, plain = (scheduled(lambda o, rate=rate: Halving(o, rate)) for rate in (0.5, 0.25, 0.25))
+    first.train(range(3), replica := first.replica())
+    (later := resumed.replica()).load(replica.save())
+    resumed.train([3], later)
+    plain.train(range(4))
+    assert settings_of(resumed) == settings_of(plain) and resumed.scheduler.steps == 4
+
+
 def test_a_run_from_before_functions_were_compared_keeps_its_schedule(monkeypatch):
     first, resumed = (scheduled(lambda o: ProgressLR(o, lambda done: 1 - done, steps=10)) for _ in range(2))
     with monkeypatch.context() as older:

@@ -181,19 +181,27 @@ class Hyperparameters:
         if self.are_in_force:
             return False
         is_stock = optimizing.steps_each_alone(optimizer)
+        replays = not self._is_own_schedule or self._has_other_first_rate(scheduler)
         digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
         for group, values, (was, now) in zip(optimizer.param_groups, self._groups, digests, strict=True):
             for key in was.keys() - now.keys():
                 group.pop(key, None)
-            moved = () if self._is_own_schedule else values if is_stock else SCHEDULED
+            moved = () if not replays else values if is_stock else SCHEDULED
             for key, value in values.items():
                 if was.get(key) != now[key] or key in moved:
                     group[key] = copy.deepcopy(value)
-        if not self._is_own_schedule:
+        if replays:
             still = [] if scheduler is None else self._replay(optimizer, scheduler)
             self._unexchanged = still if still or self._held_at_first else None
         self._in_force, self._foreign_schedule = self.own, None
         return optimizing.add_missing_moments(optimizer)
+
+    def _has_other_first_rate(self, scheduler: Any) -> bool:
+        """A script's own scheduler may have no rate in its state to show that. A plateau has no replay."""
+        if scheduler is None or any(isinstance(s, ReduceLROnPlateau) for s in schedulers.parts_of(scheduler)):
+            return False
+        digests = zip(self._in_force["groups"], self.own["groups"], strict=True)
+        return any(was.get("lr") != now.get("lr") for was, now in digests)
 
     def _replay(self, optimizer: Optimizer, scheduler: Any) -> list[str]:
         """The losses and metrics of the past are not known, so a scheduler that watches one begins afresh.

@@ -69,6 +69,7 @@ class LightningStrategy(SingleDeviceStrategy):
         self._main_id = 0  # of the latest version that came with its decision
         self._run_id = ""  # of the run that it has trained
         self._in_charge: list[Any] = []  # the optimizer and the schedulers that the Trainer steps
+        self._clipping: tuple[Any, Any] = None, None  # its limit and algorithm
         self._schedules: Schedules | None = None
         self._lists: CheckpointLists | None = None
         self._began_with: dict[str, Any] = {}  # the optimizer and the schedulers of another run's checkpoint
@@ -148,6 +149,12 @@ class LightningStrategy(SingleDeviceStrategy):
             raise HeadraceError(
                 "Another optimizer or scheduler cannot take over during a fit: configure one scheduler for "
                 "all phases, such as a SequentialLR, or stop the run and start it again with other settings."
+            )
+        if self._clipping_asked() != self._clipping:
+            raise HeadraceError(
+                "gradient_clip_val and its algorithm cannot change during a fit, as trainers would change "
+                "them at different versions: work the limit out from global_step in "
+                "configure_gradient_clipping."
             )
         if kwargs:
             raise HeadraceError(
@@ -295,15 +302,15 @@ class LightningStrategy(SingleDeviceStrategy):
     def _optimizing(self) -> list[Any]:
         return [*self.optimizers, *(config.scheduler for config in self.lr_scheduler_configs)]
 
+    def _clipping_asked(self) -> tuple[Any, Any]:
+        return self._module.trainer.gradient_clip_val, self._module.trainer.gradient_clip_algorithm
+
     def _make_trainer(self) -> Trainer:
         """At the first batch, so after whatever Lightning restores from a checkpoint of its own."""
         module, lightning, options = self._module, self._module.trainer, dict(self._options)
         self._in_charge = self._optimizing()
-        (optimizer,), limit, how = (
-            self.optimizers,
-            lightning.gradient_clip_val,
-            lightning.gradient_clip_algorithm,
-        )
+        (optimizer,) = self.optimizers
+        self._clipping = limit, how = self._clipping_asked()
         # Both ways clip the mean of all trainers' gradients, as under DDP.
         if is_overridden("configure_gradient_clipping", module) or (
             limit and how == GradClipAlgorithmType.VALUE
