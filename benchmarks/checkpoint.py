@@ -151,7 +151,7 @@ def resume(
         seen = run.status()["committed"]
         kill_everything(run)
     ledger = headrace.Ledger.open(before.run)
-    committed, sizes = (
+    on_disk, sizes = (
         ledger.committed,
         [path.stat().st_size for path in before.run.glob("keeper-*/checkpoint/*")],
     )
@@ -160,14 +160,18 @@ def resume(
         resume_s = wait_until("resumption", lambda: len(first_of(after, Moved)) == trainers)
         wait_until("step", lambda: len(first_of(after, Stepped)) == trainers)
         kill_everything(run)
+    first_weights = min((t.weights[0] for t in gather_trainers(after.notebooks())), key=lambda w: w.version)
+    # The crash may have left one more commit in etcd alone, which the next leader publishes before all else.
+    commits = headrace.Ledger.open(before.run).commits()
+    committed = max(commit.version for commit in commits if commit.version <= first_weights.version)
     saved = {
         (weights.digest, weights.updates)
         for trainer in gather_trainers(before.notebooks())
         for weights in trainer.weights
         if weights.version == committed
     }
-    first_weights = min((t.weights[0] for t in gather_trainers(after.notebooks())), key=lambda w: w.version)
-    failed = [f"commit {seen} was seen, and the ledger has {committed}"] * (committed < seen)
+    failed = [f"commit {seen} was seen, and the ledger has {on_disk}"] * (on_disk < seen)
+    failed += [f"the ledger had commit {on_disk}, and then {committed}"] * (committed < on_disk)
     if saved != {(first_weights.digest, first_weights.updates)}:
         failed.append(f"training went on from other weights than those of version {committed}")
     return {

@@ -52,3 +52,12 @@ The rank now stops itself when the copy reaches a page that it cannot read. What
 - A planted bug's search took over 300 s in a worker that had run other tests, and takes about 55 s alone. It was stopped in the full collection with which each seed begins.
   The simulator's tests now freeze what earlier tests have left. That this was the whole cause is not proved. The seeds and the limit are as they were.
 - The FNO example's crash struck at the very version that was being committed, so there was nothing to restore, and the test demanded a restore. It now crashes again in that one case, which it checks in the ledger, and at most three times.
+
+## Two tests read the ledger a segment early
+
+Each failed once on a busy machine, and the kept run showed that the system had been right.
+
+- The FNO example's test looked for a restore as soon as the new trainers had stepped, before the segment with it was filed. It now waits until the ledger has their latest version.
+- The checkpoint benchmark's crash struck when etcd had commit 7 and the disks only commit 2. The run went on from 7, and the test wanted 2. It now takes the latest commit before the resume from the resumed ledger, and requires that to be no earlier than the disks' or than any that was seen.
+
+A third such failure was [a bug in the plugin](bug-842-plugin-loses-its-first-step.md).
