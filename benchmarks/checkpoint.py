@@ -150,7 +150,7 @@ def resume(
         wait_until("commit", is_committed)
         seen = run.status()["committed"]
         kill_everything(run)
-    ledger = headrace.Ledger.open(before.run)
+    crashed_by, ledger = time.time(), headrace.Ledger.open(before.run)
     on_disk, sizes = (
         ledger.committed,
         [path.stat().st_size for path in before.run.glob("keeper-*/checkpoint/*")],
@@ -163,7 +163,7 @@ def resume(
     first_weights = min((t.weights[0] for t in gather_trainers(after.notebooks())), key=lambda w: w.version)
     # The crash may have left one more commit in etcd alone, which the next leader publishes before all else.
     commits = headrace.Ledger.open(before.run).commits()
-    committed = max(commit.version for commit in commits if commit.version <= first_weights.version)
+    committed = max(commit.version for commit in commits if commit.time <= crashed_by)
     saved = {
         (weights.digest, weights.updates)
         for trainer in gather_trainers(before.notebooks())
