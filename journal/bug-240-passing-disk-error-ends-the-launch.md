@@ -16,3 +16,6 @@ An error in `status` is now a dead end like any other: the simulation is left to
 **Tried by a second tester.** The finder's script passes, and the tests fail without the fix. A run's only checkpoint was cut short under `headrace run`, and its trainer killed. The simulation was left to finish, and the launch then failed with that error; with the file put back, it succeeded.
 But `headrace stop`, which the log advises, ended nothing, since such a run cannot close. Both launchers now give up at once on an error if a stop has been asked for: `test_unless_it_is_stopped_though_the_run_cannot_close` in `tests/cli/test_failures.py`.
 On a real Slurm, with the error put into the status by the test, the job does the same: `test_an_error_of_the_keepers_fails_the_job_once_its_simulation_is_over` in `tests/slurm/test_endings.py`.
+
+Another tester tried that mend on real processes, with the only checkpoint cut short. `headrace stop` ended the launch in 2 s, with that error and no process left.
+A stop while the keeper's disk refused writes, for 3 s more, closed the run with its training saved. With the disk still refusing, `stop` failed and named it, and the launch went on waiting.

@@ -16,3 +16,6 @@ Neither other weights nor another model are taken while an absent trainer or an 
 `tests/known/admitted/first_weights_are_replaced_after_a_joint_crash.py` shows it.
 
 **Test.** `tests/protocol/test_first_weights.py`, from `test_they_outlive_their_only_holder` on. The tester's script on real processes now ends with the pretrained weight.
+
+**Tried by a second tester.** The finder's script passes. On real processes, pretrained first weights outlived their only holder. After everything was killed, corrected ones were taken: also if the trainer started before the keeper, or paused for 8 s before its loop.
+On another node they were taken after the 60 s, and `status` named the wait.

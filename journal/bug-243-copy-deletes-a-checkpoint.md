@@ -11,3 +11,5 @@
 **Cost.** A run that is given a new secret chooses its best files anew. An older list names no run and is still believed, so a copy of one is not protected.
 
 **Test.** `test_a_copy_of_a_run_does_not_take_the_originals_checkpoints_for_its_own` in `tests/system/test_frameworks_as_alone.py`.
+
+**Tried by a second tester.** The finder's script passes. The copy and the original were then each resumed once more, and each replaced only its own best file.

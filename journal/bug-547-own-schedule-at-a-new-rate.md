@@ -11,3 +11,5 @@
 **Cost.** Such a resume steps the scheduler once for each version. Beside a plateau, the rate is set to the new first one, as before.
 
 **Test.** `test_a_resume_at_another_rate_replays_a_scheduler_whose_state_has_no_rate` in `tests/trainer/test_like_pytorch.py`.
+
+**Tried by a second tester.** The finder's script passes. But a scheduler that watches the weights is now replayed too, which is [bug 549](bug-549-own-plateau-is-cut-by-a-resume.md).

@@ -11,3 +11,5 @@
 **Cost.** None beyond that fix's.
 
 **Test.** `test_a_newcomer_trains_beside_one_that_hangs_in_the_first_batch_under_a_new_leader` in `tests/protocol/test_first_weights.py`. In the tester's script on real processes, the second trainer now trains.
+
+**Tried by a second tester.** The finder's script passes on real processes.

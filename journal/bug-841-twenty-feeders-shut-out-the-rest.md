@@ -14,3 +14,6 @@ Its next dial joins the back of the queue. The stager says it, because a feeder 
 A feeder that is paused still keeps its place until its link ends.
 
 **Test.** `tests/simulator/test_crowded_stager.py`: 24 and 60 feeders for one stager, and 48 for two. With 19, no link is given up.
+
+**Tried by a second tester.** On real processes, 28 feeders fed one stager, and 44 fed two, while feeders were paused and killed and a stager was paused. Every sample was trained on once, and the trainers' own record matched the ledger.
+With 24 feeders and 400 MB/s, none was dropped, against a tenth with turns switched off. With exactly 20, and twice the load that four cores could carry, 14% fewer samples got through than with turns off, in one run of each on a busy machine.
