@@ -95,7 +95,7 @@ def test_a_clipping_limit_that_is_changed_during_the_fit_is_refused(run):
 
 def test_but_not_one_that_the_clipping_hook_itself_sets(run):
     class Tightening(Module):
-        def configure_gradient_clipping(self, optimizer, *_):
+        def configure_gradient_clipping(self, optimizer, *_, **__):
             self.trainer.gradient_clip_val = limit = 1 / (1 + self.global_step)
             self.clip_gradients(optimizer, limit)
 
