@@ -112,6 +112,9 @@ def test_a_new_leader_waits_for_the_holders_node_and_says_so(returns):
         run.resume("feeder-0", *["stager-0", "trainer-0"] * returns)
         run.until("the joiner trains", lambda: run.loop("trainer-1").contributed_at > 0, within_s=30)
         assert not returns or run.committed == 0
+        run.resume(*["stager-0", "trainer-0"] * (not returns))
+        run.until("the holder takes part", lambda: run.loop("trainer-0").contributed_at > 0, within_s=20)
+        run.close_and_audit()
 
 
 def test_another_model_waits_for_a_busy_holder_whose_stager_is_new_and_is_then_refused():
