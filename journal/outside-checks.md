@@ -1496,3 +1496,51 @@ The other three came from reading the core. Each of the four repeated on real pr
 | C1, V11 | After a change of leader and a stager's restart, a joiner's random weights replace committed first weights that a trainer holds in its long first batch |
 | R1, R2 | After a change of leader, a trainer that hangs in the run's first batch keeps a newcomer from training, and `status` does not say why |
 | C12 | A trainer applies others' updates while `close` waits, and so returns at a version that is not committed, and may be undone |
+
+## A sixth round, at commit 21fc5864
+
+A tester who wrote none of the code ran the 20 seeds 7001 to 7020 with no options, once each and three at a time, on four cores of a crowded machine.
+**Eighteen passed, one failed H5, and in one the check crashed.** The check was at fault in both, and no broken promise was found.
+The 19 that were judged made 4,459 versions, and put 96 promises to the test. Later changes to `src/` are not covered.
+
+| Seed | Faults | Violations |
+|---|---|---|
+| 7001 | busy_beside_others, kill x4, terminate, cut_node, in_restore, busy_and_newcomers x2, in_compaction, leave_and_join x2, in closing: draining | none |
+| 7002 | no_trainers x2, everything, all_leave, cut_stagers, partition, busy at the end, in closing: last version | none |
+| 7003 | kill_etcd x2, kill_two x2, kill, own_doing x3, in_compaction, slow_saves x2, cut_some_paths x2, storm, pause, cut_node, lossy, in_transfer, cut_stagers, everything, in closing: closing | none |
+| 7004 | late_keeper x2, in_compaction, unwritable, disk_and_late_keeper, in_commit, busy at the end, in closing: closing (disks: old) | H5 |
+| 7005 | leave_and_join x2, pause x2, no_trainers, cut_some_paths, storm, own_doing x2, kill_etcd x2, in_transfer x2, kill_two, unwritable, in_restore, all_of_a_kind x3, closed_in_backward | none |
+| 7006 | pause_many, kill_for_long, in_compaction, kill, late_keeper, slow_saves, in closing: draining | none |
+| 7007 | partition x2, kill, disk_and_late_keeper, kill_for_long, read_live, own_doing (disks: old) | none |
+| 7008 | disk_and_late_keeper, closed_in_backward, in_transfer, busy_beside_others, terminate, kill_two, kill, rewinds_in_outage, in closing: closing (disks: empty) | none |
+| 7009 | wrong_step, kill x2, lossy, in_compaction x2, pause x2, everything_and_disk, disk, damaged_note | not judged: the check crashed |
+| 7010 | none | none |
+| 7011 | all_leave, terminate, cut_node, read_live, busy_beside_others, in closing: closing x2 (disks: old) | none |
+| 7012 | partition, close_and_resume, in closing: closing, pause_for_long, in_compaction, damaged_note, own_doing, in_commit, in closing: draining (disks: mark.json: cut) | none |
+| 7013 | cut_stagers x2, cut_some_paths, all_leave x3, pause, in_commit, pause_many x2, in_restore, terminate, leave_and_join, own_doing, kill, cut_node | none |
+| 7014 | pause_many x2, in_restore, kill, in_commit, cut_stagers, disk, cut_node, damaged_etcd_disk, in_transfer, through a close and a resume, in closing: closing (disks: empty; etcd: gone) | none |
+| 7015 | kill_two, partition, busy_beside_others, own_doing, kill, cloned_disk, disk_gone_for_good, in closing: closing (disks: cloned; gone for good) | none |
+| 7016 | terminate, own_doing x2, busy_beside_others, damaged_note x2, no_trainers, in_compaction, kill, in closing: last version (disks: identity.json: empty; identity.json: gone) | none |
+| 7017 | disk x3, damaged_note, all_leave, unwritable, in_restore, cut_stagers, everything_and_disk (disks: old; head.json: digit; old; old; empty) | none |
+| 7018 | partition x2, own_doing x3, majority_away, busy_and_newcomers, kill x2, damaged_note, storm, pause, in_transfer, all_of_a_kind, kill_two x2, terminate (disks: settled.json: empty) | none |
+| 7019 | all_leave, in_transfer, own_doing, kill, pause, cut_node, in closing: closing x2 (disks: old) | none |
+| 7020 | none | none |
+
+- **7004.** H5 found 1,083 held out of 3,116 steps, or 0.348. Since seed 6013 it divides by the steps that reached a stager, but it left out the 3,783 that were lost with one.
+  Of all 7,106 steps that were put, 0.152 were held out, for a setting of 0.15. Each is in the seed's draw, and no drawn step was trained on. The seed was not run again.
+  A copy of the judge that also counts steps lost with a stager, or cut off by a stop, gives 0.157. It passes the other three records that H5 judges, and catches the planted violation.
+- **7009.** A keeper was given an empty disk, and killed 1.5 s after its restart, before it had made its directory. `damaged_note` then had no file to choose.
+  A copy of the check that first waits for one passed this seed, and 7021 with `--faults disk,damaged_note`, once each. Faults depend on timing, and neither run met that case again.
+
+The tester proposed those two mends and did not apply them, as each needs a second reader.
+
+The same tester read the latest changes to tests.
+
+| Change | As strict as before? |
+|---|---|
+| b7c50e4b, P4 in `Recovery.tla` | Stricter. The model passes, and its planted bugs are still caught. |
+| 406cb806, the simulator's allowance for pairs | Stricter: both new conditions only take the allowance away. |
+| d68023ed | It changes only the journal. |
+| b498e316, the check from outside | C12 is a new demand, though any fault on any node during the wait excuses it. Ranks no longer go back by one step straight after an interrupted put, as said above. H5's lower bound is rightly eased for shed steps, but its divisor was wrong: see 7004. |
+| 83e9eae6, first weights | Not for [bug 363](bug-363-corrected-first-weights.md), on purpose: its wider fix went with its two tests, and it is a known issue again. One of them also had a holder that was given up come back, and audited the run. `test_a_new_leader_waits_for_the_holders_node_and_says_so` now does that, and passes. The rest is as strict or stricter. |
+| cf98801f, `crash_undoes_something` | Yes, by reading. It asserts the same, on a ledger that has the latest version that a trainer was told of. The wait is bounded, and fails if the ledger never has it. |
