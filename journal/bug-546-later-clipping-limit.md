@@ -13,5 +13,5 @@
 **Test.** `test_a_clipping_limit_that_is_changed_during_the_fit_is_refused` in `tests/system/test_frameworks_as_alone.py`.
 
 **Tried by a second tester.** The finder's script meets the refusal, and a limit that `configure_gradient_clipping` works out is obeyed.
-A module that also writes that limit to `trainer.gradient_clip_val` there used to work, and was refused. What that hook sets is now taken, since every trainer calls it at the same version.
-The test is the one after the above.
+A module that also writes that limit to `trainer.gradient_clip_val` there used to work, and is now refused. It must leave that unset, as the guide now says.
+Taking what that hook sets was tried, and undone. The limit is no part of the saved state, so a hook that builds on its last value would go wrong in silence after a resume. The refusal is the safer.

@@ -1532,7 +1532,7 @@ The 19 that were judged made 4,459 versions, and put 96 promises to the test. La
 - **7009.** A keeper was given an empty disk, and killed 1.5 s after its restart, before it had made its directory. `damaged_note` then had no file to choose.
   A copy of the check that first waits for one passed this seed, and 7021 with `--faults disk,damaged_note`, once each. Faults depend on timing, and neither run met that case again.
 
-The tester proposed those two mends and did not apply them, as each needs a second reader.
+A second reader accepted both mends, but for the steps that a stop cut off, which need not have reached a stager. They stay out, and 7004 still gives 0.157.
 
 The same tester read the latest changes to tests.
 

@@ -154,6 +154,7 @@ def while_down(c, spoil):
 
 
 def damaged_note(c):
+    until(lambda: any(c.disk(bad_keeper(c)).glob("*.json")), 30)  # it may just have been given an empty disk
     while_down(c, spoil_note)
 
 

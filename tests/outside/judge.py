@@ -1051,8 +1051,9 @@ class Judge:
             # A step that was shed whole before it reached a stager shows neither side.
             shown = self.held_steps | {
                 (key[0], key[2])
-                for key, (state, reason, *_) in self.fates_of.items()
+                for key, (state, reason, _, process) in self.fates_of.items()
                 if (reason or state) in FOR_TRAINING
+                or (reason == "lost" and (process or "").startswith("t"))  # with a stager
             }
             self.figures["held_out_share"] = round(share := len(self.held_steps) / max(1, len(shown)), 3)
             self.check(

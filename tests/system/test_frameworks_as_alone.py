@@ -93,16 +93,6 @@ def test_a_clipping_limit_that_is_changed_during_the_fit_is_refused(run):
     assert fitter.global_step == 1
 
 
-def test_but_not_one_that_the_clipping_hook_itself_sets(run):
-    class Tightening(Module):
-        def configure_gradient_clipping(self, optimizer, *_, **__):
-            self.trainer.gradient_clip_val = limit = 1 / (1 + self.global_step)
-            self.clip_gradients(optimizer, limit)
-
-    run.fitter(gradient_clip_val=1.0).fit(module := seeded(Tightening), headrace.Loader(4))
-    assert torch.allclose(module.layer.bias, alone(seeded(Tightening), gradient_clip_val=1.0).layer.bias)
-
-
 def test_a_schedule_that_reads_lightnings_counters_goes_on_after_a_resume(run):
     class ByCounters(Module):
         def training_step(self, batch):

@@ -305,17 +305,9 @@ class LightningStrategy(SingleDeviceStrategy):
     def _clipping_asked(self) -> tuple[Any, Any]:
         return self._module.trainer.gradient_clip_val, self._module.trainer.gradient_clip_algorithm
 
-    def _clip(self, optimizer: Optimizer, limit: Any, how: Any) -> None:
-        module, is_unchanged = self._module, self._clipping_asked() == self._clipping
-        call._call_lightning_module_hook(  # so that it may log, between epochs too
-            module.trainer, "configure_gradient_clipping", optimizer, limit, how, pl_module=module
-        )
-        if is_unchanged:  # what this hook sets, every trainer sets at the same version
-            self._clipping = self._clipping_asked()
-
     def _make_trainer(self) -> Trainer:
         """At the first batch, so after whatever Lightning restores from a checkpoint of its own."""
-        module, options = self._module, dict(self._options)
+        module, lightning, options = self._module, self._module.trainer, dict(self._options)
         self._in_charge = self._optimizing()
         (optimizer,) = self.optimizers
         self._clipping = limit, how = self._clipping_asked()
@@ -323,7 +315,11 @@ class LightningStrategy(SingleDeviceStrategy):
         if is_overridden("configure_gradient_clipping", module) or (
             limit and how == GradClipAlgorithmType.VALUE
         ):
-            optimizer.register_step_pre_hook(lambda *_: self._clip(optimizer, limit, how))
+            optimizer.register_step_pre_hook(
+                lambda *_: call._call_lightning_module_hook(  # so that it may log, between epochs too
+                    lightning, "configure_gradient_clipping", optimizer, limit, how, pl_module=module
+                )
+            )
         elif limit:
             options["clip_norm"] = limit
         configs, is_ahead = self.lr_scheduler_configs, bool(options.get("step_ahead"))
